@@ -1,0 +1,147 @@
+//! The operators.
+
+use exact::{Aggregate, Column, Expr, Type};
+use serde::{Deserialize, Serialize};
+
+use crate::Source;
+
+/// A bag of rows. Each column is defined by exactly one operator, and keeps its number in the operators above.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Plan {
+    /// Some of a source's columns, each with its position there.
+    Scan { source: Source, columns: Vec<(usize, Column)> },
+    /// Rows of expressions that read no columns.
+    Values { columns: Vec<Column>, rows: Vec<Vec<Expr>> },
+    /// The rows for which all conditions are true. A condition sees only rows that passed those before it.
+    Filter { input: Box<Plan>, conditions: Vec<Expr> },
+    /// The input's columns and then one more.
+    Extend { input: Box<Plan>, column: Column, value: Expr },
+    /// Only these columns, in this order.
+    Keep { input: Box<Plan>, columns: Vec<Column> },
+    /// The left's columns, then the right's or the mark. Executors build on the right side and stream the left.
+    Join { kind: JoinKind, left: Box<Plan>, right: Box<Plan>, on: Vec<Expr> },
+    /// The keys, then the aggregates. Keys group by identity, NULLs together. Without keys there is always one row.
+    Aggregate { input: Box<Plan>, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)> },
+    /// `UNION ALL`. The inputs' columns match these by position, and have the same types.
+    Union { inputs: Vec<Plan>, columns: Vec<Column> },
+    /// The order survives `Extend`, `Keep` and `Limit` only.
+    Sort { input: Box<Plan>, keys: Vec<SortKey> },
+    /// Both are `bigint`s that read no columns, and are as good as absent when NULL.
+    Limit { input: Box<Plan>, offset: Expr, count: Expr },
+    /// The input's columns, then what a scenario makes of some. Replaced by ordinary operators before the plan runs.
+    Vary { input: Box<Plan>, vary: Vary },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    /// The left rows that have a match.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+    /// Every left row, and whether it has a match: never NULL.
+    Mark(Column),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: Column,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// The place where a scenario's `UPDATE`s and `DELETE`s on one table act. It works row by row, like an `Extend` and
+/// a `Filter` whose expressions are not known yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vary {
+    pub table: String,
+    /// The classes that act here, by their place in the declaration. One with a column acts only where that is true.
+    pub classes: Vec<(usize, Option<Column>)>,
+    /// What the statements may read, by position in the table. These make up the variable.
+    pub before: Vec<(usize, Column)>,
+    /// The new values, by position in the table.
+    pub after: Vec<(usize, Column)>,
+    /// Whether rows may vanish.
+    pub deletes: bool,
+}
+
+impl Vary {
+    pub fn reads(&self) -> impl Iterator<Item = Column> {
+        self.before.iter().map(|(_, column)| *column).chain(self.classes.iter().filter_map(|(_, scope)| *scope))
+    }
+}
+
+impl Plan {
+    /// One row without columns: what `SELECT 1` selects from.
+    pub fn unit() -> Plan {
+        Plan::Values { columns: vec![], rows: vec![vec![]] }
+    }
+
+    pub fn filter(self, conditions: Vec<Expr>) -> Plan {
+        if conditions.is_empty() { self } else { Plan::Filter { input: Box::new(self), conditions } }
+    }
+
+    pub fn extend(self, column: Column, value: Expr) -> Plan {
+        debug_assert_eq!(column.ty, value.ty());
+        Plan::Extend { input: Box::new(self), column, value }
+    }
+
+    pub fn keep(self, columns: Vec<Column>) -> Plan {
+        if self.columns() == columns { self } else { Plan::Keep { input: Box::new(self), columns } }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Plan {
+        Plan::Join { kind, left: Box::new(self), right: Box::new(right), on }
+    }
+
+    pub fn aggregate(self, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>) -> Plan {
+        Plan::Aggregate { input: Box::new(self), keys, aggregates }
+    }
+
+    /// The columns of its rows, in order.
+    pub fn columns(&self) -> Vec<Column> {
+        let mut columns = match self {
+            Plan::Scan { .. } | Plan::Values { .. } | Plan::Union { .. } => vec![],
+            Plan::Keep { columns, .. } | Plan::Aggregate { keys: columns, .. } => columns.clone(),
+            Plan::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), left, .. } => left.columns(),
+            _ => self.inputs().into_iter().flat_map(Plan::columns).collect(),
+        };
+        columns.extend(self.defines());
+        columns
+    }
+
+    /// The columns that this operator itself brings into being.
+    pub fn defines(&self) -> Vec<Column> {
+        match self {
+            Plan::Scan { columns, .. } | Plan::Vary { vary: Vary { after: columns, .. }, .. } => {
+                columns.iter().map(|(_, column)| *column).collect()
+            }
+            Plan::Values { columns, .. } | Plan::Union { columns, .. } => columns.clone(),
+            Plan::Extend { column, .. } | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![*column],
+            Plan::Aggregate { aggregates, .. } => aggregates.iter().map(|(column, _)| *column).collect(),
+            _ => vec![],
+        }
+    }
+}
+
+/// A supply of unused column numbers.
+#[derive(Clone, Debug, Default)]
+pub struct Fresh(u32);
+
+impl Fresh {
+    /// Numbers that none of these plans uses.
+    pub fn after<'a>(plans: impl IntoIterator<Item = &'a Plan>) -> Fresh {
+        let mut next = 0;
+        for plan in plans {
+            plan.walk(&mut |node| next = node.defines().iter().map(|column| column.id + 1).fold(next, u32::max));
+        }
+        Fresh(next)
+    }
+
+    pub fn column(&mut self, ty: Type) -> Column {
+        self.0 += 1;
+        Column { id: self.0 - 1, ty }
+    }
+}

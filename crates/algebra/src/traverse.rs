@@ -1,0 +1,161 @@
+//! Walking over plans, and copying them.
+
+use std::collections::{BTreeSet, HashMap};
+
+use exact::{Column, Expr, Result};
+
+use crate::{Fresh, JoinKind, Plan, Source};
+
+/// The shared and the mutable accessor differ only in their references.
+macro_rules! inputs {
+    ($plan:expr, $iter:ident) => {
+        match $plan {
+            Plan::Scan { .. } | Plan::Values { .. } => vec![],
+            Plan::Filter { input, .. }
+            | Plan::Extend { input, .. }
+            | Plan::Keep { input, .. }
+            | Plan::Aggregate { input, .. }
+            | Plan::Sort { input, .. }
+            | Plan::Limit { input, .. }
+            | Plan::Vary { input, .. } => vec![input],
+            Plan::Join { left, right, .. } => vec![left, right],
+            Plan::Union { inputs, .. } => inputs.$iter().collect(),
+        }
+    };
+}
+
+macro_rules! exprs {
+    ($plan:expr, $iter:ident) => {
+        match $plan {
+            Plan::Values { rows, .. } => rows.$iter().flatten().collect(),
+            Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => conditions.$iter().collect(),
+            Plan::Extend { value, .. } => vec![value],
+            Plan::Aggregate { aggregates, .. } => {
+                aggregates.$iter().map(|(_, exact::Aggregate { argument, .. })| argument).collect()
+            }
+            Plan::Limit { offset, count, .. } => vec![offset, count],
+            _ => vec![],
+        }
+    };
+}
+
+impl Plan {
+    pub fn inputs(&self) -> Vec<&Plan> {
+        inputs!(self, iter)
+    }
+
+    pub fn inputs_mut(&mut self) -> Vec<&mut Plan> {
+        inputs!(self, iter_mut)
+    }
+
+    /// This operator's own expressions.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        exprs!(self, iter)
+    }
+
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        exprs!(self, iter_mut)
+    }
+
+    /// The columns of its inputs that this operator itself looks at.
+    pub fn reads(&self) -> BTreeSet<Column> {
+        let mut columns: BTreeSet<_> = self.exprs().into_iter().flat_map(Expr::columns).collect();
+        match self {
+            Plan::Keep { columns: keys, .. } | Plan::Aggregate { keys, .. } => columns.extend(keys),
+            Plan::Sort { keys, .. } => columns.extend(keys.iter().map(|key| key.column)),
+            Plan::Vary { vary, .. } => columns.extend(vary.reads()),
+            Plan::Union { inputs, .. } => columns.extend(inputs.iter().flat_map(Plan::columns)),
+            _ => {}
+        }
+        columns
+    }
+
+    /// Calls `visit` on every operator, parents first.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Plan)) {
+        visit(self);
+        self.inputs().into_iter().for_each(|input| input.walk(visit));
+    }
+
+    /// Calls `visit` on every operator, parents last.
+    pub fn walk_mut(&mut self, visit: &mut impl FnMut(&mut Plan)) {
+        self.inputs_mut().into_iter().for_each(|input| input.walk_mut(visit));
+        visit(self);
+    }
+
+    /// Whether any operator passes the test.
+    pub fn contains(&self, test: &impl Fn(&Plan) -> bool) -> bool {
+        test(self) || self.inputs().into_iter().any(|input| input.contains(test))
+    }
+
+    pub fn map_inputs(mut self, mut map: impl FnMut(Plan) -> Result<Plan>) -> Result<Plan> {
+        for input in self.inputs_mut() {
+            *input = map(input.take())?;
+        }
+        Ok(self)
+    }
+
+    /// Rewrites every operator, parents last.
+    pub fn rewrite(self, rule: &mut impl FnMut(Plan) -> Result<Plan>) -> Result<Plan> {
+        let plan = self.map_inputs(|input| input.rewrite(rule))?;
+        rule(plan)
+    }
+
+    /// Moves the plan out, leaving an empty one.
+    pub fn take(&mut self) -> Plan {
+        std::mem::replace(self, Plan::Values { columns: vec![], rows: vec![] })
+    }
+
+    pub fn sources(&self) -> BTreeSet<Source> {
+        let mut sources = BTreeSet::new();
+        self.walk(&mut |plan| {
+            if let Plan::Scan { source, .. } = plan {
+                sources.insert(source.clone());
+            }
+        });
+        sources
+    }
+
+    /// The same plan with new numbers for all columns that it defines, so that it can stand beside the original.
+    pub fn renumbered(&self, fresh: &mut Fresh) -> Plan {
+        let mut renamed = HashMap::new();
+        self.walk(&mut |plan| renamed.extend(plan.defines().into_iter().map(|old| (old, fresh.column(old.ty)))));
+        let mut copy = self.clone();
+        copy.rename(&renamed);
+        copy
+    }
+
+    /// Renames columns wherever they are defined or used.
+    pub fn rename(&mut self, renamed: &HashMap<Column, Column>) {
+        self.walk_mut(&mut |plan| {
+            for expr in plan.exprs_mut() {
+                expr.replace(&mut |expr| match expr {
+                    Expr::Column(column) => renamed.get(column).map(|new| Expr::Column(*new)),
+                    _ => None,
+                });
+            }
+            for column in plan.named_columns_mut() {
+                *column = renamed.get(column).copied().unwrap_or(*column);
+            }
+        });
+    }
+
+    /// The columns that this operator names outside its expressions.
+    fn named_columns_mut(&mut self) -> Vec<&mut Column> {
+        match self {
+            Plan::Scan { columns, .. } => columns.iter_mut().map(|(_, column)| column).collect(),
+            Plan::Values { columns, .. } | Plan::Keep { columns, .. } | Plan::Union { columns, .. } => {
+                columns.iter_mut().collect()
+            }
+            Plan::Extend { column, .. } | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![column],
+            Plan::Aggregate { keys, aggregates, .. } => {
+                keys.iter_mut().chain(aggregates.iter_mut().map(|(column, _)| column)).collect()
+            }
+            Plan::Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.column).collect(),
+            Plan::Vary { vary, .. } => {
+                let values = vary.before.iter_mut().chain(&mut vary.after).map(|(_, column)| column);
+                values.chain(vary.classes.iter_mut().filter_map(|(_, scope)| scope.as_mut())).collect()
+            }
+            Plan::Filter { .. } | Plan::Join { .. } | Plan::Limit { .. } => vec![],
+        }
+    }
+}

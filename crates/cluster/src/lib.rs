@@ -1,0 +1,1 @@
+//! Catalog, placement, repair and gather.

@@ -1,0 +1,1 @@
+//! Holds every third-party dependency, to prove that their versions compile together.

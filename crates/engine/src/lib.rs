@@ -1,0 +1,1 @@
+//! Load, rerun, capture and ask: where the idea meets the machines.

@@ -1,0 +1,1 @@
+//! Stored terms, and the fast evaluation of plans over them.

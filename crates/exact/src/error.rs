@@ -1,0 +1,110 @@
+//! The one error that a client can see.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A SQLSTATE.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Code([u8; 5]);
+
+impl Code {
+    pub const UNSUPPORTED: Code = Code(*b"0A000");
+    pub const PROTOCOL: Code = Code(*b"08P01");
+    pub const CARDINALITY: Code = Code(*b"21000");
+    pub const TEXT_TOO_LONG: Code = Code(*b"22001");
+    pub const OUT_OF_RANGE: Code = Code(*b"22003");
+    pub const BAD_DATETIME: Code = Code(*b"22007");
+    pub const DATETIME_OVERFLOW: Code = Code(*b"22008");
+    pub const DIVISION_BY_ZERO: Code = Code(*b"22012");
+    pub const BAD_ARGUMENT: Code = Code(*b"22023");
+    pub const BAD_TEXT: Code = Code(*b"22P02");
+    pub const BAD_COPY: Code = Code(*b"22P04");
+    pub const NOT_NULL: Code = Code(*b"23502");
+    pub const IN_TRANSACTION: Code = Code(*b"25001");
+    pub const OUTCOME_UNKNOWN: Code = Code(*b"40003");
+    pub const NOT_PERMITTED: Code = Code(*b"42501");
+    pub const SYNTAX: Code = Code(*b"42601");
+    pub const DUPLICATE_COLUMN: Code = Code(*b"42701");
+    pub const AMBIGUOUS_COLUMN: Code = Code(*b"42702");
+    pub const UNKNOWN_COLUMN: Code = Code(*b"42703");
+    pub const UNKNOWN_OBJECT: Code = Code(*b"42704");
+    pub const GROUPING: Code = Code(*b"42803");
+    pub const TYPE_MISMATCH: Code = Code(*b"42804");
+    pub const UNKNOWN_FUNCTION: Code = Code(*b"42883");
+    pub const UNKNOWN_RELATION: Code = Code(*b"42P01");
+    pub const UNKNOWN_PARAMETER: Code = Code(*b"42P02");
+    pub const DUPLICATE_RELATION: Code = Code(*b"42P07");
+    pub const OVERLOADED: Code = Code(*b"53000");
+    pub const DISK_FULL: Code = Code(*b"53100");
+    pub const OUT_OF_MEMORY: Code = Code(*b"53200");
+    pub const LIMIT_EXCEEDED: Code = Code(*b"53400");
+    pub const CANCELED: Code = Code(*b"57014");
+    pub const IO: Code = Code(*b"58030");
+    pub const UNDECLARED: Code = Code(*b"WI001");
+    pub const UNREACHABLE: Code = Code(*b"WI002");
+    pub const OVER_BUDGET: Code = Code(*b"WI003");
+    pub const INTERNAL: Code = Code(*b"XX000");
+
+    /// Any other of PostgreSQL's codes.
+    pub const fn new(code: &[u8; 5]) -> Code {
+        Code(*code)
+    }
+
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+
+    /// Whether the error comes from the values that were computed with, and so depends on which rows were looked at.
+    pub fn is_about_data(self) -> bool {
+        matches!(&self.0[..2], b"21" | b"22" | b"23")
+    }
+}
+
+impl fmt::Debug for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Error {
+    pub code: Code,
+    pub message: String,
+    pub hint: Option<String>,
+    /// The character of the statement that is at fault, counted from 1.
+    pub position: Option<u32>,
+}
+
+impl Error {
+    pub fn new(code: Code, message: impl Into<String>) -> Error {
+        Error { code, message: message.into(), hint: None, position: None }
+    }
+
+    pub fn unsupported(what: impl fmt::Display) -> Error {
+        Error::new(Code::UNSUPPORTED, format!("{what} is not supported"))
+    }
+
+    pub fn internal(cause: impl fmt::Display) -> Error {
+        Error::new(Code::INTERNAL, cause.to_string())
+    }
+
+    pub fn with_hint(self, hint: impl Into<String>) -> Error {
+        Error { hint: Some(hint.into()), ..self }
+    }
+
+    /// Points at a character, unless the error already points at a more exact one.
+    pub fn at(self, position: u32) -> Error {
+        Error { position: self.position.or(Some(position)), ..self }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.code.as_str(), self.message)
+    }
+}
+
+impl std::error::Error for Error {}

@@ -1,0 +1,1 @@
+//! Runs plans on DataFusion, with our arithmetic.

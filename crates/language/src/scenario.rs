@@ -1,0 +1,40 @@
+//! What `WHAT IF (…)` says, checked against the tables and parameters of one capture.
+//!
+//! Columns are positions in their table, and expressions use [`crate::Table::column`]. Whether a declared class admits
+//! a change is not decided here.
+
+use exact::{Expr, Value};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Scenario {
+    /// In the order written. Changes to tables that the capture does not know are left out.
+    pub changes: Vec<Change>,
+    /// Each `SET`, in the order written: the parameter's place in the declaration, and a value of its type.
+    pub parameters: Vec<(usize, Value)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    pub table: String,
+    pub edit: Edit,
+    /// Every column that the statement's text reads, even where constants make it moot.
+    pub reads: Vec<usize>,
+    /// Where the statement starts in the text, for errors.
+    pub position: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Edit {
+    /// Each value is already of its column's type, with the checks of an assignment.
+    Update {
+        set: Vec<(usize, Expr)>,
+        condition: Expr,
+    },
+    Delete {
+        condition: Expr,
+    },
+    /// Whole rows, as they would be stored.
+    Insert {
+        rows: Vec<Vec<Value>>,
+    },
+}

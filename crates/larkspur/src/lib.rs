@@ -1,0 +1,1 @@
+//! Larkspur Mobile's data, queries and scenarios.

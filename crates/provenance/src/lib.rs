@@ -1,0 +1,1 @@
+//! Variables, terms and levels: the rewrite of a query into polynomials.

@@ -1,0 +1,1 @@
+//! Immutable, checksummed segments on one disk.
