@@ -2,11 +2,16 @@
 //!
 //! One [`Plan`] type serves from the binder to both executors. It knows nothing of SQL text, files or machines.
 
+mod display;
+mod join_keys;
 mod optimize;
 mod plan;
 mod source;
+mod stage;
 mod traverse;
 
+pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{estimate_rows, optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary};
 pub use source::{ColumnFacts, Distribution, Facts, Source, Sources};
+pub use stage::{Goal, Runs, Stage, Staged, stage};
