@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{Code, Error, Members, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
@@ -23,13 +23,15 @@ pub enum Function {
     /// `IS NOT DISTINCT FROM`.
     Same,
     /// Membership in a list of constants.
-    In(Arc<[Value]>),
+    In(Members),
     /// `when, then, when, then, …, else`. A branch raises no error on a row that does not take it.
     Case,
     /// An argument raises no error on a row that earlier arguments have decided.
     Coalesce,
+    NullIf,
     Greatest,
     Least,
+    /// Like the next four, on numbers, and where PostgreSQL has it on dates, timestamps and intervals.
     Add,
     Subtract,
     Multiply,
@@ -54,4 +56,205 @@ pub enum Function {
         chars: u32,
         cut: bool,
     },
+    /// `count, value`: the value of a scalar subquery, or error 21000 if its count of rows is over 1.
+    OnlyRow,
+    Sign,
+    /// `div`: the quotient, truncated.
+    Quotient,
+    /// A numeric to a whole power.
+    Power,
+    /// `field, source`.
+    DateTrunc,
+    /// `field, source`.
+    Extract,
+    MakeDate,
+    /// `source, pattern`, for dates and timestamps.
+    ToChar,
+    /// `||`.
+    Append,
+    /// Any number of arguments of any types. NULLs are skipped.
+    Concat,
+    /// `concat_ws`.
+    ConcatWith,
+    /// `text, pattern`, and perhaps an escape character.
+    Like,
+    /// As [`Function::Like`].
+    ILike,
+    Length,
+    OctetLength,
+    Lower,
+    Upper,
+    InitCap,
+    /// `text, from`, and perhaps a count.
+    Substring,
+    Left,
+    Right,
+    /// `text`, and perhaps the characters to remove.
+    Trim,
+    /// As [`Function::Trim`].
+    TrimLeft,
+    /// As [`Function::Trim`].
+    TrimRight,
+    Replace,
+    Translate,
+    /// `strpos(text, part)`. SQL's `position(part IN text)` has them the other way round.
+    Position,
+    SplitPart,
+    PadLeft,
+    PadRight,
+    StartsWith,
+    Reverse,
+    Repeat,
+    Ascii,
+    Chr,
+}
+
+/// The functions that SQL calls by name. The first name of each is the one that we print.
+const NAMES: &[(&str, Function)] = &[
+    ("coalesce", Function::Coalesce),
+    ("nullif", Function::NullIf),
+    ("greatest", Function::Greatest),
+    ("least", Function::Least),
+    ("mod", Function::Modulo),
+    ("abs", Function::Abs),
+    ("round", Function::Round),
+    ("trunc", Function::Truncate),
+    ("ceil", Function::Ceil),
+    ("ceiling", Function::Ceil),
+    ("floor", Function::Floor),
+    ("sign", Function::Sign),
+    ("div", Function::Quotient),
+    ("power", Function::Power),
+    ("pow", Function::Power),
+    ("date_trunc", Function::DateTrunc),
+    ("extract", Function::Extract),
+    ("make_date", Function::MakeDate),
+    ("to_char", Function::ToChar),
+    ("concat", Function::Concat),
+    ("concat_ws", Function::ConcatWith),
+    ("length", Function::Length),
+    ("char_length", Function::Length),
+    ("character_length", Function::Length),
+    ("octet_length", Function::OctetLength),
+    ("lower", Function::Lower),
+    ("upper", Function::Upper),
+    ("initcap", Function::InitCap),
+    ("substring", Function::Substring),
+    ("substr", Function::Substring),
+    ("left", Function::Left),
+    ("right", Function::Right),
+    ("btrim", Function::Trim),
+    ("ltrim", Function::TrimLeft),
+    ("rtrim", Function::TrimRight),
+    ("replace", Function::Replace),
+    ("translate", Function::Translate),
+    ("strpos", Function::Position),
+    ("split_part", Function::SplitPart),
+    ("lpad", Function::PadLeft),
+    ("rpad", Function::PadRight),
+    ("starts_with", Function::StartsWith),
+    ("reverse", Function::Reverse),
+    ("repeat", Function::Repeat),
+    ("ascii", Function::Ascii),
+    ("chr", Function::Chr),
+];
+
+/// PostgreSQL's functions whose results are approximations.
+const INEXACT: &[&str] = &[
+    "sqrt", "cbrt", "exp", "ln", "log", "log10", "pi", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "degrees",
+    "radians",
+];
+
+/// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.
+const VOLATILE: &[&str] = &[
+    "random",
+    "now",
+    "current_date",
+    "current_time",
+    "current_timestamp",
+    "localtime",
+    "localtimestamp",
+    "clock_timestamp",
+    "statement_timestamp",
+    "transaction_timestamp",
+    "gen_random_uuid",
+];
+
+impl Function {
+    /// The function with this name, in lower case, or the reason that we have none.
+    pub fn named(name: &str) -> Result<Function> {
+        if let Some((_, function)) = NAMES.iter().find(|(known, _)| *known == name) {
+            return Ok(function.clone());
+        }
+        let refusal = Error::unsupported(format_args!("function {name}"));
+        Err(if name == "date_part" {
+            refusal.with_hint("It returns a float. Use extract(field FROM source), which is exact.")
+        } else if INEXACT.contains(&name) {
+            refusal.with_hint("Its result is an approximation, and every answer here is exact.")
+        } else if VOLATILE.contains(&name) {
+            refusal.with_hint("Its result changes from run to run. Use a literal or a parameter.")
+        } else {
+            let names: Vec<&str> = NAMES.iter().map(|(name, _)| *name).collect();
+            Error::new(Code::UNKNOWN_FUNCTION, format!("function {name} does not exist"))
+                .with_hint(format!("The functions are {}.", names.join(", ")))
+        })
+    }
+
+    /// The operator's symbol, if SQL writes it between its arguments.
+    pub fn operator(&self) -> Option<&'static str> {
+        Some(match self {
+            Function::And => "AND",
+            Function::Or => "OR",
+            Function::Equal => "=",
+            Function::NotEqual => "<>",
+            Function::Less => "<",
+            Function::LessOrEqual => "<=",
+            Function::Greater => ">",
+            Function::GreaterOrEqual => ">=",
+            Function::Same => "IS NOT DISTINCT FROM",
+            Function::Add => "+",
+            Function::Subtract => "-",
+            Function::Multiply => "*",
+            Function::Divide => "/",
+            Function::Modulo => "%",
+            Function::Append => "||",
+            Function::Like => "LIKE",
+            Function::ILike => "ILIKE",
+            _ => return None,
+        })
+    }
+
+    /// Its name in messages and plans.
+    pub fn name(&self) -> &'static str {
+        let named = NAMES.iter().find(|(_, function)| function == self).map(|(name, _)| *name);
+        self.operator().or(named).unwrap_or(match self {
+            Function::Not => "NOT",
+            Function::IsNull => "IS NULL",
+            Function::In(_) => "IN",
+            Function::Case => "CASE",
+            Function::Negate => "-",
+            Function::Canonical => "canonical",
+            Function::NotNull(_) => "not_null",
+            Function::Varchar { .. } => "varchar",
+            Function::OnlyRow => "only_row",
+            _ => "CAST",
+        })
+    }
+
+    /// Whether it is one of the six comparisons.
+    pub fn is_comparison(&self) -> bool {
+        use Function::*;
+        matches!(self, Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual)
+    }
+
+    /// Whether it is NULL whenever any argument is.
+    pub fn is_strict(&self) -> bool {
+        use Function::*;
+        match self {
+            In(members) => !members.is_empty(),
+            And | Or | IsNull | Same | Case | Coalesce | NullIf | Greatest | Least => false,
+            NotNull(_) | OnlyRow | Concat | ConcatWith => false,
+            _ => true,
+        }
+    }
 }

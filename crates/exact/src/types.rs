@@ -3,6 +3,11 @@
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::{Code, Error, Result};
+
+/// The most digits that always fit 128 bits.
+pub(crate) const MAX_PRECISION: u32 = 38;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Type {
     Bool,
@@ -64,13 +69,140 @@ impl Type {
 
     /// The type that PostgreSQL gives to `CASE`, `UNION` and the like over these two, if there is one.
     pub fn common(self, other: Type) -> Option<Type> {
-        todo!("{other:?}")
+        match (self, other) {
+            _ if self == other => Some(self),
+            _ if self.is_integer() && other.is_integer() => Some(self.max(other)),
+            _ if self.is_number() && other.is_number() => Some(match (self.as_numeric(), other.as_numeric()) {
+                (Type::Decimal { precision: a, scale }, Type::Decimal { precision: b, scale: same })
+                    if scale == same =>
+                {
+                    Type::Decimal { precision: a.zip(b).map(|(a, b)| a.max(b)), scale }
+                }
+                _ => Type::Numeric,
+            }),
+            _ if self.is_moment() && other.is_moment() => Some(self.max(other)),
+            _ if self.is_float() && (other.is_float() || other.is_number()) => Some(self.max(other)),
+            _ if other.is_float() && self.is_number() => Some(other),
+            _ => None,
+        }
+    }
+
+    /// Where PostgreSQL lets a value of this type become one of `to`, if anywhere.
+    pub fn coercion(self, to: Type) -> Option<Coercion> {
+        let real = |ty: Type| ty.is_number() || ty.is_float();
+        match (self, to) {
+            _ if self == to || (self.is_numeric() && to.is_numeric()) => Some(Coercion::Implicit),
+            // Both families are declared from the narrowest to the widest.
+            _ if (real(self) && real(to)) || (self.is_moment() && to.is_moment()) => {
+                Some(if self < to { Coercion::Implicit } else { Coercion::Assignment })
+            }
+            (_, Type::Text) => Some(Coercion::Assignment),
+            (Type::Text, _) | (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
+            _ => None,
+        }
+    }
+
+    /// A decimal of at most `digits` digits, `scale` of them after the point.
+    pub fn decimal(digits: Option<u32>, scale: u16) -> Type {
+        let digits = digits.map(|digits| digits.max(scale.into()).max(1));
+        Type::Decimal { precision: digits.filter(|digits| *digits <= MAX_PRECISION).map(|digits| digits as u8), scale }
+    }
+
+    /// The type that a declaration calls `numeric(precision, scale)`.
+    pub fn declared_numeric(precision: i64, scale: i64) -> Result<Type> {
+        if !(1..=1000).contains(&precision) {
+            let message = format!("NUMERIC precision {precision} must be between 1 and 1000");
+            return Err(Error::new(Code::BAD_ARGUMENT, message));
+        }
+        if precision > MAX_PRECISION.into() || !(0..=precision).contains(&scale) {
+            return Err(Error::unsupported(format_args!("numeric({precision},{scale})"))
+                .with_hint("A declared precision is at most 38, and the scale lies between 0 and the precision."));
+        }
+        Ok(Type::Decimal { precision: Some(precision as u8), scale: scale as u16 })
+    }
+
+    /// For an integer type, the decimal that holds all its values. Otherwise itself.
+    pub fn as_numeric(self) -> Type {
+        match self {
+            Type::Int2 => Type::decimal(Some(5), 0),
+            Type::Int4 => Type::decimal(Some(10), 0),
+            Type::Int8 => Type::decimal(Some(19), 0),
+            _ => self,
+        }
+    }
+
+    /// An integer or a numeric.
+    pub fn is_number(self) -> bool {
+        self.is_integer() || self.is_numeric()
+    }
+
+    pub fn is_float(self) -> bool {
+        matches!(self, Type::Float4 | Type::Float8)
+    }
+
+    /// A date or a timestamp.
+    pub fn is_moment(self) -> bool {
+        matches!(self, Type::Date | Type::Timestamp | Type::Timestamptz)
+    }
+
+    /// The places of a decimal; 0 for any other type.
+    pub fn scale(self) -> u16 {
+        if let Type::Decimal { scale, .. } = self { scale } else { 0 }
+    }
+
+    /// PostgreSQL's identifier for the type, and the size of its values, which is -1 if it varies.
+    pub fn oid_and_size(self) -> (u32, i16) {
+        match self {
+            Type::Bool => (16, 1),
+            Type::Int2 => (21, 2),
+            Type::Int4 => (23, 4),
+            Type::Int8 => (20, 8),
+            Type::Decimal { .. } | Type::Numeric => (1700, -1),
+            Type::Text => (25, -1),
+            Type::Date => (1082, 4),
+            Type::Timestamp => (1114, 8),
+            Type::Timestamptz => (1184, 8),
+            Type::Interval => (1186, 16),
+            Type::Float4 => (700, 4),
+            Type::Float8 => (701, 8),
+            Type::Json => (3802, -1),
+        }
+    }
+
+    /// PostgreSQL's name for the type, without precision or scale.
+    pub fn name(self) -> &'static str {
+        match self {
+            Type::Bool => "boolean",
+            Type::Int2 => "smallint",
+            Type::Int4 => "integer",
+            Type::Int8 => "bigint",
+            Type::Decimal { .. } | Type::Numeric => "numeric",
+            Type::Text => "text",
+            Type::Date => "date",
+            Type::Timestamp => "timestamp without time zone",
+            Type::Timestamptz => "timestamp with time zone",
+            Type::Interval => "interval",
+            Type::Float4 => "real",
+            Type::Float8 => "double precision",
+            Type::Json => "jsonb",
+        }
     }
 }
 
 /// PostgreSQL's name for the type.
 impl std::fmt::Display for Type {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{self:?}")
+        match self {
+            Type::Decimal { precision: Some(precision), scale } => write!(f, "numeric({precision},{scale})"),
+            _ => f.write_str(self.name()),
+        }
     }
+}
+
+/// How much has to be said for a cast to happen. Each allows those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    Assignment,
+    Explicit,
 }

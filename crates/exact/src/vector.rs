@@ -28,9 +28,20 @@ pub enum Data {
     },
     /// The digits of a [`Type::Decimal`] that may not fit 64 bits.
     Wide(ScalarBuffer<i128>),
+    /// Values of [`Type::Numeric`].
+    Scaled(std::sync::Arc<Scaled>),
     Text(StringViewArray),
     /// Anything, slowly.
     Values(std::sync::Arc<[Value]>),
+}
+
+/// Numerics that each show their own number of places. Neither part has NULLs.
+#[derive(Debug)]
+pub struct Scaled {
+    /// The values, as a [`Type::Decimal`] with places enough for all.
+    pub fixed: Vector,
+    /// How many places each shows, as integers.
+    pub places: Vector,
 }
 
 impl Vector {
