@@ -1,1 +1,12 @@
-//! Larkspur Mobile's data, queries and scenarios.
+//! Larkspur Mobile, the telephone company of the demo and the benchmarks: its data, queries and scenarios.
+//!
+//! [`Workload`] is what its analysts ask, as SQL text. [`Generator`] is its data, of any size. Nothing in the service
+//! knows about either.
+
+mod generator;
+mod random;
+mod traffic;
+mod workload;
+
+pub use generator::{Generator, Table};
+pub use workload::{Capture, Choices, Parameter, Question, Rerun, Scenario, TableDefinition, Workload};
