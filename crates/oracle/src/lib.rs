@@ -22,11 +22,13 @@ use tempfile::TempDir;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const START_POLL: Duration = Duration::from_millis(20);
-const SUPERUSER: &str = "oracle";
+pub const SUPERUSER: &str = "oracle";
 
 /// Durability is of no use to a throwaway server, and parallel plans only add outcomes.
 const SETTINGS: &str = "
 listen_addresses = ''
+port = 5432
+log_min_messages = fatal
 timezone = 'UTC'
 fsync = off
 synchronous_commit = off
@@ -86,6 +88,11 @@ impl Oracle {
     /// A new connection as the superuser. Temporary tables keep connections out of each other's way.
     pub fn client(&self) -> Result<Client> {
         Ok(postgres::Config::new().host_path(self.folder.path()).user(SUPERUSER).dbname("postgres").connect(NoTls)?)
+    }
+
+    /// The socket that the server listens on, for other clients.
+    pub fn socket(&self) -> PathBuf {
+        self.folder.path().join(".s.PGSQL.5432")
     }
 
     fn wait_until_serving(&self) -> Result<()> {

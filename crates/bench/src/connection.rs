@@ -1,0 +1,242 @@
+//! A blocking client for PostgreSQL's simple query protocol.
+//!
+//! The usual clients hide two things that checks need: the type of each column of a text result, and a way to stop
+//! waiting for a server that has frozen, look around, and then wait some more.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use oracle::Oracle;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::{ErrorFields, Message};
+use postgres_protocol::message::frontend;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use crate::{Answer, Failure, Outcome};
+
+/// A server that says nothing for this long is taken for stuck, unless the caller sets its own patience.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(600);
+const READ_BYTES: usize = 64 << 10;
+const COPY_CHUNK_BYTES: usize = 1 << 20;
+
+/// Who connects, and how.
+#[derive(Clone)]
+pub struct Login {
+    pub user: String,
+    pub database: String,
+    pub password: Option<String>,
+    /// The authority to trust, and the name to expect if it is not the host's.
+    tls: Option<(Arc<ClientConfig>, Option<String>)>,
+}
+
+/// The administrator of a node on loopback.
+impl Default for Login {
+    fn default() -> Self {
+        Login { user: "whatif".into(), database: "whatif".into(), password: None, tls: None }
+    }
+}
+
+impl Login {
+    /// Demands TLS, with a certificate signed by one in the PEM file `authority`.
+    pub fn with_tls(self, authority: &Path, server_name: Option<String>) -> Result<Login> {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(authority)? {
+            roots.add(certificate?)?;
+        }
+        let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Login { tls: Some((Arc::new(config), server_name)), ..self })
+    }
+}
+
+trait Stream: Read + Write + Send {
+    fn set_patience(&self, patience: Duration) -> io::Result<()>;
+}
+
+impl Stream for TcpStream {
+    fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        self.set_read_timeout(Some(patience)).and(self.set_write_timeout(Some(patience)))
+    }
+}
+
+impl Stream for UnixStream {
+    fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        self.set_read_timeout(Some(patience)).and(self.set_write_timeout(Some(patience)))
+    }
+}
+
+impl Stream for StreamOwned<ClientConnection, TcpStream> {
+    fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        self.sock.set_patience(patience)
+    }
+}
+
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    block: Box<[u8]>,
+    received: BytesMut,
+    /// What has arrived of the statement under way.
+    pending: Outcome,
+    /// The notices of the last statement.
+    pub notices: Vec<String>,
+}
+
+impl Connection {
+    /// Connects to `HOST:PORT`, giving each step of signing in `timeout`.
+    pub fn open(address: &str, login: &Login, timeout: Duration) -> Result<Connection> {
+        let socket = address.to_socket_addrs()?.next().with_context(|| format!("{address} has no address"))?;
+        let mut tcp = TcpStream::connect_timeout(&socket, timeout)?;
+        tcp.set_nodelay(true)?;
+        tcp.set_patience(timeout)?;
+        let Some((config, name)) = &login.tls else { return Connection::sign_in(Box::new(tcp), login) };
+
+        let (mut request, mut reply) = (BytesMut::new(), [0]);
+        frontend::ssl_request(&mut request);
+        tcp.write_all(&request)?;
+        tcp.read_exact(&mut reply)?;
+        ensure!(reply == *b"S", "{address} does not offer TLS");
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let name = ServerName::try_from(name.as_deref().unwrap_or(host).to_owned())?;
+        Connection::sign_in(Box::new(StreamOwned::new(ClientConnection::new(config.clone(), name)?, tcp)), login)
+    }
+
+    pub fn to_oracle(oracle: &Oracle) -> Result<Connection> {
+        let login = Login { user: oracle::SUPERUSER.into(), database: "postgres".into(), ..Login::default() };
+        Connection::sign_in(Box::new(UnixStream::connect(oracle.socket())?), &login)
+    }
+
+    /// How long the server may stay silent before [`Connection::receive`] returns and [`Connection::run`] fails.
+    pub fn set_patience(&mut self, patience: Duration) -> Result<()> {
+        Ok(self.stream.set_patience(patience)?)
+    }
+
+    /// Runs statements and returns the last rows or the error. The outer error means that the connection is lost.
+    pub fn run(&mut self, sql: &str) -> Result<Outcome> {
+        self.send(sql)?;
+        self.receive()?.context("the server did not answer in time")
+    }
+
+    /// Runs statements that should succeed.
+    pub fn execute(&mut self, sql: &str) -> Result<Answer> {
+        self.run(sql)?.with_context(|| format!("running {sql:.2000}"))
+    }
+
+    /// Runs `COPY table FROM STDIN` on `csv`.
+    pub fn copy(&mut self, table: &str, csv: &[u8]) -> Result<Outcome> {
+        self.send(&format!("COPY {table} FROM STDIN (FORMAT csv)"))?;
+        for chunk in csv.chunks(COPY_CHUNK_BYTES) {
+            self.write(|out| frontend::CopyData::new(chunk).map(|data| data.write(out)))?;
+        }
+        self.write(|out| {
+            frontend::copy_done(out);
+            Ok(())
+        })?;
+        self.receive()?.context("the server did not answer in time")
+    }
+
+    pub fn send(&mut self, sql: &str) -> Result<()> {
+        self.notices.clear();
+        self.write(|out| frontend::query(sql, out))
+    }
+
+    /// The outcome of what was sent, or `None` if the server has fallen silent: then it may be called again.
+    pub fn receive(&mut self) -> Result<Option<Outcome>> {
+        while let Some(message) = self.read()? {
+            match (message, &mut self.pending) {
+                (Message::RowDescription(body), pending) => {
+                    let (names, type_oids) = body.fields().map(|f| Ok((f.name().to_owned(), f.type_oid()))).unzip()?;
+                    *pending = Ok(Answer { names, type_oids, rows: Vec::new() });
+                }
+                (Message::DataRow(body), Ok(answer)) => {
+                    let text = |range| String::from_utf8_lossy(&body.buffer()[range]).into_owned();
+                    answer.rows.push(body.ranges().map(|range| Ok(range.map(text))).collect()?);
+                }
+                (Message::ErrorResponse(body), pending) => *pending = Err(failure(body.fields())?),
+                (Message::NoticeResponse(body), _) => self.notices.push(failure(body.fields())?.message),
+                (Message::ReadyForQuery(_), pending) => {
+                    return Ok(Some(std::mem::replace(pending, Ok(Answer::default()))));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn sign_in(stream: Box<dyn Stream>, login: &Login) -> Result<Connection> {
+        let mut this = Connection {
+            stream,
+            block: vec![0; READ_BYTES].into(),
+            received: BytesMut::new(),
+            pending: Ok(Answer::default()),
+            notices: Vec::new(),
+        };
+        this.write(|out| frontend::startup_message([("user", &*login.user), ("database", &*login.database)], out))?;
+        let password = login.password.as_deref().unwrap_or_default();
+        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+        loop {
+            match this.read()?.context("the server did not answer in time")? {
+                Message::AuthenticationSasl(_) => {
+                    ensure!(login.password.is_some(), "the server demands a password");
+                    this.write(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out))?;
+                }
+                Message::AuthenticationSaslContinue(body) => {
+                    scram.update(body.data())?;
+                    this.write(|out| frontend::sasl_response(scram.message(), out))?;
+                }
+                Message::AuthenticationSaslFinal(body) => scram.finish(body.data())?,
+                Message::ErrorResponse(body) => bail!(failure(body.fields())?),
+                Message::ReadyForQuery(_) => break,
+                _ => {}
+            }
+        }
+        this.set_patience(DEFAULT_PATIENCE)?;
+        Ok(this)
+    }
+
+    fn write(&mut self, encode: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> Result<()> {
+        let mut message = BytesMut::new();
+        encode(&mut message)?;
+        self.stream.write_all(&message)?;
+        Ok(self.stream.flush()?)
+    }
+
+    fn read(&mut self) -> Result<Option<Message>> {
+        loop {
+            if let Some(message) = Message::parse(&mut self.received)? {
+                return Ok(Some(message));
+            }
+            match self.stream.read(&mut self.block) {
+                Ok(0) => bail!("the server closed the connection"),
+                Ok(bytes) => self.received.extend_from_slice(&self.block[..bytes]),
+                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => return Ok(None),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => bail!(error),
+            }
+        }
+    }
+}
+
+fn failure(mut fields: ErrorFields) -> io::Result<Failure> {
+    let mut failure = Failure::default();
+    while let Some(field) = fields.next()? {
+        let value = String::from_utf8_lossy(field.value_bytes()).into_owned();
+        match field.type_() {
+            b'C' => failure.code = value,
+            b'M' => failure.message = value,
+            b'H' => failure.hint = Some(value),
+            _ => {}
+        }
+    }
+    Ok(failure)
+}

@@ -1,0 +1,187 @@
+//! A lone node or a cluster of real processes in a temporary folder, and the faults that can be done to them.
+//!
+//! It relies only on what the interface spells out: `whatif node`, `whatif cluster up` and `cluster.json`.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use crate::{Connection, Login};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(20);
+/// Below the ports that the kernel gives to outgoing connections, so that none takes a stopped node's port.
+const PORTS: std::ops::Range<u16> = 10_000..20_000;
+/// A node listens for clients, peers and perhaps the catalog's two protocols; this leaves room for more.
+const PORTS_A_NODE: usize = 8;
+const MAX_PORT_DRAWS: usize = 200;
+const LOG_LINES_SHOWN: usize = 30;
+
+#[derive(Deserialize)]
+struct Node {
+    sql: String,
+    data: PathBuf,
+    command: Vec<String>,
+    /// Its process group, while it runs.
+    pid: Option<i32>,
+    #[serde(skip)]
+    child: Option<Child>,
+}
+
+/// Running nodes, which are killed when this is dropped.
+pub struct Service {
+    nodes: Vec<Node>,
+    folder: TempDir,
+}
+
+impl Service {
+    /// Starts `whatif node` if `nodes` is 1, or else `whatif cluster up`, and waits until it serves.
+    pub fn start(binary: impl AsRef<Path>, nodes: usize) -> Result<Service> {
+        let binary = std::path::absolute(binary)?;
+        let mut service = Service { nodes: Vec::new(), folder: tempfile::Builder::new().prefix("whatif-").tempdir()? };
+        let (data, port) = (service.folder().join("data"), free_ports(nodes * PORTS_A_NODE)?);
+        if nodes == 1 {
+            let sql = format!("127.0.0.1:{port}");
+            let command = [&binary.to_string_lossy(), "node", "--data", &data.to_string_lossy(), "--sql", &sql];
+            let command = command.map(str::to_owned).to_vec();
+            service.nodes.push(Node { sql, data, command, pid: None, child: None });
+            service.restart(0)?;
+        } else {
+            let mut up = service.logged(Command::new(&binary))?;
+            up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--port", &port.to_string(), "--data"]).arg(&data);
+            ensure!(up.status()?.success(), "`whatif cluster up` failed:\n{}", service.log_tail());
+            let mut description: serde_json::Value = serde_json::from_slice(&fs::read(data.join("cluster.json"))?)?;
+            service.nodes = serde_json::from_value(description["nodes"].take())?;
+        }
+        service.connect(0)?;
+        Ok(service)
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Each node's `HOST:PORT` for clients.
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.sql.clone()).collect()
+    }
+
+    /// The folder that holds everything, and is removed at the end.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn data(&self, node: usize) -> &Path {
+        &self.nodes[node].data
+    }
+
+    /// Connects as the administrator, waiting for a node that is still starting.
+    pub fn connect(&self, node: usize) -> Result<Connection> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            match Connection::open(&self.nodes[node].sql, &Login::default(), CONNECT_TIMEOUT) {
+                Ok(connection) => return Ok(connection),
+                Err(error) if Instant::now() > deadline => bail!("node {node}: {error:#}\n{}", self.log_tail()),
+                Err(_) => std::thread::sleep(POLL),
+            }
+        }
+    }
+
+    /// `kill -9` of the node and all that it runs. Its disk stays.
+    pub fn kill(&mut self, node: usize) -> Result<()> {
+        self.signal(node, Signal::SIGKILL)?;
+        let node = &mut self.nodes[node];
+        if let Some(mut child) = node.child.take() {
+            child.wait()?;
+        }
+        // Not every process is our child, so the sign that they are gone is that the port is free again.
+        let deadline = Instant::now() + START_TIMEOUT;
+        while node.pid.is_some() && TcpListener::bind(&node.sql).is_err() {
+            ensure!(Instant::now() < deadline, "{} is still taken after a kill", node.sql);
+            std::thread::sleep(POLL);
+        }
+        node.pid = None;
+        Ok(())
+    }
+
+    pub fn pause(&self, node: usize) -> Result<()> {
+        self.signal(node, Signal::SIGSTOP)
+    }
+
+    pub fn resume(&self, node: usize) -> Result<()> {
+        self.signal(node, Signal::SIGCONT)
+    }
+
+    /// Kills the node and removes its disk.
+    pub fn wipe(&mut self, node: usize) -> Result<()> {
+        self.kill(node)?;
+        Ok(fs::remove_dir_all(self.data(node))?)
+    }
+
+    /// Kills the node if it runs, and starts it again. It does not wait: [`Service::connect`] does.
+    pub fn restart(&mut self, node: usize) -> Result<()> {
+        self.restart_with(node, &[])
+    }
+
+    /// [`Service::restart`] with more environment variables, such as `FAILPOINTS`.
+    pub fn restart_with(&mut self, node: usize, environment: &[(&str, &str)]) -> Result<()> {
+        self.kill(node)?;
+        let (program, arguments) = self.nodes[node].command.split_first().context("a node has an empty command")?;
+        let mut command = self.logged(Command::new(program))?;
+        let child = command.args(arguments).envs(environment.iter().copied()).process_group(0).spawn();
+        let child = child.with_context(|| format!("starting {program}"))?;
+        self.nodes[node].pid = Some(child.id().try_into()?);
+        self.nodes[node].child = Some(child);
+        Ok(())
+    }
+
+    /// The last lines that the processes started from here have printed.
+    pub fn log_tail(&self) -> String {
+        let log = fs::read_to_string(self.folder().join("log")).unwrap_or_else(|error| error.to_string());
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
+    }
+
+    fn logged(&self, mut command: Command) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(self.folder().join("log"))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        match self.nodes[node].pid.map(|pid| killpg(Pid::from_raw(pid), signal)) {
+            None | Some(Ok(()) | Err(Errno::ESRCH)) => Ok(()),
+            Some(Err(error)) => Err(error.into()),
+        }
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        for node in 0..self.nodes.len() {
+            if let Err(error) = self.kill(node) {
+                eprintln!("node {node} may still be running: {error:#}");
+            }
+        }
+    }
+}
+
+/// The first of `count` ports in a row that are free now.
+fn free_ports(count: usize) -> Result<u16> {
+    let count = u16::try_from(count)?;
+    std::iter::repeat_with(|| rand::random_range(PORTS.start..PORTS.end - count))
+        .take(MAX_PORT_DRAWS)
+        .find(|&first| (first..first + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()))
+        .with_context(|| format!("found no {count} free ports in a row"))
+}
