@@ -21,7 +21,10 @@ pub enum Plan {
     /// The left's columns, then the right's or the mark. Executors build on the right side and stream the left.
     Join { kind: JoinKind, left: Box<Plan>, right: Box<Plan>, on: Vec<Expr> },
     /// The keys, then the aggregates. Keys group by identity, NULLs together. Without keys there is always one row.
-    Aggregate { input: Box<Plan>, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)> },
+    ///
+    /// The rows of an `additive` one are terms, which the operators above only add up. It may therefore give a group
+    /// in several parts, such as one for each shard. It always has keys.
+    Aggregate { input: Box<Plan>, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>, additive: bool },
     /// `UNION ALL`. The inputs' columns match these by position, and have the same types.
     Union { inputs: Vec<Plan>, columns: Vec<Column> },
     /// The order survives `Extend`, `Keep` and `Limit` only.
@@ -97,7 +100,7 @@ impl Plan {
     }
 
     pub fn aggregate(self, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>) -> Plan {
-        Plan::Aggregate { input: Box::new(self), keys, aggregates }
+        Plan::Aggregate { input: Box::new(self), keys, aggregates, additive: false }
     }
 
     /// The columns of its rows, in order.
