@@ -5,7 +5,14 @@ use std::collections::BTreeMap;
 use exact::{Expr, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::Table;
+use crate::{Query, Table};
+
+/// `CREATE CAPTURE`, checked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    pub query: Query,
+    pub declaration: Declaration,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Declaration {

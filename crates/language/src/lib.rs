@@ -1,11 +1,25 @@
 //! Our statements, parsed and checked.
+//!
+//! [`parse`] turns text into [`Statement`]s without knowing any table. The caller fetches the relations that a
+//! statement [mentions](Statement::relations), and a [`Binder`] then resolves names and types by PostgreSQL's rules.
 
+mod bind;
 mod declaration;
+mod limits;
+mod parse;
 mod query;
 mod scenario;
+mod statement;
+mod syntax;
 mod table;
 
-pub use declaration::{Action, Class, Declaration, Domain, Parameter};
+pub use bind::{Argument, Binder, Relations};
+pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
+pub use parse::parse;
 pub use query::{Field, Query};
 pub use scenario::{Change, Edit, Scenario};
+pub use statement::{
+    Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateTable, Format, Layout, Statement, Transaction,
+};
+pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote};
 pub use table::{Table, TableColumn};

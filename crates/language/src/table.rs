@@ -1,7 +1,9 @@
 //! What `CREATE TABLE` declares.
 
-use exact::{Column, Type, Value};
+use exact::{Code, Column, Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
+
+use crate::{Field, Name};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -24,4 +26,44 @@ impl Table {
     pub fn column(&self, position: usize) -> Column {
         Column { id: position as u32, ty: self.columns[position].ty }
     }
+
+    /// A capture or a view, as a relation to select from.
+    pub fn of_fields(name: &str, fields: &[Field]) -> Table {
+        let columns = fields.iter().map(|field| TableColumn::new(field.name.clone(), field.ty)).collect();
+        Table { name: name.to_owned(), columns }
+    }
+
+    /// The positions of the columns in a statement's list. An empty list stands for all.
+    pub fn positions(&self, names: &[Name]) -> Result<Vec<usize>> {
+        if names.is_empty() {
+            return Ok((0..self.columns.len()).collect());
+        }
+        let mut positions = Vec::new();
+        for name in names {
+            let position = self.position(name)?;
+            if positions.contains(&position) {
+                return Err(repeated_column(name));
+            }
+            positions.push(position);
+        }
+        Ok(positions)
+    }
+
+    pub(crate) fn position(&self, name: &Name) -> Result<usize> {
+        self.columns.iter().position(|column| column.name == name.text).ok_or_else(|| {
+            let message = format!("column \"{}\" of relation \"{}\" does not exist", name.text, self.name);
+            Error::new(Code::UNKNOWN_COLUMN, message).at(name.position)
+        })
+    }
+}
+
+impl TableColumn {
+    /// A column without a length, a constraint or a default.
+    pub fn new(name: String, ty: Type) -> TableColumn {
+        TableColumn { name, ty, max_chars: None, not_null: false, default: Value::Null }
+    }
+}
+
+pub(crate) fn repeated_column(name: &Name) -> Error {
+    Error::new(Code::DUPLICATE_COLUMN, format!("column \"{}\" specified more than once", name.text)).at(name.position)
 }

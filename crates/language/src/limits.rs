@@ -1,0 +1,23 @@
+//! Bounds on what a statement may hold, so that none overflows a stack or takes for ever to check.
+
+use exact::{Code, Error};
+
+/// Parentheses inside one another.
+pub const MAX_NESTING: usize = 64;
+/// Calls inside one another in the parser.
+pub const MAX_PARSER_DEPTH: usize = 256;
+/// Tokens on one path through a statement, where commas part the paths. The syntax tree is no deeper.
+pub const MAX_CHAIN_TOKENS: usize = 8_000;
+/// The parser tries one reading after another, and gives up after this many tries for each token.
+pub const MAX_TRIES_PER_TOKEN: usize = 64;
+/// `UNION`, `INTERSECT` and `EXCEPT` in one statement.
+pub const MAX_SET_OPERATORS: usize = 128;
+/// Columns of a table or a result. The same as PostgreSQL's.
+pub const MAX_COLUMNS: usize = 1_600;
+/// The highest `$n`, which the protocol counts in 16 bits.
+pub const MAX_PLACEHOLDERS: usize = 65_535;
+
+pub fn too_complex(what: &str, limit: usize) -> Error {
+    Error::new(Code::new(b"54001"), format!("the statement is too complex: it has more than {limit} {what}"))
+        .with_hint("Write it more simply, or as several statements.")
+}

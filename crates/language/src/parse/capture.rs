@@ -1,0 +1,106 @@
+//! `CREATE CAPTURE … ALLOW (…)`.
+
+use std::sync::Arc;
+
+use exact::{Error, Result};
+use sqlparser::ast;
+use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
+
+use super::Reader;
+use super::tokens::ALLOW;
+use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
+use crate::{CreateCapture, Name};
+
+impl Reader<'_> {
+    pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<CreateCapture> {
+        let name = self.new_relation()?;
+        self.expect_word("as")?;
+        let position = self.position();
+        let select = self.select()?;
+        let query_text = self.text_since(position).to_owned();
+        let mut allow = Allow::default();
+        if self.take(ALLOW) {
+            self.lines(|reader| reader.allow_line(&mut allow))?;
+        } else if !self.at_end() {
+            return Err(self.unexpected("ALLOW (…)"));
+        }
+        Ok(CreateCapture { name, explain, or_replace, query_text, select, allow: Arc::new(allow) })
+    }
+
+    fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {
+        if self.words(&["why", "not"]) {
+            let pinned = if self.word("except") { self.lines(Self::expr)? } else { Vec::new() };
+            allow.why_not.get_or_insert_default().extend(pinned);
+        } else if self.word("set") {
+            allow.parameters.push(self.parameter_line()?);
+        } else {
+            allow.classes.push(self.class_line()?);
+        }
+        Ok(())
+    }
+
+    fn class_line(&mut self) -> Result<ClassLine> {
+        let position = self.position();
+        let (table, action) = if self.word("update") {
+            let table = self.relation()?;
+            self.expect_word("set")?;
+            (table, ActionLine::Update(self.list(|reader| Ok((reader.name()?, reader.domain()?)))?))
+        } else if self.words(&["delete", "from"]) {
+            (self.relation()?, ActionLine::Delete)
+        } else if self.words(&["insert", "into"]) {
+            (self.relation()?, ActionLine::Insert)
+        } else {
+            return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO, SET or WHY NOT"));
+        };
+        let by = self.word("by").then(|| self.by_columns()).transpose()?;
+        let scope_position = self.position();
+        let scope = self.condition()?;
+        if scope.is_some() && matches!(action, ActionLine::Insert) {
+            let hint = "A scope limits which captured rows may change, and an INSERT changes none.";
+            return Err(Error::unsupported("WHERE in an INSERT class").with_hint(hint).at(scope_position));
+        }
+        Ok(ClassLine { text: self.text_since(position).to_owned(), table, action, by, scope })
+    }
+
+    fn by_columns(&mut self) -> Result<Vec<Name>> {
+        if self.parser.consume_tokens(&[Token::LParen, Token::RParen]) { Ok(vec![]) } else { self.enclosed(Self::name) }
+    }
+
+    fn parameter_line(&mut self) -> Result<ParameterLine> {
+        let name = self.parameter()?;
+        let ty = self.read(Parser::parse_data_type)?;
+        self.expect_word("default")?;
+        Ok(ParameterLine { name, ty, default: self.literal()?, domain: self.domain()? })
+    }
+
+    /// `$name`
+    pub(super) fn parameter(&mut self) -> Result<Name> {
+        match self.peek() {
+            Token::Placeholder(name) if name[1..].starts_with(|c: char| !c.is_ascii_digit()) => {
+                let name = Name { text: name[1..].to_ascii_lowercase(), position: self.position() };
+                self.parser.advance_token();
+                Ok(name)
+            }
+            _ => Err(self.unexpected("a parameter, such as $name")),
+        }
+    }
+
+    fn domain(&mut self) -> Result<DomainLine> {
+        if self.word("in") {
+            self.enclosed(Self::expr).map(DomainLine::List)
+        } else if self.word("between") {
+            let low = self.literal()?;
+            self.expect_word("and")?;
+            Ok(DomainLine::Between(Box::new(low), Box::new(self.literal()?)))
+        } else {
+            Ok(DomainLine::Any)
+        }
+    }
+
+    /// An expression that stops before `IN`, `BETWEEN`, `NOT NULL` and `AND`.
+    pub(super) fn literal(&mut self) -> Result<ast::Expr> {
+        self.read(|parser| parser.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Between)))
+    }
+}

@@ -1,0 +1,94 @@
+//! PostgreSQL's dialect, with a bound on the parser's work, short cuts for constants, and two corrections.
+
+use std::any::TypeId;
+use std::cell::Cell;
+
+use sqlparser::ast::Expr;
+use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+use crate::limits::MAX_TRIES_PER_TOKEN;
+
+const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
+
+#[derive(Debug)]
+pub struct Ours {
+    tries_left: Cell<usize>,
+}
+
+impl Ours {
+    pub fn for_tokens(count: usize) -> Ours {
+        Ours { tries_left: Cell::new(count * MAX_TRIES_PER_TOKEN) }
+    }
+}
+
+macro_rules! as_postgres {
+    ($($name:ident($($argument:ident: $ty:ty),*) -> $result:ty;)*) => {
+        $(fn $name(&self, $($argument: $ty),*) -> $result { POSTGRES.$name($($argument),*) })*
+    };
+}
+
+impl Dialect for Ours {
+    as_postgres! {
+        dialect() -> TypeId;
+        is_delimited_identifier_start(ch: char) -> bool;
+        is_identifier_start(ch: char) -> bool;
+        is_identifier_part(ch: char) -> bool;
+        is_reserved_for_identifier(keyword: Keyword) -> bool;
+        get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
+        prec_value(precedence: Precedence) -> u8;
+        allow_extract_custom() -> bool;
+        allow_extract_single_quotes() -> bool;
+        supports_array_typedef_with_brackets() -> bool;
+        supports_comma_separated_trim() -> bool;
+        supports_empty_projections() -> bool;
+        supports_filter_during_aggregation() -> bool;
+        supports_group_by_expr() -> bool;
+        supports_interval_options() -> bool;
+        supports_nested_comments() -> bool;
+        supports_notnull_operator() -> bool;
+        supports_string_escape_constant() -> bool;
+        supports_unicode_string_literal() -> bool;
+    }
+
+    /// The general parser first tries to read every operand as a type's name, and composes an error each time.
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        let Some(left) = self.tries_left.get().checked_sub(1) else {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        };
+        self.tries_left.set(left);
+        match parser.peek_tokens_ref().map(|next| &next.token) {
+            [Token::Number(..) | Token::SingleQuotedString(_), _] => Some(parser.parse_value().map(Expr::Value)),
+            [Token::Word(word), next] if word.keyword == Keyword::NoKeyword => match next {
+                Token::LParen | Token::Period | Token::SingleQuotedString(_) => None,
+                _ => Some(parser.parse_identifier().map(Expr::Identifier)),
+            },
+            // A sign binds tighter than any operator but a cast.
+            [Token::Minus, _] => {
+                parser.advance_token();
+                let operand = parser.parse_subexpr(POSTGRES.prec_value(Precedence::AtTz));
+                Some(operand.map(|expr| Expr::UnaryOp { op: sqlparser::ast::UnaryOperator::Minus, expr: expr.into() }))
+            }
+            _ => None,
+        }
+    }
+
+    /// The general parser lets the right side of `IS DISTINCT FROM` swallow a following `AND` or `OR`.
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
+        use Keyword::{DISTINCT, FROM, IS, NOT};
+        let make = if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
+            Expr::IsDistinctFrom
+        } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
+            Expr::IsNotDistinctFrom
+        } else {
+            return None;
+        };
+        // The left side has to be copied, which takes stack in proportion to its depth.
+        if !super::is_shallow(left) {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        Some(parser.parse_subexpr(precedence).map(|right| make(Box::new(left.clone()), Box::new(right))))
+    }
+}

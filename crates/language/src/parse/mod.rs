@@ -1,0 +1,336 @@
+//! From text to statements. `sqlparser` reads queries, expressions and types; we drive it through the rest.
+
+mod capture;
+mod dialect;
+mod session;
+mod table;
+mod tokens;
+mod what_if;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use sqlparser::ast::{self, Visit, Visitor};
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+use self::dialect::Ours;
+use self::tokens::{is_word, tokenize};
+use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
+use crate::syntax::start;
+use crate::{Command, Condition, Name, Select, Statement, WhatIf};
+
+/// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let tokens = tokenize(text)?;
+    let dialect = Ours::for_tokens(tokens.len());
+    let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
+    let mut reader = Reader { text, ascii: text.is_ascii(), parser };
+    let mut statements = Vec::new();
+    loop {
+        while reader.take(Token::SemiColon) {}
+        if *reader.peek() == Token::EOF {
+            return Ok(statements);
+        }
+        let (first, position) = (reader.parser.index(), reader.position());
+        let command = reader.command()?;
+        if !reader.at_end() {
+            return Err(reader.unexpected("the end of the statement"));
+        }
+        let (text, placeholders) = (reader.text_since(position).to_owned(), reader.placeholders_since(first)?);
+        statements.push(Statement { text, placeholders, command });
+    }
+}
+
+struct Reader<'a> {
+    text: &'a str,
+    ascii: bool,
+    parser: Parser<'a>,
+}
+
+impl<'a> Reader<'a> {
+    fn command(&mut self) -> Result<Command> {
+        let position = self.position();
+        let explain = self.word("explain");
+        if self.word("create") {
+            let or_replace = self.words(&["or", "replace"]);
+            if self.word("capture") {
+                return self.create_capture(explain, or_replace).map(Command::CreateCapture);
+            } else if !explain && !or_replace && self.word("table") {
+                return self.create_table().map(Command::CreateTable);
+            }
+            return Err(self.unsupported_since(position).with_hint("Tables and captures can be created."));
+        }
+        let what_if = self.what_if()?;
+        if self.at_query() {
+            return Ok(Command::Select { explain, what_if, select: self.select()? });
+        } else if explain {
+            return Err(self.unexpected("SELECT, WHAT IF or CREATE CAPTURE"));
+        } else if self.words(&["why", "not"]) {
+            return self.why_not(what_if);
+        } else if what_if.is_some() {
+            return Err(self.unexpected("SELECT or WHY NOT"));
+        }
+
+        if self.word("drop") {
+            self.drop(position)
+        } else if self.word("copy") {
+            self.copy()
+        } else if self.words(&["insert", "into"]) {
+            self.insert().map(Command::Insert)
+        } else if self.words(&["show", "polynomial"]) {
+            self.show_polynomial()
+        } else if self.at_word("update") || self.at_word("delete") {
+            Err(self.change_outside_what_if())
+        } else if let Some(command) = self.session_command()? {
+            Ok(command)
+        } else if UNSUPPORTED_VERBS.split(' ').any(|verb| self.at_word(verb)) {
+            Err(self.unsupported_since(position))
+        } else {
+            Err(self.unexpected("a statement"))
+        }
+    }
+
+    fn drop(&mut self, position: u32) -> Result<Command> {
+        let tables = self.word("table");
+        if !tables && !self.word("capture") {
+            return Err(self.unsupported_since(position).with_hint("Tables and captures can be dropped."));
+        }
+        let if_exists = self.words(&["if", "exists"]);
+        let names = self.list(Self::relation)?;
+        // Nothing depends on a table or a capture, so both mean the same.
+        self.one_of(&["cascade", "restrict"]);
+        Ok(if tables { Command::DropTables { names, if_exists } } else { Command::DropCaptures { names, if_exists } })
+    }
+
+    fn why_not(&mut self, what_if: Option<WhatIf>) -> Result<Command> {
+        let capture = self.relation()?;
+        self.expect_word("where")?;
+        Ok(Command::WhyNot { what_if, capture, condition: Condition(Arc::new(self.expr()?)) })
+    }
+
+    fn show_polynomial(&mut self) -> Result<Command> {
+        let capture = self.relation()?;
+        let condition = self.condition()?.map(|condition| Condition(Arc::new(condition)));
+        let limit = if self.word("limit") { Some(self.read(Parser::parse_literal_uint)?) } else { None };
+        Ok(Command::ShowPolynomial { capture, condition, limit })
+    }
+
+    fn at_query(&self) -> bool {
+        *self.peek() == Token::LParen || ["select", "with", "values", "table"].iter().any(|word| self.at_word(word))
+    }
+
+    fn select(&mut self) -> Result<Select> {
+        if self.word("table") {
+            return Ok(table::select_from(&self.read(|parser| parser.parse_object_name(false))?, &[]));
+        }
+        Ok(Select(self.read(Parser::parse_query)?.into()))
+    }
+
+    fn expr(&mut self) -> Result<ast::Expr> {
+        self.read(Parser::parse_expr)
+    }
+
+    fn condition(&mut self) -> Result<Option<ast::Expr>> {
+        self.word("where").then(|| self.expr()).transpose()
+    }
+
+    fn name(&mut self) -> Result<Name> {
+        if !matches!(self.peek(), Token::Word(_)) {
+            return Err(self.unexpected("a name"));
+        }
+        self.read(Parser::parse_identifier).map(|ident| Name { text: ident.value, position: start(ident.span) })
+    }
+
+    fn relation(&mut self) -> Result<Name> {
+        if !matches!(self.peek(), Token::Word(_)) {
+            return Err(self.unexpected("a name"));
+        }
+        self.read(|parser| parser.parse_object_name(false)).map(|name| Name::of_relation(&name))
+    }
+
+    fn string(&mut self) -> Result<String> {
+        let (Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)) = self.peek().clone() else {
+            return Err(self.unexpected("a string in single quotes"));
+        };
+        self.parser.advance_token();
+        Ok(text)
+    }
+
+    /// Items parted by commas.
+    fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.take(Token::Comma) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// `(item, …)`
+    fn enclosed<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        self.expect(Token::LParen)?;
+        let items = self.list(item)?;
+        self.expect(Token::RParen)?;
+        Ok(items)
+    }
+
+    /// `(line; …)`, where lines may be empty.
+    fn lines<T>(&mut self, mut line: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        self.expect(Token::LParen)?;
+        let mut lines = Vec::new();
+        loop {
+            while self.take(Token::SemiColon) {}
+            if self.take(Token::RParen) {
+                return Ok(lines);
+            }
+            lines.push(line(self)?);
+            if !matches!(self.peek(), Token::SemiColon | Token::RParen) {
+                return Err(self.unexpected("; or )"));
+            }
+        }
+    }
+
+    fn peek(&self) -> &Token {
+        &self.parser.peek_token_ref().token
+    }
+
+    fn at_end(&self) -> bool {
+        matches!(self.peek(), Token::SemiColon | Token::EOF)
+    }
+
+    fn at_word(&self, word: &str) -> bool {
+        is_word(self.peek(), word)
+    }
+
+    fn take(&mut self, token: Token) -> bool {
+        self.parser.consume_token(&token)
+    }
+
+    fn expect(&mut self, token: Token) -> Result<()> {
+        if self.parser.consume_token(&token) { Ok(()) } else { Err(self.unexpected(&token.to_string())) }
+    }
+
+    fn word(&mut self, word: &str) -> bool {
+        self.words(&[word])
+    }
+
+    /// Takes all of the words, or none.
+    fn words(&mut self, words: &[&str]) -> bool {
+        let found = words.iter().enumerate().all(|(n, word)| is_word(&self.parser.peek_nth_token_ref(n).token, word));
+        if found {
+            words.iter().for_each(|_| self.parser.advance_token());
+        }
+        found
+    }
+
+    fn one_of<'w>(&mut self, words: &[&'w str]) -> Option<&'w str> {
+        words.iter().copied().find(|word| self.word(word))
+    }
+
+    fn expect_word(&mut self, word: &str) -> Result<()> {
+        if self.word(word) { Ok(()) } else { Err(self.unexpected(&word.to_uppercase())) }
+    }
+
+    /// Where the next token starts.
+    fn position(&self) -> u32 {
+        match self.peek() {
+            Token::EOF => self.text.chars().count() as u32 + 1,
+            _ => start(self.parser.peek_token_ref().span),
+        }
+    }
+
+    fn slice(&self, from: u32, to: u32) -> &'a str {
+        let byte = |position: u32| match self.ascii {
+            true => self.text.len().min(position as usize - 1),
+            false => self.text.char_indices().nth(position as usize - 1).map_or(self.text.len(), |(byte, _)| byte),
+        };
+        &self.text[byte(from)..byte(to.max(from))]
+    }
+
+    /// From `position` to the end of the last token taken.
+    fn text_since(&self, position: u32) -> &'a str {
+        self.slice(position, self.parser.get_current_token().span.end.column as u32)
+    }
+
+    fn placeholders_since(&self, first: usize) -> Result<usize> {
+        let mut highest = 0;
+        for token in (first..self.parser.index()).map(|at| self.parser.token_at(at)) {
+            if let Token::Placeholder(name) = &token.token
+                && let Ok(number) = name[1..].parse::<usize>()
+            {
+                if !(1..=MAX_PLACEHOLDERS).contains(&number) {
+                    let message = format!("there is no parameter {name}");
+                    return Err(Error::new(Code::UNKNOWN_PARAMETER, message).at(start(token.span)));
+                }
+                highest = highest.max(number);
+            }
+        }
+        Ok(highest)
+    }
+
+    /// Lets `sqlparser` read something.
+    fn read<T>(&mut self, part: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
+        let (first, position) = (self.parser.index(), self.position());
+        part(&mut self.parser).map_err(|error| {
+            let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
+                return too_complex("levels of nesting", MAX_PARSER_DEPTH).at(position);
+            };
+            // The place is only to be had from the message, and the end of the input has none.
+            let column = message.rsplit_once("Column: ").and_then(|(_, column)| column.parse::<u32>().ok());
+            let at = (first..).find(|at| {
+                let token = self.parser.token_at(*at);
+                token.token == Token::EOF || Some(start(token.span)) == column
+            });
+            let expected = message.strip_prefix("Expected: ").and_then(|rest| rest.rsplit_once(", found"));
+            self.syntax_error(at.unwrap_or(first), expected.map(|(expected, _)| expected))
+        })
+    }
+
+    fn unexpected(&self, expected: &str) -> Error {
+        self.syntax_error(self.parser.index(), Some(expected))
+    }
+
+    fn syntax_error(&self, token_index: usize, expected: Option<&str>) -> Error {
+        let token = self.parser.token_at(token_index);
+        let error = if token.token == Token::EOF {
+            Error::new(Code::SYNTAX, "syntax error at end of input").at(self.text.chars().count() as u32 + 1)
+        } else {
+            let near = self.slice(start(token.span), token.span.end.column as u32);
+            Error::new(Code::SYNTAX, format!("syntax error at or near \"{near}\"")).at(start(token.span))
+        };
+        Error { hint: expected.map(|expected| format!("Expected {expected}.")), ..error }
+    }
+
+    /// Refuses the words from `position` up to and including the next.
+    fn unsupported_since(&mut self, position: u32) -> Error {
+        if self.at_end() {
+            return self.unexpected("more");
+        }
+        self.parser.advance_token();
+        Error::unsupported(self.text_since(position).to_uppercase()).at(position)
+    }
+}
+
+/// PostgreSQL's other statements.
+const UNSUPPORTED_VERBS: &str = "alter analyze call checkpoint close cluster comment declare do execute fetch grant \
+    import listen load lock merge move notify prepare reassign refresh reindex revoke truncate unlisten vacuum";
+
+/// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
+pub(crate) fn is_shallow(tree: &impl Visit) -> bool {
+    struct Depth(usize);
+    impl Visitor for Depth {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+            self.0 += 1;
+            if self.0 > MAX_PARSER_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+
+        fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+            self.0 -= 1;
+            ControlFlow::Continue(())
+        }
+    }
+    tree.visit(&mut Depth(0)).is_continue()
+}

@@ -1,0 +1,112 @@
+//! The statements about the connection that drivers send.
+
+use exact::Result;
+use sqlparser::tokenizer::Token;
+
+use super::Reader;
+use crate::{Command, Transaction};
+
+impl Reader<'_> {
+    pub(super) fn session_command(&mut self) -> Result<Option<Command>> {
+        if let Some(transaction) = self.transaction()? {
+            return Ok(Some(Command::Transaction(transaction)));
+        }
+        Ok(Some(if self.word("set") {
+            self.set()?
+        } else if self.word("show") {
+            Command::Show(self.all_or(Self::setting)?)
+        } else if self.word("reset") {
+            Command::Reset(self.all_or(Self::setting)?)
+        } else if self.word("deallocate") {
+            self.word("prepare");
+            Command::Deallocate(self.all_or(|reader| Ok(reader.name()?.text))?)
+        } else if self.word("discard") {
+            let what = self.one_of(&["all", "plans", "sequences", "temp", "temporary"]);
+            Command::Discard { all: what.ok_or_else(|| self.unexpected("ALL"))? == "all" }
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    fn transaction(&mut self) -> Result<Option<Transaction>> {
+        let Some(verb) = self.one_of(&["begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"])
+        else {
+            return Ok(None);
+        };
+        self.one_of(&["transaction", "work"]);
+        Ok(Some(match verb {
+            "begin" | "start" => {
+                self.transaction_modes();
+                Transaction::Begin
+            }
+            "commit" | "end" => Transaction::Commit,
+            "savepoint" => Transaction::Savepoint(self.name()?.text),
+            "release" => Transaction::Release(self.savepoint()?),
+            _ if self.word("to") => Transaction::RollbackTo(self.savepoint()?),
+            _ => Transaction::Rollback,
+        }))
+    }
+
+    fn savepoint(&mut self) -> Result<String> {
+        self.word("savepoint");
+        Ok(self.name()?.text)
+    }
+
+    fn transaction_modes(&mut self) {
+        const WORDS: &str =
+            "isolation level serializable repeatable read committed uncommitted write only not deferrable";
+        while self.take(Token::Comma) || WORDS.split(' ').any(|word| self.word(word)) {}
+    }
+
+    fn set(&mut self) -> Result<Command> {
+        if self.word("transaction") || self.words(&["session", "characteristics", "as", "transaction"]) {
+            self.transaction_modes();
+            return Ok(Command::SetTransaction);
+        }
+        let local = self.one_of(&["local", "session"]) == Some("local");
+        if matches!(self.peek(), Token::Placeholder(_)) {
+            let hint = "A capture's parameter is set in a scenario: WHAT IF (SET $name = …) SELECT * FROM <capture>";
+            return Err(self.unexpected("a setting").with_hint(hint));
+        }
+        let worded = ["time", "names", "schema"].iter().any(|word| self.at_word(word));
+        let name = self.setting()?;
+        if !self.take(Token::Eq) && !self.word("to") && !worded {
+            return Err(self.unexpected("= or TO"));
+        }
+        let value = match self.one_of(&["default", "local"]) {
+            Some(_) => None,
+            None => Some(self.list(Self::setting_value)?.join(", ")),
+        };
+        Ok(Command::Set { name, value, local })
+    }
+
+    fn setting(&mut self) -> Result<String> {
+        const WORDED: [(&[&str], &str); 5] = [
+            (&["time", "zone"], "timezone"),
+            (&["transaction", "isolation", "level"], "transaction_isolation"),
+            (&["session", "authorization"], "session_authorization"),
+            (&["names"], "client_encoding"),
+            (&["schema"], "search_path"),
+        ];
+        match WORDED.iter().find(|(words, _)| self.words(words)) {
+            Some((_, name)) => Ok((*name).to_owned()),
+            None => Ok(self.relation()?.text.to_lowercase()),
+        }
+    }
+
+    fn setting_value(&mut self) -> Result<String> {
+        let sign = if self.take(Token::Minus) { "-" } else { "" };
+        match self.peek().clone() {
+            Token::Number(digits, _) => {
+                self.parser.advance_token();
+                Ok(format!("{sign}{digits}"))
+            }
+            Token::Word(_) => Ok(self.name()?.text),
+            _ => self.string(),
+        }
+    }
+
+    fn all_or(&mut self, name: impl FnOnce(&mut Self) -> Result<String>) -> Result<Option<String>> {
+        if self.word("all") { Ok(None) } else { name(self).map(Some) }
+    }
+}

@@ -1,0 +1,99 @@
+//! From text to tokens that are easier to parse: no white space, names in lower case, and positions for columns.
+
+use exact::{Code, Error, Result};
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+use super::dialect::Ours;
+use crate::limits::{MAX_CHAIN_TOKENS, MAX_NESTING, MAX_SET_OPERATORS, too_complex};
+use crate::syntax::start;
+
+/// Stands for the word `ALLOW` in `CREATE CAPTURE`, so that the query before it cannot take it for an alias.
+pub const ALLOW: Token = Token::Char('A');
+
+pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let mut line_starts = vec![0];
+    if text.contains('\n') {
+        line_starts.extend(text.chars().zip(1..).filter(|(c, _)| *c == '\n').map(|(_, after)| after));
+    }
+    let flatten = |at: Location| Location::new(1, line_starts[at.line.max(1) as usize - 1] + at.column);
+
+    let mut tokens = Vec::with_capacity(text.len() / 3);
+    Tokenizer::new(&Ours::for_tokens(0), text).tokenize_with_location_into_buf(&mut tokens).map_err(|error| {
+        Error::new(Code::SYNTAX, format!("syntax error: {}", error.message.to_lowercase()))
+            .at(flatten(error.location).column as u32)
+    })?;
+    tokens.retain_mut(|token| {
+        (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
+        match &mut token.token {
+            Token::Whitespace(_) => return false,
+            Token::Word(word) if word.quote_style.is_none() => word.value.make_ascii_lowercase(),
+            _ => {}
+        }
+        true
+    });
+    mark_allow(&mut tokens);
+    check_depth(&tokens)?;
+    Ok(tokens)
+}
+
+pub fn is_word(token: &Token, expected: &str) -> bool {
+    matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value == expected)
+}
+
+fn mark_allow(tokens: &mut [TokenWithSpan]) {
+    let mut in_capture = false;
+    for at in 1..tokens.len() {
+        let (before, token) = (&tokens[at - 1].token, &tokens[at].token);
+        if is_word(token, "capture") && (is_word(before, "create") || is_word(before, "replace")) {
+            in_capture = true;
+        } else if in_capture && is_word(before, "allow") && *token == Token::LParen {
+            tokens[at - 1].token = ALLOW;
+            in_capture = false;
+        } else if *token == Token::SemiColon {
+            in_capture = false;
+        }
+    }
+}
+
+/// The parser builds `1 + 1 + … + 1` in a loop, so its own limit does not bound the depth of the tree.
+fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
+    #[derive(Default)]
+    struct Level {
+        /// The tokens since the last comma.
+        run: usize,
+        /// The longest chain inside any parentheses of this run.
+        inside: usize,
+        longest: usize,
+    }
+    let (mut level, mut around, mut set_operators) = (Level::default(), Vec::new(), 0);
+    for token in tokens {
+        match &token.token {
+            Token::LParen | Token::LBracket => around.push(std::mem::take(&mut level)),
+            Token::RParen | Token::RBracket => {
+                let longest = level.longest;
+                level = around.pop().unwrap_or_default();
+                (level.run, level.inside) = (level.run + 1, level.inside.max(longest));
+            }
+            Token::SemiColon if around.is_empty() => (level, set_operators) = (Level::default(), 0),
+            Token::Comma | Token::SemiColon => (level.run, level.inside) = (0, 0),
+            Token::Word(word)
+                if matches!(word.keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS) =>
+            {
+                set_operators += 1;
+            }
+            _ => level.run += 1,
+        }
+        level.longest = level.longest.max(level.run + level.inside);
+        for (count, limit, what) in [
+            (around.len(), MAX_NESTING, "parentheses inside one another"),
+            (level.longest, MAX_CHAIN_TOKENS, "words and signs in one expression"),
+            (set_operators, MAX_SET_OPERATORS, "set operators"),
+        ] {
+            if count > limit {
+                return Err(too_complex(what, limit).at(start(token.span)));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! Every statement that we take.
+
+use std::collections::BTreeSet;
+
+use crate::syntax::Allow;
+use crate::{Condition, Insert, Name, Select, Table, WhatIf};
+
+#[derive(Clone, Debug)]
+pub struct Statement {
+    /// As written, without the semicolon.
+    pub text: String,
+    /// The highest `$n` in it.
+    pub placeholders: usize,
+    pub command: Command,
+}
+
+/// Relations are named as [`Statement::relations`] names them.
+#[derive(Clone, Debug)]
+pub enum Command {
+    CreateTable(CreateTable),
+    DropTables {
+        names: Vec<Name>,
+        if_exists: bool,
+    },
+    CopyFrom(CopyFrom),
+    CopyTo(CopyTo),
+    Insert(Insert),
+    CreateCapture(CreateCapture),
+    DropCaptures {
+        names: Vec<Name>,
+        if_exists: bool,
+    },
+    /// `[EXPLAIN] [WHAT IF (…)] SELECT …`
+    Select {
+        explain: bool,
+        what_if: Option<WhatIf>,
+        select: Select,
+    },
+    /// `[WHAT IF (…)] WHY NOT capture WHERE …`
+    WhyNot {
+        what_if: Option<WhatIf>,
+        capture: Name,
+        condition: Condition,
+    },
+    /// `SHOW POLYNOMIAL capture [WHERE …] [LIMIT n]`
+    ShowPolynomial {
+        capture: Name,
+        condition: Option<Condition>,
+        limit: Option<u64>,
+    },
+    Transaction(Transaction),
+    /// The name is in lower case, and a list of values is joined by commas. No value means `DEFAULT`.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    /// `SET TRANSACTION …` and `SET SESSION CHARACTERISTICS …`, which change nothing here.
+    SetTransaction,
+    /// No name means `ALL`, here and in the next two.
+    Show(Option<String>),
+    Reset(Option<String>),
+    Deallocate(Option<String>),
+    /// `DISCARD ALL`, or one of the forms that find nothing to discard here.
+    Discard {
+        all: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Transaction {
+    Begin,
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTable {
+    pub table: Table,
+    /// Absent when the statement leaves the choice open.
+    pub layout: Option<Layout>,
+    pub if_not_exists: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Layout {
+    /// By the column at this position.
+    By(usize),
+    Randomly,
+    Replicated,
+}
+
+#[derive(Clone, Debug)]
+pub struct CopyFrom {
+    pub table: Name,
+    /// Empty for all of them. See [`Table::positions`].
+    pub columns: Vec<Name>,
+    /// A file, a folder or a URL. Absent for `STDIN`.
+    pub path: Option<String>,
+    pub options: CopyOptions,
+}
+
+/// `COPY … TO STDOUT`. A table is turned into the query that reads it.
+#[derive(Clone, Debug)]
+pub struct CopyTo {
+    pub what_if: Option<WhatIf>,
+    pub select: Select,
+    pub options: CopyOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text,
+    Csv,
+    Parquet,
+}
+
+/// With the format's defaults filled in.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyOptions {
+    pub format: Format,
+    pub header: bool,
+    pub delimiter: u8,
+    pub null: String,
+    pub quote: u8,
+    pub escape: u8,
+}
+
+#[derive(Clone, Debug)]
+pub struct CreateCapture {
+    pub name: Name,
+    pub explain: bool,
+    pub or_replace: bool,
+    /// The query as written.
+    pub query_text: String,
+    pub(crate) select: Select,
+    pub(crate) allow: std::sync::Arc<Allow>,
+}
+
+impl Statement {
+    /// The tables, captures and views that binding it will look up. `public.x` is `x`, and a relation of any other
+    /// schema is `schema.x`. The tables that `WHAT IF` changes are not among them: each capture knows its own.
+    pub fn relations(&self) -> BTreeSet<String> {
+        match &self.command {
+            Command::Select { select, .. } | Command::CopyTo(CopyTo { select, .. }) => select.relations(),
+            Command::CreateCapture(create) => create.relations(),
+            Command::CopyFrom(CopyFrom { table: name, .. })
+            | Command::Insert(Insert { table: name, .. })
+            | Command::WhyNot { capture: name, .. }
+            | Command::ShowPolynomial { capture: name, .. } => BTreeSet::from([name.text.clone()]),
+            _ => BTreeSet::new(),
+        }
+    }
+}
+
+impl CreateCapture {
+    /// The tables that the query reads or a class names.
+    pub fn relations(&self) -> BTreeSet<String> {
+        let mut names = self.select.relations();
+        names.extend(self.allow.classes.iter().map(|class| class.table.text.clone()));
+        names
+    }
+}

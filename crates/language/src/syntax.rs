@@ -1,0 +1,228 @@
+//! The parts of statements that are parsed but not yet bound.
+//!
+//! Queries and expressions are `sqlparser`'s trees. In them, unquoted names are already in lower case, and the column
+//! of a span is a position in the whole text.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use sqlparser::ast::{self, Visit, Visitor};
+use sqlparser::tokenizer::Span;
+
+use crate::Declaration;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Name {
+    pub text: String,
+    /// Where it stands in the statement, for errors.
+    pub position: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Select(pub(crate) Arc<ast::Query>);
+
+/// A predicate over a capture's output columns.
+#[derive(Clone, Debug)]
+pub struct Condition(pub(crate) Arc<ast::Expr>);
+
+/// `INSERT … VALUES`.
+#[derive(Clone, Debug)]
+pub struct Insert {
+    pub table: Name,
+    pub(crate) columns: Vec<Name>,
+    /// `DEFAULT` is absent.
+    pub(crate) rows: Arc<Vec<Vec<Option<ast::Expr>>>>,
+}
+
+/// The statements of `WHAT IF (…)`.
+#[derive(Clone, Debug, Default)]
+pub struct WhatIf(pub(crate) Arc<Vec<Step>>);
+
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub position: u32,
+    /// The table, or the parameter.
+    pub target: Name,
+    pub alias: Option<Name>,
+    pub verb: Verb,
+}
+
+/// An absent value is `DEFAULT`.
+#[derive(Debug)]
+pub(crate) enum Verb {
+    Update { set: Vec<(Name, Option<ast::Expr>)>, condition: Option<ast::Expr> },
+    Delete { condition: Option<ast::Expr> },
+    Insert(Insert),
+    Set(Option<ast::Expr>),
+}
+
+/// The lines of `ALLOW (…)`.
+#[derive(Debug, Default)]
+pub(crate) struct Allow {
+    pub classes: Vec<ClassLine>,
+    pub parameters: Vec<ParameterLine>,
+    /// The conditions of `EXCEPT`, if `WHY NOT` is declared.
+    pub why_not: Option<Vec<ast::Expr>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct ClassLine {
+    pub text: String,
+    pub table: Name,
+    pub action: ActionLine,
+    pub by: Option<Vec<Name>>,
+    pub scope: Option<ast::Expr>,
+}
+
+#[derive(Debug)]
+pub(crate) enum ActionLine {
+    Update(Vec<(Name, DomainLine)>),
+    Delete,
+    Insert,
+}
+
+#[derive(Debug)]
+pub(crate) struct ParameterLine {
+    pub name: Name,
+    pub ty: ast::DataType,
+    pub default: ast::Expr,
+    pub domain: DomainLine,
+}
+
+#[derive(Debug)]
+pub(crate) enum DomainLine {
+    Any,
+    List(Vec<ast::Expr>),
+    Between(Box<ast::Expr>, Box<ast::Expr>),
+}
+
+impl Name {
+    pub(crate) fn of(ident: &ast::Ident) -> Name {
+        Name { text: ident.value.clone(), position: start(ident.span) }
+    }
+
+    /// A relation's name, without the database and the schema `public`.
+    pub(crate) fn of_relation(name: &ast::ObjectName) -> Name {
+        let idents: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).collect();
+        let parts: Vec<_> = idents.iter().map(|ident| ident.value.as_str()).collect();
+        let text = match parts[..] {
+            ["public", name] | ["whatif", "public", name] => name.to_owned(),
+            _ => parts.join("."),
+        };
+        Name { text, position: idents.first().map_or(1, |ident| start(ident.span)) }
+    }
+}
+
+/// An identifier as it has to be written.
+pub fn quote(name: &str) -> String {
+    let plain = name.starts_with(|c: char| c.is_ascii_lowercase() || c == '_')
+        && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
+        && !is_reserved(name);
+    if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// Whether PostgreSQL takes the word for no column's name, unless it is quoted.
+pub(crate) fn is_reserved(word: &str) -> bool {
+    const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization binary both case cast \
+        check collate collation column concurrently constraint create cross current_catalog current_date current_role \
+        current_schema current_time current_timestamp current_user default deferrable desc distinct do else end except \
+        false fetch for foreign freeze from full grant group having ilike in initially inner intersect into is isnull \
+        join lateral leading left like limit localtime localtimestamp natural not notnull null offset on only or order \
+        outer overlaps placing primary references returning right select session_user similar some symmetric table \
+        tablesample then to trailing true union unique user using variadic verbose when where window with";
+    RESERVED.split(' ').any(|reserved| reserved == word)
+}
+
+pub(crate) fn start(span: Span) -> u32 {
+    span.start.column as u32
+}
+
+impl Select {
+    /// See [`crate::Statement::relations`].
+    pub fn relations(&self) -> BTreeSet<String> {
+        let mut mentions = Mentions::default();
+        let ControlFlow::Continue(()) = self.0.as_ref().visit(&mut mentions);
+        mentions.names
+    }
+}
+
+/// Collects the names in `FROM` that no `WITH` explains.
+#[derive(Default)]
+struct Mentions {
+    names: BTreeSet<String>,
+    /// For each query around, the names of its `WITH`, and how many of them have been defined so far.
+    withs: Vec<(Vec<String>, usize)>,
+}
+
+impl Visitor for Mentions {
+    type Break = std::convert::Infallible;
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.withs.push((ctes.map(|cte| cte.alias.name.value.clone()).collect(), 0));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Self::Break> {
+        self.withs.pop();
+        // A query's definitions are the first queries that are visited inside it.
+        if let Some((_, defined)) = self.withs.last_mut() {
+            *defined += 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, relation: &ast::ObjectName) -> ControlFlow<Self::Break> {
+        let name = Name::of_relation(relation).text;
+        let mut defined = self.withs.iter().flat_map(|(names, defined)| names.iter().take(*defined));
+        if relation.0.len() > 1 || !defined.any(|cte| *cte == name) {
+            self.names.insert(name);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl WhatIf {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Refuses a statement whose table or parameter none of the captures that are asked knows.
+    pub fn check_known(&self, asked: &[&Declaration]) -> Result<()> {
+        match self.0.iter().find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) {
+            Some(step) => Err(step.unknown()),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Step {
+    fn is_known_to(&self, declaration: &Declaration) -> bool {
+        match self.verb {
+            Verb::Set(_) => declaration.parameters.iter().any(|parameter| parameter.name == self.target.text),
+            _ => declaration.tables.contains_key(&self.target.text),
+        }
+    }
+
+    fn unknown(&self) -> Error {
+        let name = &self.target.text;
+        let line = match &self.verb {
+            Verb::Update { set, .. } => {
+                let columns: Vec<_> = set.iter().map(|(column, _)| quote(&column.text)).collect();
+                format!("UPDATE {} SET {}", quote(name), columns.join(", "))
+            }
+            Verb::Delete { .. } => format!("DELETE FROM {}", quote(name)),
+            Verb::Insert(_) => format!("INSERT INTO {}", quote(name)),
+            Verb::Set(_) => format!("SET ${name} <type> DEFAULT <value>"),
+        };
+        let message = match self.verb {
+            Verb::Set(_) => format!("no capture that is asked has a parameter ${name}"),
+            _ => format!("no capture that is asked reads table \"{name}\""),
+        };
+        Error::new(Code::UNDECLARED, message)
+            .with_hint(format!("Ask a capture whose query uses it, made with ALLOW ({line})."))
+            .at(self.target.position)
+    }
+}
