@@ -1,0 +1,39 @@
+//! How a node is set up.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The folder that holds all the node's state.
+    pub data: PathBuf,
+    /// The number of shards, if this start creates the cluster. By default 8 alone, and 4 a node otherwise.
+    pub shards: Option<u32>,
+    /// How long to wait for a shard or the catalog.
+    pub unreachable_timeout: Duration,
+    /// Shown in the list of nodes: where clients reach this one.
+    pub label: String,
+    /// Without it the node runs alone, on an embedded catalog, and opens no port.
+    pub peering: Option<Peering>,
+}
+
+impl Config {
+    pub fn alone(data: impl Into<PathBuf>) -> Config {
+        let unreachable_timeout = Duration::from_secs(10);
+        Config { data: data.into(), shards: None, unreachable_timeout, label: String::new(), peering: None }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Peering {
+    /// `HOST:PORT` at which the other nodes reach this one, and its identity. A voter uses the next two ports too.
+    pub address: String,
+    /// The addresses of a few nodes, the same on every node. The first one founds the cluster.
+    pub seeds: Vec<String>,
+    /// How many nodes must have started before the cluster is founded. Later it does not matter.
+    pub founders: usize,
+    /// The folder with the cluster's credentials. Only a node on loopback may do without.
+    pub credentials: Option<PathBuf>,
+    /// The URLs of the user's own etcd. If there are none, the nodes run the voters.
+    pub etcd: Vec<String>,
+}

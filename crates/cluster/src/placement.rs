@@ -1,0 +1,2 @@
+/// A node's number, which is never given to another.
+pub type NodeId = u32;

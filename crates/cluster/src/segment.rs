@@ -1,0 +1,69 @@
+//! Segments, and where they belong.
+
+use serde::{Deserialize, Serialize};
+use store::SegmentId;
+
+use crate::placement::NodeId;
+
+/// A number below [`crate::Cluster::shard_count`].
+pub type Shard = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Place {
+    /// On the nodes that hold the shard.
+    Shard(Shard),
+    /// On any three nodes, and cached by every node that reads it.
+    Whole,
+}
+
+impl Place {
+    pub(crate) fn tag(self) -> u32 {
+        match self {
+            Place::Shard(shard) => shard,
+            Place::Whole => u32::MAX,
+        }
+    }
+}
+
+/// Names a write in all of the cluster: the catalog's revision when it began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriteId(pub(crate) u64);
+
+/// Names immutable bytes. Any node can read them while their write runs or a snapshot that lists them is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Segment(pub(crate) SegmentId);
+
+impl Segment {
+    pub fn place(&self) -> Place {
+        if self.0.tag == Place::Whole.tag() { Place::Whole } else { Place::Shard(self.0.tag) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.bytes
+    }
+
+    pub(crate) fn write(&self) -> WriteId {
+        WriteId(self.0.owner)
+    }
+
+    /// The shard whose holders keep the durable copies.
+    pub(crate) fn home(&self, shard_count: u32) -> Shard {
+        match self.place() {
+            Place::Shard(shard) => shard,
+            Place::Whole => self.0.scatter() % shard_count,
+        }
+    }
+}
+
+/// A segment with all its copies synced. Only staging makes one, and a commit takes nothing else.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged {
+    pub(crate) segment: Segment,
+    pub(crate) copies: Vec<NodeId>,
+}
+
+impl Staged {
+    pub fn segment(&self) -> Segment {
+        self.segment
+    }
+}

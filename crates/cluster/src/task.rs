@@ -1,0 +1,89 @@
+//! The work that a gather spreads over shards. What it computes is the caller's affair.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, Shard};
+
+/// Work to do once for each of some shards.
+///
+/// A node gets one task for all its shards and runs them concurrently, so a task can share what it
+/// prepares, and must itself bound its use of cores and memory. It must not block the thread that polls
+/// it. A shard may be run on several nodes, of which one's output counts; the others' futures are dropped.
+#[async_trait]
+pub trait Task: Send + Sync + 'static {
+    type Output: Send + 'static;
+
+    /// What [`Handler::decode`] is given on other nodes. Called once, and only if another node is asked.
+    fn encode(&self) -> Result<Bytes>;
+
+    async fn run(&self, shard: Shard) -> Result<Self::Output>;
+
+    /// May merge outputs, before they are sent up the tree.
+    async fn combine(&self, outputs: Vec<Self::Output>) -> Result<Vec<Self::Output>> {
+        Ok(outputs)
+    }
+
+    fn encode_output(&self, output: Self::Output) -> Result<Bytes>;
+
+    fn decode_output(&self, output: Bytes) -> Result<Self::Output>;
+}
+
+/// Makes tasks from what other nodes send.
+#[async_trait]
+pub trait Handler: Send + Sync + 'static {
+    async fn decode(&self, task: Bytes) -> Result<Arc<dyn AnyTask>>;
+}
+
+/// How soon a shard is also tried on another copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Pace {
+    /// Someone is waiting: as soon as a node is silent or lags far behind the others.
+    Interactive,
+    /// The work is dear: only when a node seems dead.
+    Long,
+}
+
+pub(crate) type AnyOutput = Box<dyn Any + Send>;
+
+/// Any [`Task`], with the type of its output forgotten.
+#[async_trait]
+pub trait AnyTask: Send + Sync {
+    fn encode_any(&self) -> Result<Bytes>;
+    async fn run_any(&self, shard: Shard) -> Result<AnyOutput>;
+    async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>>;
+    fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes>;
+    fn decode_any_output(&self, output: Bytes) -> Result<AnyOutput>;
+}
+
+pub(crate) fn typed<T: Task>(output: AnyOutput) -> T::Output {
+    *output.downcast().expect("a task is given only its own outputs")
+}
+
+#[async_trait]
+impl<T: Task> AnyTask for T {
+    fn encode_any(&self) -> Result<Bytes> {
+        self.encode()
+    }
+
+    async fn run_any(&self, shard: Shard) -> Result<AnyOutput> {
+        Ok(Box::new(self.run(shard).await?))
+    }
+
+    async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>> {
+        let combined = self.combine(outputs.into_iter().map(typed::<T>).collect()).await?;
+        Ok(combined.into_iter().map(|output| Box::new(output) as AnyOutput).collect())
+    }
+
+    fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes> {
+        self.encode_output(typed::<T>(output))
+    }
+
+    fn decode_any_output(&self, output: Bytes) -> Result<AnyOutput> {
+        Ok(Box::new(self.decode_output(output)?))
+    }
+}

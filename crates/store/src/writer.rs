@@ -1,0 +1,60 @@
+//! Writing a segment as a stream.
+
+use std::io::{self, BufWriter, Write};
+
+use tempfile::NamedTempFile;
+
+use crate::{SegmentId, Store};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// A segment that is being written. Dropping it leaves nothing behind.
+pub struct SegmentWriter {
+    store: Store,
+    file: BufWriter<NamedTempFile>,
+    hasher: Box<blake3::Hasher>,
+}
+
+impl SegmentWriter {
+    pub(crate) fn new(store: Store, file: NamedTempFile) -> SegmentWriter {
+        SegmentWriter { store, file: BufWriter::with_capacity(BUFFER_BYTES, file), hasher: Box::default() }
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    /// Makes the segment durable under these labels.
+    pub fn finish(self, owner: u64, tag: u32) -> io::Result<SegmentId> {
+        let id = self.id(owner, tag);
+        self.finish_as(&id)?;
+        Ok(id)
+    }
+
+    /// Makes a copy of a known segment durable, unless what was written is not that segment.
+    pub fn finish_as(self, id: &SegmentId) -> io::Result<()> {
+        if self.id(id.owner, id.tag) != *id {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("the copy of segment {id:?} is damaged")));
+        }
+        let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
+        file.as_file().sync_all()?;
+        self.store.publish(id, file)
+    }
+
+    fn id(&self, owner: u64, tag: u32) -> SegmentId {
+        SegmentId { owner, tag, bytes: self.hasher.count(), hash: self.hasher.finalize().into() }
+    }
+}
+
+impl Write for SegmentWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        fail::fail_point!("store::write", |_| Err(io::ErrorKind::StorageFull.into()));
+        let written = self.file.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
