@@ -1,0 +1,115 @@
+//! A chain of `Extend`s and `Filter`s, run on each batch in one go.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::TaskContext;
+use exact::{Column, Expr, Result};
+use futures::{StreamExt, TryStreamExt, future};
+
+use crate::frame::Frame;
+use crate::step::Step;
+use crate::{Batches, batch, schema};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Link {
+    Extend(Column, Expr),
+    Filter(Expr),
+}
+
+#[derive(Debug)]
+enum Action {
+    Extend(Column, Expr),
+    /// Only the first of the conditions can fail, so all are computed before any row is moved.
+    Filter {
+        conditions: Vec<Expr>,
+        live: Vec<Column>,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    inputs: Vec<Column>,
+    actions: Vec<Action>,
+}
+
+impl Chain {
+    /// The chain that makes the columns `wanted` from batches of `inputs`.
+    pub fn new(inputs: Vec<Column>, links: Vec<Link>, wanted: impl IntoIterator<Item = Column>) -> Chain {
+        let mut live: BTreeSet<Column> = wanted.into_iter().collect();
+        let mut actions = vec![];
+        for link in links.into_iter().rev() {
+            match link {
+                Link::Extend(column, value) => {
+                    live.remove(&column);
+                    live.extend(value.columns());
+                    actions.push(Action::Extend(column, value));
+                }
+                Link::Filter(condition) => {
+                    let reads = condition.columns();
+                    match actions.last_mut() {
+                        Some(Action::Filter { conditions, .. }) if !conditions[0].can_fail() => {
+                            conditions.insert(0, condition);
+                        }
+                        _ => {
+                            let live = live.iter().copied().collect();
+                            actions.push(Action::Filter { conditions: vec![condition], live });
+                        }
+                    }
+                    live.extend(reads);
+                }
+            }
+        }
+        actions.reverse();
+        Chain { inputs, actions }
+    }
+
+    /// Nothing, if no row is left.
+    pub fn apply(&self, batch: &RecordBatch) -> Result<Option<Frame>> {
+        let mut frame = Frame::new(batch, &self.inputs);
+        for action in &self.actions {
+            if frame.rows == 0 {
+                break;
+            }
+            match action {
+                Action::Extend(column, value) => frame.extend(*column, value)?,
+                Action::Filter { conditions, live } => {
+                    let mut chosen = BooleanBuffer::new_set(frame.rows);
+                    for condition in conditions {
+                        chosen = &chosen & &frame.evaluate(condition)?.truths();
+                    }
+                    frame.filter(chosen, live)?;
+                }
+            }
+        }
+        Ok((frame.rows > 0).then_some(frame))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Compute {
+    chain: Chain,
+    outputs: Vec<Column>,
+    pub schema: SchemaRef,
+}
+
+impl Compute {
+    pub fn new(inputs: Vec<Column>, links: Vec<Link>, outputs: Vec<Column>) -> Compute {
+        let schema = schema(outputs.iter().map(|column| column.ty));
+        Compute { chain: Chain::new(inputs, links, outputs.iter().copied()), outputs, schema }
+    }
+
+    fn apply(&self, rows: &RecordBatch) -> Result<Option<RecordBatch>> {
+        let Some(frame) = self.chain.apply(rows)? else { return Ok(None) };
+        batch(&self.schema, self.outputs.iter().map(|column| frame.array(*column)).collect(), frame.rows).map(Some)
+    }
+}
+
+impl Step for Compute {
+    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
+        Ok(inputs.remove(0).try_filter_map(move |rows| future::ready(self.apply(&rows))).boxed())
+    }
+}

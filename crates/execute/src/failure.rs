@@ -1,0 +1,34 @@
+//! Carrying our errors through DataFusion, and naming its own.
+
+use std::io::ErrorKind;
+
+use datafusion::error::DataFusionError;
+use exact::{Code, Error};
+
+pub(crate) fn theirs(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+/// The error that a client should see, from however many wrappers it has gathered.
+pub(crate) fn ours(error: impl std::error::Error + 'static) -> Error {
+    let outermost: &(dyn std::error::Error + 'static) = &error;
+    let mut causes = std::iter::successors(Some(outermost), |cause| cause.source());
+    causes.find_map(recognise).unwrap_or_else(|| Error::internal(&error))
+}
+
+fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
+    if let Some(error) = cause.downcast_ref::<Error>() {
+        return Some(error.clone());
+    }
+    if let Some(error) = cause.downcast_ref::<std::io::Error>() {
+        let full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        return Some(Error::new(if full { Code::DISK_FULL } else { Code::IO }, error.to_string()));
+    }
+    match cause.downcast_ref()? {
+        DataFusionError::ResourcesExhausted(_) => Some(
+            Error::new(Code::OUT_OF_MEMORY, "the statement needs more memory than the node can spare")
+                .with_hint("Retry when less is running, or join on the columns that the tables are distributed by."),
+        ),
+        _ => None,
+    }
+}

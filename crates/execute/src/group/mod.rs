@@ -1,0 +1,198 @@
+//! Aggregation, which is most of the cost of a capture.
+//!
+//! Rows are folded into a table of groups for as long as the pool grants it memory. Then the table is emptied: an
+//! additive aggregate hands its groups on, since whoever reads them merges them anyway, and any other writes them to
+//! one of several files by their hash. At the end each file holds all the parts of some groups, and is merged by
+//! this same step, which may split it again. `DISTINCT` aggregates have no parts, and fail if memory runs out.
+
+mod digits;
+mod numbering;
+mod packing;
+mod spill;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use exact::{Accumulator, Aggregate, Column, Result, Type, Vector};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use self::numbering::Numbering;
+use self::spill::Spill;
+use crate::compute::Chain;
+use crate::failure::ours;
+use crate::frame::Frame;
+use crate::lower::canonical;
+use crate::step::Step;
+use crate::{BATCH_ROWS, Batches, batch, schema};
+
+/// The size at which an additive aggregate hands its groups on, even if the pool has more to give.
+const ADDITIVE_BYTES_MAX: usize = 128 << 20;
+
+/// A table that is smaller is never emptied, so that every round of spilling makes headway.
+const SPILL_BYTES_MIN: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Group {
+    chain: Chain,
+    keys: Vec<Column>,
+    aggregates: Vec<Aggregate>,
+    additive: bool,
+    /// How many times these rows have been through a file.
+    spills: u64,
+    pub outputs: Vec<Column>,
+    pub schema: SchemaRef,
+}
+
+impl Group {
+    pub fn new(chain: Chain, keys: &[Column], aggregates: &[(Column, Aggregate)], additive: bool) -> Group {
+        let (results, aggregates): (Vec<_>, Vec<_>) = aggregates.iter().cloned().unzip();
+        let outputs = [keys, &results].concat();
+        let schema = schema(outputs.iter().map(|column| column.ty));
+        Group { chain, keys: keys.to_vec(), aggregates, additive, spills: 0, outputs, schema }
+    }
+
+    fn has_parts(&self) -> bool {
+        !self.aggregates.iter().any(|aggregate| aggregate.distinct)
+    }
+
+    /// The step that merges this one's spilled rows.
+    fn merging(&self) -> Group {
+        let results = self.outputs[self.keys.len()..].iter().zip(&self.aggregates);
+        let merges: Vec<_> = results.map(|(&result, aggregate)| (result, aggregate.merge(result.into()))).collect();
+        let chain = Chain::new(self.outputs.clone(), vec![], []);
+        Group { spills: self.spills + 1, ..Group::new(chain, &self.keys, &merges, false) }
+    }
+}
+
+impl Step for Group {
+    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
+        let memory = MemoryConsumer::new("groups").with_can_spill(self.has_parts()).register(context.memory_pool());
+        let run = Run { group: self, input: Some(inputs.remove(0)), memory, spill: None, context };
+        let rounds = stream::try_unfold(run, |mut run| async { Ok(run.round().await?.map(|rows| (rows, run))) });
+        Ok(rounds.try_flatten().boxed())
+    }
+}
+
+struct Run {
+    group: Arc<Group>,
+    /// Until it ends.
+    input: Option<Batches>,
+    memory: MemoryReservation,
+    spill: Option<Spill>,
+    context: Arc<TaskContext>,
+}
+
+impl Run {
+    /// Works until there are rows to hand on.
+    async fn round(&mut self) -> Result<Option<Batches>> {
+        while self.input.is_some() {
+            let groups = self.fill().await?.into_batches(self.group.schema.clone())?;
+            if self.group.additive || (self.input.is_none() && self.spill.is_none()) {
+                return Ok(Some(stream::iter(groups).boxed()));
+            }
+            let spill = self.spill.get_or_insert_with(|| Spill::new(&self.group, &self.context));
+            for rows in groups {
+                spill.write(&rows?)?;
+                tokio::task::yield_now().await;
+            }
+        }
+        self.memory.free();
+        match self.spill.as_mut().map(Spill::take_file).transpose()?.flatten() {
+            Some(parts) => Arc::new(self.group.merging()).start(vec![parts], self.context.clone()).map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Folds rows into a new table until they end or it is full.
+    async fn fill(&mut self) -> Result<Table> {
+        self.memory.free();
+        let mut table = Table::new(&self.group);
+        while let Some(input) = &mut self.input {
+            let Some(rows) = input.try_next().await? else { break };
+            if let Some(frame) = self.group.chain.apply(&rows)? {
+                table.fold(&self.group, &frame)?;
+            }
+            let bytes = table.size_bytes();
+            let granted = self.memory.try_resize(bytes);
+            if bytes < SPILL_BYTES_MIN {
+                continue;
+            } else if !self.group.has_parts() {
+                granted.map_err(ours)?;
+            } else if granted.is_err() || (self.group.additive && bytes > ADDITIVE_BYTES_MAX) {
+                return Ok(table);
+            }
+        }
+        self.input = None;
+        Ok(table)
+    }
+}
+
+struct Table {
+    groups: Numbering,
+    /// Each with the pairs of group and value that it has met, if it is `DISTINCT`.
+    accumulators: Vec<(Accumulator, Option<Numbering>)>,
+}
+
+impl Table {
+    fn new(group: &Group) -> Table {
+        let met = |aggregate: &Aggregate| Numbering::new([Type::Int8, aggregate.argument.ty()]);
+        let accumulators = group.aggregates.iter().map(|a| (Accumulator::new(a), a.distinct.then(|| met(a))));
+        Table { groups: Numbering::new(group.keys.iter().map(|key| key.ty)), accumulators: accumulators.collect() }
+    }
+
+    fn fold(&mut self, group: &Group, frame: &Frame) -> Result<()> {
+        let keys: Vec<_> = group.keys.iter().map(|key| frame.vector(*key)).collect();
+        let numbers = self.groups.number(&keys, frame.rows);
+        let count = self.groups.len();
+        for (aggregate, (accumulator, met)) in group.aggregates.iter().zip(&mut self.accumulators) {
+            let values = frame.evaluate(&aggregate.argument)?;
+            let Some(met) = met else {
+                accumulator.update(&values, &numbers, count)?;
+                continue;
+            };
+            let rows = first_meetings(met, &numbers, &values)?;
+            let numbers: Vec<_> = rows.iter().map(|row| numbers[*row as usize]).collect();
+            accumulator.update(&values.take(&rows), &numbers, count)?;
+        }
+        Ok(())
+    }
+
+    fn size_bytes(&self) -> usize {
+        let each = |(accumulator, met): &(Accumulator, Option<Numbering>)| {
+            accumulator.size_bytes() + met.as_ref().map_or(0, Numbering::size_bytes)
+        };
+        self.groups.size_bytes() + self.accumulators.iter().map(each).sum::<usize>()
+    }
+
+    fn into_batches(mut self, schema: SchemaRef) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+        self.groups.close();
+        let (groups, count) = (&self.groups, self.groups.len());
+        let results = self.accumulators.into_iter().map(|(mut accumulator, _)| accumulator.take(groups.len()));
+        let results = results.collect::<Result<Vec<_>>>()?;
+        Ok((0..count).step_by(BATCH_ROWS).map(move |start| {
+            let rows = BATCH_ROWS.min(count - start);
+            let results = results.iter().map(|result| result.slice(start, rows));
+            let vectors = self.groups.keys(start..start + rows).into_iter().chain(results);
+            batch(&schema, vectors.map(|vector| vector.to_arrow()).collect(), rows)
+        }))
+    }
+}
+
+/// The rows whose value is new to their group.
+fn first_meetings(met: &mut Numbering, groups: &[u32], values: &Vector) -> Result<Vec<u32>> {
+    let column = Column { id: 0, ty: values.ty };
+    let values = canonical(column.into()).evaluate(values.len, &|_| values.clone())?;
+    let groups = Vector::narrow(groups.iter().map(|group| i64::from(*group)).collect(), Type::Int8, None);
+    let mut next = met.len() as u32;
+    let mut rows = vec![];
+    for (row, pair) in met.number(&[groups, values.clone()], values.len).into_iter().enumerate() {
+        if pair == next {
+            rows.push(row as u32);
+            next += 1;
+        }
+    }
+    Ok(rows)
+}

@@ -1,0 +1,156 @@
+//! Numbers the distinct rows of some columns, in the order in which they first appear.
+//!
+//! A capture groups by many columns that each take few values. So every column is turned into small integers, and
+//! those are packed into a word or two: nine keys then cost one hash, one comparison and 16 bytes a group.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use exact::{Type, Vector};
+
+use super::digits::{Digits, LANES};
+use super::packing::Packing;
+
+const VACANT: u32 = u32::MAX;
+
+/// A table with fewer slots is kept an eighth full, as collisions cost more there than cache misses do. Larger ones
+/// may be half full.
+const SPARSE_SLOTS_MAX: usize = 1 << 16;
+
+pub(super) struct Numbering {
+    columns: Vec<Digits>,
+    packing: Packing,
+    /// The words of each distinct row, by its number.
+    packed: Vec<u64>,
+    /// Numbers, open-addressed by their rows' hashes. A power of two.
+    slots: Vec<u32>,
+    /// Random, so that no choice of data makes rows collide.
+    seed: u64,
+}
+
+impl Numbering {
+    /// Without columns there is one distinct row from the start, as an ungrouped aggregate needs.
+    pub fn new(types: impl IntoIterator<Item = Type>) -> Numbering {
+        let columns: Vec<_> = types.into_iter().map(Digits::new).collect();
+        let packed = if columns.is_empty() { vec![0] } else { vec![] };
+        let seed = foldhash::fast::RandomState::default().hash_one(0);
+        Numbering { columns, packing: Packing::new(), packed, slots: vec![], seed }
+    }
+
+    pub fn len(&self) -> usize {
+        self.packed.len() / self.packing.words
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let dictionaries: usize = self.columns.iter().map(Digits::size_bytes).sum();
+        dictionaries + self.packed.capacity() * size_of::<u64>() + self.slots.capacity() * size_of::<u32>()
+    }
+
+    /// The number of each row.
+    pub fn number(&mut self, keys: &[Vector], rows: usize) -> Vec<u32> {
+        if keys.is_empty() || rows == 0 {
+            return vec![0; rows];
+        }
+        let lanes: Vec<_> = self.columns.iter_mut().zip(keys).flat_map(|(digits, key)| digits.encode(key)).collect();
+        let packed = self.packing.pack(&lanes, rows).unwrap_or_else(|| {
+            let wider = self.packing.widened(&lanes);
+            self.packed = self.packing.repack(&self.packed, &wider);
+            self.packing = wider;
+            self.slots.clear();
+            self.packing.pack(&lanes, rows).expect("the layout was widened for these lanes")
+        });
+        self.make_room(rows);
+        // With a constant width, hashing and comparing need no loop.
+        match self.packing.words {
+            1 => self.look_up(&packed, 1),
+            2 => self.look_up(&packed, 2),
+            3 => self.look_up(&packed, 3),
+            words => self.look_up(&packed, words),
+        }
+    }
+
+    /// Frees what only [`Numbering::number`] needs.
+    pub fn close(&mut self) {
+        self.slots = vec![];
+    }
+
+    /// The rows that have these numbers.
+    pub fn keys(&self, numbers: Range<usize>) -> Vec<Vector> {
+        let column = |(place, digits): (usize, &Digits)| {
+            let lane = |lane| self.packing.unpack(&self.packed, place * LANES + lane, numbers.clone());
+            digits.decode(std::array::from_fn(lane), numbers.len())
+        };
+        self.columns.iter().enumerate().map(column).collect()
+    }
+
+    fn make_room(&mut self, rows: usize) {
+        let wanted = (2 * (self.len() + rows)).max((8 * self.len()).min(SPARSE_SLOTS_MAX)).next_power_of_two();
+        if wanted <= self.slots.len() {
+            return;
+        }
+        // The old slots go first, so that the two are never held together.
+        self.slots = vec![];
+        self.slots = vec![VACANT; wanted];
+        for (number, row) in self.packed.chunks_exact(self.packing.words).enumerate() {
+            let mut slot = hash(self.seed, row) & (wanted - 1);
+            while self.slots[slot] != VACANT {
+                slot = (slot + 1) & (wanted - 1);
+            }
+            self.slots[slot] = number as u32;
+        }
+    }
+
+    /// The first two passes have no branch that depends on the data, so their cache misses overlap. They settle the
+    /// rows that are found at the first try, and leave in the cache what the third pass needs for the others.
+    #[inline(always)]
+    fn look_up(&mut self, packed: &[u64], words: usize) -> Vec<u32> {
+        let (mask, seed) = (self.slots.len() - 1, self.seed);
+        let mut numbers: Vec<u32> = packed.chunks_exact(words).map(|row| self.slots[hash(seed, row) & mask]).collect();
+
+        let mut unsettled: Vec<u32> = (0..numbers.len() as u32).collect();
+        if let Some(last) = self.len().checked_sub(1) {
+            let mut count = 0;
+            for (place, (row, &number)) in packed.chunks_exact(words).zip(&numbers).enumerate() {
+                let candidate = &self.packed[(number as usize).min(last) * words..][..words];
+                unsettled[count] = place as u32;
+                count += usize::from((number == VACANT) | differ(candidate, row));
+            }
+            unsettled.truncate(count);
+        }
+
+        let mut next = self.len() as u32;
+        for place in unsettled {
+            let row = &packed[place as usize * words..][..words];
+            let mut slot = hash(seed, row) & mask;
+            numbers[place as usize] = loop {
+                let number = self.slots[slot];
+                if number == VACANT {
+                    self.slots[slot] = next;
+                    self.packed.extend_from_slice(row);
+                    next += 1;
+                    break next - 1;
+                }
+                if !differ(&self.packed[number as usize * words..][..words], row) {
+                    break number;
+                }
+                slot = (slot + 1) & mask;
+            };
+        }
+        numbers
+    }
+}
+
+#[inline(always)]
+fn differ(a: &[u64], b: &[u64]) -> bool {
+    a.iter().zip(b).fold(0, |bits, (a, b)| bits | (a ^ b)) != 0
+}
+
+/// Folded multiplication. The last round spreads the high bits of a packed word, which one round alone does badly.
+#[inline(always)]
+pub(super) fn hash(seed: u64, words: &[u64]) -> usize {
+    let mix = |value: u64| {
+        let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
+        product as u64 ^ (product >> 64) as u64
+    };
+    mix(words.iter().fold(seed, |state, word| mix(state ^ word))) as usize
+}

@@ -1,0 +1,137 @@
+//! Several integers in as few 64-bit words as their ranges allow.
+
+use std::ops::Range;
+
+/// Where one integer lies in a row of words. It holds `base + 0..=mask`, which wraps only if the mask is full.
+#[derive(Clone, Copy, Default)]
+struct Field {
+    base: i64,
+    mask: u64,
+    word: usize,
+    shift: u32,
+}
+
+impl Field {
+    fn get(self, row: &[u64]) -> i64 {
+        self.base.wrapping_add((row[self.word] >> self.shift & self.mask) as i64)
+    }
+
+    fn offset(self, value: i64) -> u64 {
+        value.wrapping_sub(self.base) as u64
+    }
+
+    /// Grows to hold `low..=high` too. It at least doubles if it grows at all, so that happens seldom.
+    fn widen(&mut self, low: i64, high: i64) {
+        if self.mask == u64::MAX {
+            return;
+        }
+        let downwards = low < self.base;
+        let (low, high) = (low.min(self.base), high.max(self.base.wrapping_add(self.mask as i64)));
+        self.mask = u64::MAX.checked_shr(high.abs_diff(low).leading_zeros()).unwrap_or(0);
+        let highest_base = i64::MAX.saturating_sub_unsigned(self.mask);
+        self.base = if downwards { high.saturating_sub_unsigned(self.mask) } else { low.min(highest_base) };
+    }
+}
+
+/// An integer for each row of a batch.
+pub(super) enum Lane<'a> {
+    Same(i64),
+    Each(std::borrow::Cow<'a, [i64]>),
+}
+
+impl Lane<'_> {
+    fn values(&self) -> &[i64] {
+        match self {
+            Lane::Same(value) => std::slice::from_ref(value),
+            Lane::Each(values) => values,
+        }
+    }
+}
+
+/// A layout for rows of lanes. It has no fields until it has seen a row.
+#[derive(Clone)]
+pub(super) struct Packing {
+    fields: Vec<Field>,
+    pub words: usize,
+}
+
+impl Packing {
+    pub fn new() -> Packing {
+        Packing { fields: vec![], words: 1 }
+    }
+
+    /// The words of each row, one row after another, if all values fit.
+    pub fn pack(&self, lanes: &[Lane], rows: usize) -> Option<Vec<u64>> {
+        if self.fields.len() != lanes.len() {
+            return None;
+        }
+        let mut words = vec![vec![0; rows]; self.words];
+        for (&field, lane) in self.fields.iter().zip(lanes) {
+            let mut all = 0;
+            let mut put = |word: &mut u64, value| {
+                all |= field.offset(value);
+                *word |= field.offset(value) << field.shift;
+            };
+            match lane {
+                Lane::Same(value) if *value == field.base => {}
+                Lane::Same(value) => words[field.word].iter_mut().for_each(|word| put(word, *value)),
+                Lane::Each(values) => {
+                    words[field.word].iter_mut().zip(values.iter()).for_each(|(word, value)| put(word, *value));
+                }
+            }
+            if all > field.mask {
+                return None;
+            }
+        }
+        if self.words == 1 {
+            return words.pop();
+        }
+        let mut packed = vec![0; rows * self.words];
+        for (place, word) in words.into_iter().enumerate() {
+            packed.chunks_exact_mut(self.words).zip(word).for_each(|(row, word)| row[place] = word);
+        }
+        Some(packed)
+    }
+
+    /// A layout that holds all that this one does, and these lanes.
+    pub fn widened(&self, lanes: &[Lane]) -> Packing {
+        let mut used_bits = vec![0];
+        let mut fields = vec![];
+        for (place, values) in lanes.iter().map(Lane::values).enumerate() {
+            let (low, high) = values.iter().fold((i64::MAX, i64::MIN), |(low, high), v| (low.min(*v), high.max(*v)));
+            let mut field = self.fields.get(place).copied().unwrap_or(Field { base: low, ..Field::default() });
+            field.widen(low, high);
+            let bits = field.mask.count_ones();
+            field.word = used_bits.iter().position(|used| used + bits <= u64::BITS).unwrap_or_else(|| {
+                used_bits.push(0);
+                used_bits.len() - 1
+            });
+            field.shift = used_bits[field.word] % u64::BITS;
+            used_bits[field.word] += bits;
+            fields.push(field);
+        }
+        Packing { fields, words: used_bits.len() }
+    }
+
+    /// Rows of this layout in a wider one.
+    pub fn repack(&self, packed: &[u64], wider: &Packing) -> Vec<u64> {
+        let mut repacked = vec![0; packed.len() / self.words * wider.words];
+        let moves: Vec<_> = self.fields.iter().zip(&wider.fields).filter(|(_, new)| new.mask != 0).collect();
+        for (from, to) in packed.chunks_exact(self.words).zip(repacked.chunks_exact_mut(wider.words)) {
+            for (old, new) in &moves {
+                to[new.word] |= new.offset(old.get(from)) << new.shift;
+            }
+        }
+        repacked
+    }
+
+    /// Some rows of one lane.
+    pub fn unpack(&self, packed: &[u64], lane: usize, rows: Range<usize>) -> Lane<'static> {
+        let field = self.fields[lane];
+        if field.mask == 0 {
+            return Lane::Same(field.base);
+        }
+        let rows = packed[rows.start * self.words..rows.end * self.words].chunks_exact(self.words);
+        Lane::Each(rows.map(|row| field.get(row)).collect())
+    }
+}
