@@ -1,1 +1,39 @@
 //! Variables, terms and levels: the rewrite of a query into polynomials.
+//!
+//! Take `sum(c.seconds * p.rate)` by month, where rates may change. The query is first given a [`algebra::Vary`]
+//! over `plans`, which stands for all that a scenario could do there (`vary`). It is then cut in two (`split`):
+//!
+//! ```text
+//! terms      SELECT month, p.rate, sum(c.seconds) AS k FROM calls c JOIN plans p … GROUP BY 1, 2
+//! residual   SELECT month, sum(k * new_rate) FROM Vary(terms) GROUP BY 1
+//! ```
+//!
+//! The first half runs once, at capture. Each of its rows is a **term**: `k` is the coefficient, and the **variable**
+//! is named by its captured values, here the old rate. The second half is the polynomial's shape. A scenario is
+//! admitted (`admit`) and becomes a [`Valuation`], which turns the residual into an ordinary plan over the terms.
+//!
+//! A residual is a query like any other, so it can be cut again with fewer classes left live. That gives the coarser
+//! **levels** (`levels`), each computed from a finer one's terms. Since a level remembers how, a scenario that needs
+//! the finest terms can recompute the next level's from them and go on from there, which is the polynomial in Horner's
+//! form (`route`), or recompute only the part that it changes (`correct`).
+
+mod admit;
+mod build;
+mod classes;
+mod correct;
+mod estimate;
+mod levels;
+mod route;
+mod shelf;
+mod split;
+mod valuation;
+mod variables;
+mod vary;
+
+pub use admit::Admission;
+pub use classes::{Classes, Line};
+pub use levels::{Polynomials, Subject};
+pub use route::Route;
+pub use shelf::{Grouping, Keeper, Order};
+pub use valuation::Valuation;
+pub use variables::Variables;

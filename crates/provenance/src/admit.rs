@@ -1,0 +1,275 @@
+//! Deciding whether a scenario lies within the declared classes, and whether PostgreSQL would run it.
+//!
+//! Which columns a statement sets and reads can be seen from its text. Whether it stays within a scope or a domain,
+//! and whether it fails on some row, depends on the data. For that there are *trials*: plans that run the statements
+//! on all of a table's variables. Most scenarios need none, because the columns' ranges already rule trouble out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{Fresh, Plan};
+use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Value};
+use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
+
+use crate::build::{differ, is_null, is_true, name, not};
+use crate::classes::{on_table, readable, settable};
+use crate::valuation::{Edited, Valuation};
+use crate::variables::{Holds, Variables};
+
+/// A scenario whose text fits the declaration.
+pub struct Admission<'a> {
+    changes: &'a [Change],
+    /// For each change, the classes that it may fit, the narrowest first.
+    candidates: Vec<Vec<usize>>,
+    /// With each change in its first candidate.
+    hoped: Valuation<'a>,
+    trials: Vec<Trial>,
+}
+
+struct Trial {
+    /// Gives one row. Its first columns tell whether each of `fits` is broken.
+    plan: Plan,
+    /// Changes, each with a candidate class.
+    fits: Vec<(usize, usize)>,
+}
+
+impl<'a> Admission<'a> {
+    pub fn new(scenario: &'a Scenario, declaration: &'a Declaration, variables: &Variables) -> Result<Admission<'a>> {
+        let mut hoped = Valuation::baseline(declaration);
+        for (index, value) in &scenario.parameters {
+            check_parameter(*index, value, declaration)?;
+            hoped.parameters[*index] = value.clone();
+        }
+        let changes = &scenario.changes[..];
+        let candidates: Vec<Vec<usize>> =
+            changes.iter().map(|change| candidates(change, declaration)).collect::<Result<_>>()?;
+        hoped.edits = candidates.iter().zip(changes).map(|(classes, change)| (classes[0], &change.edit)).collect();
+        let mut admission = Admission { changes, candidates, hoped, trials: vec![] };
+        for table in changes.iter().map(|change| &change.table).collect::<BTreeSet<_>>() {
+            admission.plan_trials(&declaration.tables[table], variables)?;
+        }
+        Ok(admission)
+    }
+
+    /// The plans, over the tables of variables, that have to run without an error.
+    pub fn trials(&self) -> impl Iterator<Item = &Plan> {
+        self.trials.iter().map(|trial| &trial.plan)
+    }
+
+    /// What [`Admission::conclude`] most likely gives, so that evaluation need not wait for the trials.
+    pub fn hoped(&self) -> &Valuation<'a> {
+        &self.hoped
+    }
+
+    /// The verdict, given the one row of each trial.
+    pub fn conclude(&self, outcomes: &[Vec<Value>]) -> Result<Valuation<'a>> {
+        assert_eq!(outcomes.len(), self.trials.len());
+        let verdicts = self.trials.iter().zip(outcomes).flat_map(|(trial, row)| trial.fits.iter().zip(row));
+        let broken: BTreeSet<_> =
+            verdicts.filter(|(_, broken)| **broken == Value::Bool(true)).map(|(fit, _)| *fit).collect();
+        let mut valuation = self.hoped.clone();
+        for (index, (class, _)) in valuation.edits.iter_mut().enumerate() {
+            let fitting = self.candidates[index].iter().find(|class| !broken.contains(&(index, **class)));
+            *class = *fitting.ok_or_else(|| {
+                let line = &self.hoped.declaration.classes[*class].text;
+                let message =
+                    format!("the statement changes other rows, or gives other values, than \"{line}\" allows");
+                undeclared(&self.changes[index], message, self.hoped.declaration)
+            })?;
+        }
+        Ok(valuation)
+    }
+
+    /// One trial for the captured rows, and one for the rows of each `INSERT`.
+    fn plan_trials(&mut self, table: &Table, variables: &Variables) -> Result<()> {
+        let own = (0..self.changes.len()).filter(|index| self.changes[*index].table == table.name);
+        let (inserts, edits): (Vec<usize>, Vec<usize>) =
+            own.partition(|index| matches!(self.changes[*index].edit, Edit::Insert { .. }));
+        let mut fresh = Fresh::default();
+        if !edits.is_empty() {
+            let scanned =
+                variables.scan(table, &edits.iter().flat_map(|index| self.needs(*index)).collect(), &mut fresh);
+            let (facts, places) = scanned.facts;
+            let bounds = places.into_iter().map(|(column, place)| {
+                let facts = &facts.columns[place];
+                (column, Bounds { range: facts.range.clone(), nullable: facts.nullable, can_fail: false })
+            });
+            let rows = Edited { plan: scanned.plan, row: scanned.row };
+            self.plan_trial(rows, &edits, &scanned.scopes, bounds.collect(), &mut fresh)?;
+        }
+        for insert in inserts {
+            let Edit::Insert { rows } = &self.changes[insert].edit else { continue };
+            let later: Vec<usize> = edits.iter().copied().filter(|edit| *edit > insert).collect();
+            self.plan_trial(
+                Edited::values(table, rows, &mut fresh),
+                &later,
+                &BTreeMap::new(),
+                BTreeMap::new(),
+                &mut fresh,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn needs(&self, index: usize) -> Vec<Holds> {
+        let change = &self.changes[index];
+        let scoped =
+            self.candidates[index].iter().filter(|class| self.hoped.declaration.classes[**class].scope.is_some());
+        let values = change.reads.iter().copied().chain(assigned(&change.edit)).map(Holds::Value);
+        values.chain(scoped.map(|class| Holds::Scope(*class))).collect()
+    }
+
+    fn plan_trial(
+        &mut self,
+        mut rows: Edited,
+        edits: &[usize],
+        scopes: &BTreeMap<usize, Column>,
+        mut bounds: BTreeMap<Column, Bounds>,
+        fresh: &mut Fresh,
+    ) -> Result<()> {
+        let (mut alive, mut breaches) = (None, vec![]);
+        for &index in edits {
+            let (set, condition) = match &self.changes[index].edit {
+                Edit::Update { set, condition } => (Some(set), condition),
+                Edit::Delete { condition } => (None, condition),
+                Edit::Insert { .. } => continue,
+            };
+            let picked = is_true(rows.picks(condition, alive));
+            let picked = Expr::from(name(&mut rows.plan, picked, fresh));
+            let old = rows.row.clone();
+            match set {
+                Some(set) => rows.update(set, picked.clone(), fresh),
+                None => {
+                    let survives = Expr::all(alive.map(Expr::from).into_iter().chain([not(picked.clone())]));
+                    alive = Some(name(&mut rows.plan, survives, fresh));
+                }
+            }
+            let values: Vec<_> = set.into_iter().flatten().map(|(at, _)| (*at, old[at], rows.row[at])).collect();
+            for &class in &self.candidates[index] {
+                let declared = &self.hoped.declaration.classes[class];
+                if let Some(breach) = breach(declared, scopes.get(&class).copied(), &picked, &values)? {
+                    breaches.push(((index, class), breach));
+                }
+            }
+        }
+        let mut doubtful = vec![];
+        find_doubtful(&rows.plan, &mut bounds, &mut doubtful);
+        if breaches.is_empty() && doubtful.is_empty() {
+            return Ok(());
+        }
+        let (fits, breaches): (Vec<_>, Vec<_>) = breaches.into_iter().unzip();
+        let any_breach = breaches.into_iter().map(|breach| Aggregate::new(Fold::Max, breach, false));
+        let evaluated = doubtful.into_iter().map(|column| Aggregate::new(Fold::Count, column.into(), false));
+        let aggregates = any_breach.chain(evaluated).map(|aggregate| aggregate.map(|a| (fresh.column(a.ty), a)));
+        let aggregates = aggregates.collect::<Result<_>>()?;
+        self.trials.push(Trial { plan: algebra::prune(rows.plan.aggregate(vec![], aggregates)), fits });
+        Ok(())
+    }
+}
+
+/// Finds the columns whose computation might fail, going by the `bounds` of those that they are computed from.
+fn find_doubtful(plan: &Plan, bounds: &mut BTreeMap<Column, Bounds>, doubtful: &mut Vec<Column>) {
+    let Plan::Extend { input, column, value } = plan else { return };
+    find_doubtful(input, bounds, doubtful);
+    let own = value.bounds(&|column| bounds.get(&column).cloned().unwrap_or(Bounds::ANY));
+    if own.can_fail {
+        doubtful.push(*column);
+    }
+    bounds.insert(*column, Bounds { can_fail: false, ..own });
+}
+
+/// The condition that a statement does to a row what the class does not allow, if there can be such a row.
+/// `values` has the position, the old value and the new value of each column that it sets.
+fn breach(
+    class: &Class,
+    scope: Option<Column>,
+    picked: &Expr,
+    values: &[(usize, Column, Column)],
+) -> Result<Option<Expr>> {
+    let out_of_scope = scope.map(|scope| not(scope.into()));
+    let Action::Update(domains) = &class.action else {
+        return Ok(out_of_scope.map(|outside| Expr::all([picked.clone(), outside])));
+    };
+    let mut breaches = vec![];
+    for (position, old, new) in values {
+        let domain = domains.iter().find(|(at, _)| at == position).map_or(&Domain::Any, |(_, domain)| domain);
+        let outside = within(domain, (*new).into())?.map(|within| not(is_true(within)));
+        let reasons: Vec<Expr> = out_of_scope.iter().cloned().chain(outside).collect();
+        if !reasons.is_empty() {
+            breaches.push(Expr::all([differ((*old).into(), (*new).into()), Expr::any(reasons)]));
+        }
+    }
+    Ok((!breaches.is_empty()).then(|| Expr::any(breaches)))
+}
+
+/// The condition that a value lies in a domain, unless all do.
+fn within(domain: &Domain, value: Expr) -> Result<Option<Expr>> {
+    let compare =
+        |function, with: &Value| Expr::call(function, vec![value.clone(), Expr::Literal(with.clone(), value.ty())]);
+    Ok(match domain {
+        Domain::Any => None,
+        Domain::List(values) => {
+            let null = values.contains(&Value::Null).then(|| is_null(value.clone()));
+            Some(Expr::any([Expr::call(Function::In(values.clone().into()), vec![value])?].into_iter().chain(null)))
+        }
+        Domain::Between(low, high) => {
+            Some(Expr::all([compare(Function::GreaterOrEqual, low)?, compare(Function::LessOrEqual, high)?]))
+        }
+    })
+}
+
+fn check_parameter(index: usize, value: &Value, declaration: &Declaration) -> Result<()> {
+    let parameter = &declaration.parameters[index];
+    match within(&parameter.domain, Expr::Literal(value.clone(), parameter.ty))?.map(Expr::simplify).transpose()? {
+        Some(within) if within != true.into() => {
+            let (name, ty) = (&parameter.name, parameter.ty);
+            let value = value.to_text(ty).unwrap_or("NULL".into());
+            let line = format!("SET ${name} {ty} DEFAULT {}", parameter.default.to_sql(ty));
+            Err(Error::new(Code::UNDECLARED, format!("{value} is outside the values declared for ${name}"))
+                .with_hint(advice(&line)))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn assigned(edit: &Edit) -> Vec<usize> {
+    if let Edit::Update { set, .. } = edit { set.iter().map(|(position, _)| *position).collect() } else { vec![] }
+}
+
+/// The classes that the statement's text fits.
+fn candidates(change: &Change, declaration: &Declaration) -> Result<Vec<usize>> {
+    let fits = |class: &Class| match (&class.action, &change.edit) {
+        (Action::Insert, Edit::Insert { .. }) => true,
+        (Action::Update(_), Edit::Update { .. }) | (Action::Delete, Edit::Delete { .. }) => {
+            let (settable, readable) = (settable(class), readable(class));
+            assigned(&change.edit).iter().all(|at| settable.contains(at))
+                && change.reads.iter().all(|at| readable.contains(at))
+        }
+        _ => false,
+    };
+    let mut fitting: Vec<_> = on_table(declaration, &change.table).filter(|(_, class)| fits(class)).collect();
+    if fitting.is_empty() {
+        let message = format!("no declared class admits this change to \"{}\"", change.table);
+        return Err(undeclared(change, message, declaration));
+    }
+    fitting.sort_by_key(|(_, class)| readable(class).len());
+    Ok(fitting.into_iter().map(|(index, _)| index).collect())
+}
+
+fn undeclared(change: &Change, message: String, declaration: &Declaration) -> Error {
+    let table = &declaration.tables[&change.table];
+    let list =
+        |positions: Vec<usize>| positions.iter().map(|at| &*table.columns[*at].name).collect::<Vec<_>>().join(", ");
+    let set = assigned(&change.edit);
+    let by: BTreeSet<usize> = change.reads.iter().copied().filter(|at| !set.contains(at)).collect();
+    let by = if by.is_empty() { String::new() } else { format!(" BY ({})", list(by.into_iter().collect())) };
+    let line = match change.edit {
+        Edit::Update { .. } => format!("UPDATE {} SET {}{by}", table.name, list(set)),
+        Edit::Delete { .. } => format!("DELETE FROM {}{by}", table.name),
+        Edit::Insert { .. } => format!("INSERT INTO {}", table.name),
+    };
+    Error::new(Code::UNDECLARED, message).with_hint(advice(&line)).at(change.position)
+}
+
+fn advice(line: &str) -> String {
+    format!("Capture again with this line in ALLOW: {line}")
+}

@@ -1,0 +1,64 @@
+//! Small expressions and plans whose types are known to fit.
+
+use algebra::{Fresh, Plan};
+use exact::{Column, Expr, Function, Type};
+
+fn test(function: Function, args: Vec<Expr>) -> Expr {
+    Expr::Call { function, args, ty: Type::Bool }
+}
+
+pub fn not(condition: Expr) -> Expr {
+    test(Function::Not, vec![condition])
+}
+
+pub fn is_null(value: Expr) -> Expr {
+    test(Function::IsNull, vec![value])
+}
+
+/// The condition, but false where it is NULL.
+pub fn is_true(condition: Expr) -> Expr {
+    test(Function::Coalesce, vec![condition, false.into()])
+}
+
+/// `IS DISTINCT FROM`, for two values of one type.
+pub fn differ(a: Expr, b: Expr) -> Expr {
+    not(test(Function::Same, vec![a, b]))
+}
+
+/// A `CASE` of two values of one type.
+pub fn choose(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
+    debug_assert_eq!(then.ty(), otherwise.ty());
+    Expr::Call { function: Function::Case, ty: then.ty(), args: vec![condition, then, otherwise] }
+}
+
+/// The value where the condition holds, and NULL elsewhere.
+pub fn only_if(condition: Expr, value: Expr) -> Expr {
+    if condition == true.into() {
+        return value;
+    }
+    let null = Expr::null(value.ty());
+    choose(condition, value, null)
+}
+
+/// A copy of the expression with `with` in the place of `part`.
+pub fn substituted(expr: &Expr, part: &Expr, with: &Expr) -> Expr {
+    let mut expr = expr.clone();
+    expr.replace(&mut |found| (found == part).then(|| with.clone()));
+    expr
+}
+
+/// Gives the value a column in the plan, unless it is one already.
+pub fn name(plan: &mut Plan, value: Expr, fresh: &mut Fresh) -> Column {
+    if let Expr::Column(column) = value {
+        return column;
+    }
+    let column = fresh.column(value.ty());
+    *plan = plan.take().extend(column, value);
+    column
+}
+
+/// The plan's rows under other column numbers.
+pub fn renamed(plan: Plan, columns: &[Column]) -> Plan {
+    let pairs: Vec<_> = columns.iter().zip(plan.columns()).collect();
+    pairs.into_iter().fold(plan, |plan, (new, old)| plan.extend(*new, old.into())).keep(columns.to_vec())
+}

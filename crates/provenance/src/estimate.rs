@@ -1,0 +1,184 @@
+//! What is known of a plan's columns before it has run.
+//!
+//! How far terms fold depends on how many combinations their keys take. Multiplying the keys' distinct counts is
+//! hopeless (a customer's id, region and segment together take no more values than the id alone), so each column is
+//! traced to the table that it comes from, and the columns of one table are capped by its rows.
+
+use std::collections::{BTreeMap, HashMap};
+
+use algebra::{ColumnFacts, JoinKind, Plan, Source};
+use exact::{Bounds, Column, Expr, Fold, Function, Type, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::shelf::Shelf;
+
+/// What is assumed of a source about which nothing is known.
+const UNKNOWN_ROWS: u64 = 10;
+const MICROS_A_DAY: f64 = 86_400e6;
+
+/// One scan of a table in the captured query. Larger tables sort later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    pub rows: u64,
+    scan: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Known {
+    /// An estimate; infinite for the result of an aggregate, whose values hardly repeat.
+    pub distinct: f64,
+    /// A likely span of the values, in days, for dates and timestamps.
+    span_days: Option<f64>,
+    /// False only if no scenario can make it NULL.
+    pub nullable: bool,
+    /// The largest table that it is computed from. Aggregates have none.
+    pub origin: Option<Origin>,
+    /// For a coefficient that is the least or the greatest value among a term's rows, which of the two.
+    pub end: Option<Fold>,
+}
+
+impl Known {
+    const NOTHING: Known = Known { distinct: f64::INFINITY, span_days: None, nullable: true, origin: None, end: None };
+
+    fn scanned(facts: &ColumnFacts, origin: Origin) -> Known {
+        let span_days = match facts.range {
+            Some((Value::Date(low), Value::Date(high))) => Some(f64::from(high) - f64::from(low)),
+            Some((Value::Timestamp(low), Value::Timestamp(high))) => Some((high as f64 - low as f64) / MICROS_A_DAY),
+            _ => None,
+        };
+        let distinct = facts.distinct.max(1) as f64;
+        Known { distinct, span_days, nullable: facts.nullable, origin: Some(origin), end: None }
+    }
+}
+
+/// What is known of every column in a plan, as it is at the top.
+#[derive(Default)]
+pub struct Knowledge(HashMap<Column, Known>);
+
+impl Knowledge {
+    pub fn of(plan: &Plan, shelf: &Shelf) -> Knowledge {
+        let mut knowledge = Knowledge::default();
+        knowledge.learn(plan, shelf);
+        knowledge
+    }
+
+    pub fn column(&self, column: Column) -> &Known {
+        self.0.get(&column).unwrap_or(&Known::NOTHING)
+    }
+
+    fn learn(&mut self, plan: &Plan, shelf: &Shelf) {
+        plan.inputs().into_iter().for_each(|input| self.learn(input, shelf));
+        let learned: Vec<(Column, Known)> = match plan {
+            Plan::Scan { source: Source::Terms(id), columns } => {
+                columns.iter().map(|(position, column)| (*column, shelf.get(*id).known[*position].clone())).collect()
+            }
+            Plan::Scan { source, columns } => {
+                let facts = shelf.sources.get(source);
+                let scan = columns.first().map_or(0, |(_, column)| column.id);
+                let origin = Origin { rows: facts.map_or(UNKNOWN_ROWS, |facts| facts.rows), scan };
+                let known = |position: usize| match facts {
+                    Some(facts) => Known::scanned(&facts.columns[position], origin),
+                    None => Known { distinct: 1.0, ..Known::NOTHING },
+                };
+                columns.iter().map(|(position, column)| (*column, known(*position))).collect()
+            }
+            Plan::Extend { column, value, .. } => vec![(*column, self.expr(value))],
+            Plan::Vary { vary, .. } => {
+                let before = |position| vary.before.iter().find(|(at, _)| at == position).map(|(_, column)| *column);
+                let after = vary.after.iter().filter_map(|(position, after)| Some((*after, before(position)?)));
+                after.map(|(after, before)| (after, Known { nullable: true, ..self.column(before).clone() })).collect()
+            }
+            Plan::Join { kind: JoinKind::Mark(mark), .. } => vec![(*mark, Known { distinct: 2.0, ..Known::NOTHING })],
+            Plan::Join { kind: JoinKind::Left, right, .. } => self.padded(right),
+            Plan::Join { kind: JoinKind::Full, .. } => self.padded(plan),
+            Plan::Union { inputs, columns } => {
+                let branches: Vec<_> = inputs.iter().map(Plan::columns).collect();
+                let at = |position: usize| self.either(branches.iter().map(|branch| self.column(branch[position])));
+                columns.iter().enumerate().map(|(position, column)| (*column, at(position))).collect()
+            }
+            Plan::Aggregate { keys, aggregates, additive, .. } => {
+                let known = |aggregate: &exact::Aggregate| Known {
+                    nullable: aggregate.fold != Fold::Count
+                        && (keys.is_empty() || self.expr(&aggregate.argument).nullable),
+                    end: (*additive && matches!(aggregate.fold, Fold::Min | Fold::Max)).then_some(aggregate.fold),
+                    ..Known::NOTHING
+                };
+                aggregates.iter().map(|(column, aggregate)| (*column, known(aggregate))).collect()
+            }
+            _ => vec![],
+        };
+        self.0.extend(learned);
+    }
+
+    fn padded(&self, plan: &Plan) -> Vec<(Column, Known)> {
+        plan.columns()
+            .into_iter()
+            .map(|column| (column, Known { nullable: true, ..self.column(column).clone() }))
+            .collect()
+    }
+
+    fn either<'k>(&self, branches: impl Iterator<Item = &'k Known>) -> Known {
+        branches.fold(Known { distinct: 1.0, nullable: false, ..Known::NOTHING }, |all, branch| Known {
+            distinct: all.distinct.max(branch.distinct),
+            span_days: all.span_days.or(branch.span_days),
+            nullable: all.nullable || branch.nullable,
+            origin: all.origin.max(branch.origin),
+            end: None,
+        })
+    }
+
+    pub fn expr(&self, expr: &Expr) -> Known {
+        if let Expr::Column(column) = expr {
+            return self.column(*column).clone();
+        }
+        let columns = expr.columns();
+        let inputs = self.either(columns.iter().map(|column| self.column(*column)));
+        let has_parameter = expr.contains(&|part| matches!(part, Expr::Parameter(..)));
+        let bounds = |column| Bounds { nullable: self.column(column).nullable, ..Bounds::ANY };
+        Known {
+            distinct: self.distinct(expr).min(self.combinations(columns)),
+            nullable: has_parameter || expr.bounds(&bounds).nullable,
+            ..inputs
+        }
+    }
+
+    fn distinct(&self, expr: &Expr) -> f64 {
+        let Expr::Call { function, args, ty } = expr else {
+            return if let Expr::Column(column) = expr { self.column(*column).distinct } else { 1.0 };
+        };
+        let periods = |days: Option<f64>| Some(self.expr(args.last()?).span_days? / days? + 1.0);
+        let bound = match (function, &args[..]) {
+            _ if *ty == Type::Bool => Some(2.0),
+            (Function::DateTrunc | Function::Extract, [Expr::Literal(Value::Text(field), _), _]) => {
+                periods(days_in(field))
+            }
+            (Function::Cast, _) if *ty == Type::Date => periods(Some(1.0)),
+            (Function::Case, _) => Some(args.chunks(2).map(|arm| self.distinct(&arm[arm.len() - 1])).sum()),
+            _ => None,
+        };
+        args.iter().map(|arg| self.distinct(arg)).product::<f64>().min(bound.unwrap_or(f64::INFINITY))
+    }
+
+    /// How many combinations of values the columns might take.
+    pub fn combinations(&self, columns: impl IntoIterator<Item = Column>) -> f64 {
+        let mut tables = BTreeMap::new();
+        for known in columns.into_iter().map(|column| self.column(column)) {
+            *tables.entry(known.origin).or_insert(1.0) *= known.distinct;
+        }
+        let capped =
+            |(origin, product): (Option<Origin>, f64)| origin.map_or(product, |o| product.min(o.rows.max(1) as f64));
+        tables.into_iter().map(capped).product()
+    }
+}
+
+fn days_in(field: &str) -> Option<f64> {
+    Some(match field {
+        "year" => 365.0,
+        "quarter" => 91.0,
+        "month" => 30.0,
+        "week" => 7.0,
+        "day" => 1.0,
+        "hour" => 1.0 / 24.0,
+        _ => return None,
+    })
+}

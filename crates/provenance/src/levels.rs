@@ -1,0 +1,216 @@
+//! Choosing and capturing levels.
+//!
+//! Classes multiply terms, and most scenarios use one or two. So beside the finest level, in which all classes are
+//! live, coarser ones are kept. The *spine* drops the classes table by table, the largest table first, so that each of
+//! its levels sums up the one before. Other levels are added for single classes and pairs that the spine serves badly.
+
+use std::collections::BTreeMap;
+
+use algebra::{Plan, Source, Sources, optimize, prune};
+use exact::Result;
+use language::Declaration;
+use serde::{Deserialize, Serialize};
+
+use crate::classes::{Classes, Line, acting_in, parameters_in};
+use crate::estimate::Knowledge;
+use crate::shelf::{Keeper, Shelf, terms_in};
+use crate::split::Cut;
+use crate::vary::{hold, introduce};
+
+/// The most levels off the spine.
+const MAX_SIDE_LEVELS: usize = 8;
+/// The most classes among which pairs are considered.
+const MAX_PAIRED_CLASSES: usize = 8;
+/// By how much a level must be smaller than the one that would serve in its place.
+const SPINE_GAIN: f64 = 1.5;
+const SIDE_GAIN: f64 = 4.0;
+
+/// What is to be captured.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    /// Over tables, with parameters.
+    pub plan: &'a Plan,
+    pub declaration: &'a Declaration,
+    pub tables: &'a Sources,
+    /// Classes that are live in every level.
+    pub always: &'a Classes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Level {
+    /// The classes that the residual applies. Its terms are stored with the others at their baseline.
+    pub live: Classes,
+    /// Classes that this level cannot answer for even by recomputing its terms.
+    pub held: Classes,
+    pub residual: Plan,
+    /// The level that this one's terms are computed from.
+    pub finer: Option<usize>,
+    pub on_spine: bool,
+}
+
+/// A query's provenance: its levels, the finest first. The terms themselves are with the [`Keeper`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Polynomials {
+    pub(crate) shelf: Shelf,
+    pub(crate) levels: Vec<Level>,
+}
+
+impl Subject<'_> {
+    /// The plan with all that scenarios can do to it, as if it were a level finer than any.
+    fn whole(&self) -> Result<Level> {
+        let plan = prune(optimize(self.plan.clone(), self.tables)?);
+        let residual = prune(introduce(plan, self.declaration)?);
+        let live = acting_in(&residual, self.declaration);
+        Ok(Level { live, held: Classes::new(), residual, finer: None, on_spine: true })
+    }
+
+    /// Estimates of the terms, and of the columns that they have on average: for each class alone, and for all (`None`).
+    pub fn estimate(&self) -> Result<Vec<(Option<Line>, u64, usize)>> {
+        let whole = self.whole()?;
+        let alone = whole.live.difference(self.always).map(|line| Some(*line));
+        let estimate = |line: Option<Line>| {
+            let live = line.map_or(whole.live.clone(), |line| self.always.iter().copied().chain([line]).collect());
+            let mut shelf = Shelf::new(self.tables);
+            let level = whole.cut(Cut { declaration: self.declaration, live: &live, cautious: false }, &mut shelf)?;
+            let terms = shelf.terms_read(&level.residual);
+            let cells: u64 =
+                terms_in(&level.residual).map(|id| shelf.facts(id).rows * shelf.get(id).known.len() as u64).sum();
+            Ok((line, terms, cells.div_ceil(terms.max(1)) as usize))
+        };
+        alone.chain([None]).map(estimate).collect()
+    }
+
+    /// The classes in groups that belong to one table, the largest table last. A parameter belongs to the largest table
+    /// that it is computed with.
+    fn by_table(&self, whole: &Level) -> Vec<Classes> {
+        let knowledge = Knowledge::of(&whole.residual, &Shelf::new(self.tables));
+        let rows_of = |table: &String| self.tables.get(&Source::Named(table.clone())).map_or(0, |facts| facts.rows);
+        let mut groups = BTreeMap::<u64, Classes>::new();
+        for line in whole.live.difference(self.always) {
+            let mut rows = 0;
+            match line {
+                Line::Edit(class) => rows = rows_of(&self.declaration.classes[*class].table),
+                Line::Parameter(_) => whole.residual.walk(&mut |node| {
+                    for expr in node.exprs().into_iter().filter(|expr| parameters_in(expr).contains(line)) {
+                        rows = rows.max(knowledge.expr(expr).origin.map_or(0, |origin| origin.rows));
+                    }
+                }),
+            }
+            groups.entry(rows).or_default().insert(*line);
+        }
+        groups.into_values().collect()
+    }
+}
+
+impl Level {
+    /// The coarser level, whose term queries are added to the shelf.
+    fn cut(&self, cut: Cut, shelf: &mut Shelf) -> Result<Level> {
+        let (plan, mut held) = hold(self.residual.clone(), cut.live, cut.declaration)?;
+        held.extend(&self.held);
+        Ok(Level { live: cut.live.clone(), held, residual: cut.split(plan, shelf)?, finer: None, on_spine: false })
+    }
+
+    /// The coarser level, with its terms stored.
+    async fn capture(&self, mut cut: Cut<'_>, shelf: &mut Shelf, keeper: &mut impl Keeper) -> Result<Level> {
+        let first = shelf.len();
+        loop {
+            let level = self.cut(cut, shelf)?;
+            match shelf.keep(first, Some(&level.residual), cut.declaration, keeper).await {
+                Ok(()) => return Ok(Level { residual: optimize(level.residual, &shelf.sources)?, ..level }),
+                Err(error) if error.code.is_about_data() && !cut.cautious => cut.cautious = true,
+                Err(error) => return Err(error),
+            }
+            shelf.truncate(first);
+        }
+    }
+}
+
+impl Polynomials {
+    /// Reads the tables for the finest level, and computes the others from it.
+    pub async fn capture(subject: Subject<'_>, keeper: &mut impl Keeper) -> Result<Polynomials> {
+        let declaration = subject.declaration;
+        let whole = subject.whole()?;
+        let mut shelf = Shelf::new(subject.tables);
+        let finest = whole.capture(Cut { declaration, live: &whole.live, cautious: false }, &mut shelf, keeper).await?;
+        let mut polynomials = Polynomials { shelf, levels: vec![Level { on_spine: true, ..finest }] };
+
+        let mut groups = subject.by_table(&whole);
+        let with_always = |lines: Vec<&Line>| lines.into_iter().chain(subject.always).copied().collect::<Classes>();
+        while groups.pop().is_some() {
+            let live = with_always(groups.iter().flatten().collect());
+            polynomials.try_level(&live, true, declaration, keeper).await?;
+        }
+        let lines: Vec<&Line> = whole.live.difference(subject.always).collect();
+        let paired = &lines[..lines.len().min(MAX_PAIRED_CLASSES)];
+        let pairs = paired.iter().enumerate().flat_map(|(index, a)| paired[..index].iter().map(|b| vec![*a, *b]));
+        let sides: Vec<Classes> = lines.iter().map(|line| vec![*line]).chain(pairs).map(with_always).collect();
+        let most_levels = polynomials.levels.len() + MAX_SIDE_LEVELS;
+        for live in sides {
+            if polynomials.levels.len() < most_levels {
+                polynomials.try_level(&live, false, declaration, keeper).await?;
+            }
+        }
+        polynomials.shelf.sources.retain(|source, _| matches!(source, Source::Terms(_)));
+        Ok(polynomials)
+    }
+
+    /// Adds a level for the `live` classes, if it turns out small enough to be worth having.
+    async fn try_level(
+        &mut self,
+        live: &Classes,
+        on_spine: bool,
+        declaration: &Declaration,
+        keeper: &mut impl Keeper,
+    ) -> Result<()> {
+        let finer = self.smallest(live);
+        let gain = if on_spine { SPINE_GAIN } else { SIDE_GAIN };
+        let worthwhile = (self.terms(finer) as f64 / gain) as u64;
+        let (first, cut) = (self.shelf.len(), Cut { declaration, live, cautious: false });
+
+        let draft = self.levels[finer].cut(cut, &mut self.shelf)?;
+        // Estimates of folding err far on the high side, so on the spine whatever folds at all is tried.
+        let folds = (first..self.shelf.len()).any(|id| self.shelf.get(id).definition.contains(&is_aggregate));
+        let is_promising =
+            live.is_empty() || (on_spine && folds) || self.shelf.terms_read(&draft.residual) <= worthwhile;
+        self.shelf.truncate(first);
+        if !is_promising {
+            return Ok(());
+        }
+        match self.levels[finer].capture(cut, &mut self.shelf, keeper).await {
+            Ok(level) if live.is_empty() || self.shelf.terms_read(&level.residual) <= worthwhile => {
+                self.levels.push(Level { finer: Some(finer), on_spine, ..level });
+            }
+            // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
+            Err(error) if !error.code.is_about_data() => return Err(error),
+            _ => self.shelf.truncate(first),
+        }
+        Ok(())
+    }
+
+    /// The level with the fewest terms in which all these classes are live; of equals, the coarser.
+    pub(crate) fn smallest(&self, classes: &Classes) -> usize {
+        let needed: Classes = classes.intersection(&self.levels[0].live).copied().collect();
+        let serving = (0..self.levels.len()).filter(|level| self.levels[*level].live.is_superset(&needed));
+        let cost =
+            |level: &usize| (!self.levels[*level].live.is_empty(), self.terms(*level), self.levels[*level].live.len());
+        serving.min_by_key(cost).unwrap_or(0)
+    }
+
+    pub(crate) fn terms(&self, level: usize) -> u64 {
+        self.shelf.terms_read(&self.levels[level].residual)
+    }
+
+    /// Each level's live classes and number of terms, the finest first.
+    pub fn levels(&self) -> impl Iterator<Item = (&Classes, u64)> {
+        (0..self.levels.len()).map(|level| (&self.levels[level].live, self.terms(level)))
+    }
+
+    /// How many tables of terms it has. The keeper may forget any others that it was given.
+    pub fn tables(&self) -> usize {
+        self.shelf.len() as usize
+    }
+}
+
+fn is_aggregate(plan: &Plan) -> bool {
+    matches!(plan, Plan::Aggregate { .. })
+}

@@ -1,0 +1,200 @@
+//! The tables of terms that a capture stores, and how each comes from those before it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use algebra::{ColumnFacts, Distribution, Facts, Fresh, Plan, Source, Sources, estimate_rows, optimize};
+use exact::{Column, Result};
+use language::Declaration;
+use serde::{Deserialize, Serialize};
+
+use crate::classes::{Classes, acting_in, parameters_in};
+use crate::estimate::{Knowledge, Known};
+use crate::valuation::Valuation;
+
+/// A key with this share of its rows as distinct values folds too little to be worth grouping by.
+const NEAR_UNIQUE: f64 = 0.9;
+
+/// Runs term queries and keeps their rows: all that the idea needs from the machines in order to capture.
+pub trait Keeper {
+    /// Stores the rows as `Source::Terms(order.id)`, in place of any that were there, and tells what they are like.
+    fn keep(&mut self, order: Order) -> impl Future<Output = Result<Facts>> + Send;
+}
+
+pub struct Order {
+    pub id: u32,
+    /// Reads tables, and terms with lower numbers.
+    pub plan: Plan,
+    pub grouping: Grouping,
+    pub expected_rows: u64,
+}
+
+/// Which columns of a table of terms vary together, by position.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Grouping {
+    /// The columns that coarser levels keep, table by table.
+    pub outer: Vec<Vec<usize>>,
+    /// The variables of the largest table, which the next level sums over.
+    pub inner: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stored {
+    /// What is stored is this plan's result at the baseline.
+    pub definition: Plan,
+    /// The classes under which the definition gives other rows than those stored.
+    pub depends: Classes,
+    pub known: Vec<Known>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Shelf {
+    stored: Vec<Stored>,
+    /// Facts about the tables and the terms; estimates, until the terms are kept. Since terms may be recomputed under
+    /// a scenario, these hold nothing that is true only of the baseline.
+    pub sources: Sources,
+}
+
+impl Shelf {
+    pub fn new(tables: &Sources) -> Shelf {
+        Shelf { stored: vec![], sources: tables.clone() }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.stored.len() as u32
+    }
+
+    pub fn get(&self, id: u32) -> &Stored {
+        &self.stored[id as usize]
+    }
+
+    pub fn facts(&self, id: u32) -> &Facts {
+        &self.sources[&Source::Terms(id)]
+    }
+
+    /// Forgets all but the first `len` tables of terms.
+    pub fn truncate(&mut self, len: u32) {
+        self.stored.truncate(len as usize);
+        self.sources.retain(|source, _| !matches!(source, Source::Terms(id) if *id >= len));
+    }
+
+    /// How many terms the plan reads.
+    pub fn terms_read(&self, plan: &Plan) -> u64 {
+        terms_in(plan).map(|id| self.facts(id).rows).sum()
+    }
+
+    /// Whether grouping the plan's rows by these keys is likely to leave fewer.
+    pub fn folds(&self, plan: &Plan, keys: &BTreeSet<Column>) -> bool {
+        let knowledge = Knowledge::of(plan, self);
+        let rows = plan.sources().iter().filter_map(|source| self.sources.get(source)).map(|facts| facts.rows).max();
+        keys.iter().all(|key| knowledge.column(*key).distinct < NEAR_UNIQUE * rows.unwrap_or(0) as f64)
+    }
+
+    /// Notes a table of terms that is yet to be kept, and returns the scan that will read it.
+    pub fn add(&mut self, definition: Plan, declaration: &Declaration) -> Result<Plan> {
+        let mut seen = BTreeSet::new();
+        let columns: Vec<Column> = definition.columns().into_iter().filter(|column| seen.insert(*column)).collect();
+        let definition = optimize(definition.keep(columns.clone()), &self.sources)?;
+        let knowledge = Knowledge::of(&definition, self);
+        let known: Vec<Known> = definition.columns().iter().map(|column| knowledge.column(*column).clone()).collect();
+        let rows = self.expected_rows(&definition, &knowledge).ceil() as u64;
+        let column =
+            |known: &Known| ColumnFacts { distinct: rows.min(known.distinct as u64), nullable: true, range: None };
+        let facts = Facts { rows, distribution: Distribution::Whole, columns: known.iter().map(column).collect() };
+
+        let mut depends = acting_in(&definition, declaration);
+        depends.extend(terms_in(&definition).flat_map(|id| self.get(id).depends.clone()));
+        let source = Source::Terms(self.len());
+        self.stored.push(Stored { definition, depends, known });
+        self.sources.insert(source.clone(), facts);
+        Ok(Plan::Scan { source, columns: columns.into_iter().enumerate().collect() })
+    }
+
+    fn expected_rows(&self, plan: &Plan, knowledge: &Knowledge) -> f64 {
+        match plan {
+            Plan::Keep { input, .. } | Plan::Extend { input, .. } => self.expected_rows(input, knowledge),
+            Plan::Aggregate { input, keys, .. } => {
+                knowledge.combinations(keys.iter().copied()).min(estimate_rows(input, &self.sources).max(1.0))
+            }
+            _ => estimate_rows(plan, &self.sources),
+        }
+    }
+
+    /// Has the keeper store the tables of terms from `first` on, laid out to suit the plan that will read them.
+    pub async fn keep(
+        &mut self,
+        first: u32,
+        reader: Option<&Plan>,
+        declaration: &Declaration,
+        keeper: &mut impl Keeper,
+    ) -> Result<()> {
+        for id in first..self.len() {
+            let plan =
+                optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
+            let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
+            let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
+            let order = Order { id, plan, grouping, expected_rows: self.facts(id).rows };
+            let mut facts = keeper.keep(order).await?;
+            let stored = &mut self.stored[id as usize];
+            for (known, column) in stored.known.iter_mut().zip(&mut facts.columns) {
+                known.distinct = column.distinct.max(1) as f64;
+                if stored.depends.is_empty() {
+                    known.nullable = column.nullable;
+                } else {
+                    (column.nullable, column.range) = (known.nullable, None);
+                }
+            }
+            self.sources.insert(Source::Terms(id), facts);
+        }
+        Ok(())
+    }
+
+    fn grouping(&self, id: u32, reader: &Plan) -> Grouping {
+        let (mut scanned, mut varying, mut keys) = (vec![], BTreeSet::new(), BTreeSet::new());
+        reader.walk(&mut |node| match node {
+            Plan::Scan { source: Source::Terms(read), columns } if *read == id => scanned.clone_from(columns),
+            Plan::Vary { vary, .. } => varying.extend(vary.reads()),
+            Plan::Aggregate { keys: own, .. } => keys.extend(own),
+            Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => {
+                for condition in conditions {
+                    let set = if parameters_in(condition).is_empty() { &mut keys } else { &mut varying };
+                    set.extend(condition.columns());
+                }
+            }
+            _ => {}
+        });
+        let known = &self.get(id).known;
+        let largest = known.iter().map(|known| known.origin).max().flatten();
+        let (mut outer, mut inner) = (BTreeMap::<_, Vec<usize>>::new(), vec![]);
+        for (position, column) in scanned {
+            match known[position].origin {
+                None => {}
+                origin if origin == largest && varying.contains(&column) => inner.push(position),
+                origin if origin != largest || keys.contains(&column) => {
+                    outer.entry(origin).or_default().push(position)
+                }
+                _ => {}
+            }
+        }
+        Grouping { outer: outer.into_values().collect(), inner }
+    }
+
+    /// Replaces each scan of terms that the `touched` classes would change by the plan that computes them.
+    pub fn expand(&self, plan: Plan, touched: &Classes, fresh: &mut Fresh) -> Result<Plan> {
+        match plan {
+            Plan::Scan { source: Source::Terms(id), columns } if !self.get(id).depends.is_disjoint(touched) => {
+                let mut definition = self.get(id).definition.renumbered(fresh);
+                let own = definition.columns();
+                definition.rename(
+                    &columns.iter().map(|(position, column)| (own[*position], *column)).collect::<HashMap<_, _>>(),
+                );
+                self.expand(definition.keep(columns.iter().map(|(_, column)| *column).collect()), touched, fresh)
+            }
+            _ => plan.map_inputs(|input| self.expand(input, touched, fresh)),
+        }
+    }
+}
+
+/// The tables of terms that a plan reads.
+pub fn terms_in(plan: &Plan) -> impl Iterator<Item = u32> + use<> {
+    plan.sources().into_iter().filter_map(|source| if let Source::Terms(id) = source { Some(id) } else { None })
+}

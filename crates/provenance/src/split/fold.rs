@@ -1,0 +1,157 @@
+//! Folding like terms.
+//!
+//! Under an aggregate, the rows of the largest part that agree on all that the live steps read go through those steps
+//! alike. They are grouped into one term, and the aggregates are rewritten to read its coefficients (`spread`).
+
+use std::collections::BTreeSet;
+
+use algebra::Plan;
+use exact::{Aggregate, Column, Expr, Fold, Result};
+
+use super::Splitter;
+use super::region::{Action, Nature, Region};
+use super::spread::Spreader;
+use crate::build::{name, renamed, substituted};
+
+/// The largest expression, in nodes, into which further columns' definitions are copied.
+const MAX_INLINED_NODES: usize = 200;
+
+impl Region {
+    /// The aggregate over this region's rows.
+    pub fn aggregate(
+        mut self,
+        keys: Vec<Column>,
+        mut aggregates: Vec<(Column, Aggregate)>,
+        additive: bool,
+        splitter: &mut Splitter,
+    ) -> Result<Plan> {
+        let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
+        aggregates.iter_mut().for_each(|(_, aggregate)| self.inline(&mut aggregate.argument));
+        let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.argument.columns());
+        self.drop_unread(keys.iter().copied().chain(arguments).collect());
+        let mut term_keys = self.term_keys(&keys, splitter);
+
+        let largest = self.largest(splitter);
+        let mut results = vec![];
+        if self.may_fold(largest, &term_keys, splitter)
+            && aggregates.iter().all(|(_, aggregate)| is_spreadable(aggregate))
+        {
+            let mut spreader = Spreader::new(&mut self, largest, term_keys.clone(), splitter);
+            let spread = spreader.spread(&aggregates, keys.is_empty())?;
+            // An opaque factor may have brought in a key that tells all rows apart.
+            if self.may_fold(largest, &spread.keys, splitter) {
+                self.fold(largest, &spread.keys, spread.coefficients, splitter)?;
+                (aggregates, results, term_keys) = (spread.aggregates, spread.results, spread.keys);
+            }
+        }
+        for (_, aggregate) in &mut aggregates {
+            self.hoist(&mut aggregate.argument, &term_keys, splitter);
+        }
+        let plan = Plan::Aggregate { input: Box::new(self.finish(splitter)?), keys, aggregates, additive };
+        Ok(results.into_iter().fold(plan, |plan, (column, value)| plan.extend(column, value)).keep(columns))
+    }
+
+    /// This region's rows, for a reader that looks only at `columns` and does not count them.
+    pub fn without_repeats(mut self, columns: Vec<Column>, splitter: &mut Splitter) -> Result<Plan> {
+        self.drop_unread(columns.iter().copied().collect());
+        let term_keys = self.term_keys(&columns, splitter);
+        let largest = self.largest(splitter);
+        if self.may_fold(largest, &term_keys, splitter) {
+            self.fold(largest, &term_keys, vec![], splitter)?;
+        }
+        Ok(self.finish(splitter)?.keep(columns))
+    }
+
+    /// Writes out the live columns that an expression reads, so that its fixed factors can be seen.
+    fn inline(&self, expr: &mut Expr) {
+        for step in self.steps.iter().rev() {
+            if let Action::Extend(column, value) = &step.action {
+                let inlined = substituted(expr, &(*column).into(), value);
+                let mut nodes = 0;
+                inlined.walk(&mut |_| nodes += 1);
+                if nodes <= MAX_INLINED_NODES {
+                    *expr = inlined;
+                }
+            }
+        }
+    }
+
+    fn drop_unread(&mut self, mut read: BTreeSet<Column>) {
+        self.steps.reverse();
+        self.steps.retain(|step| {
+            let unread = matches!(step.action, Action::Extend(column, _) if !read.contains(&column));
+            if !unread {
+                read.extend(step.action.reads());
+            }
+            !unread
+        });
+        self.steps.reverse();
+    }
+
+    /// The columns by which the live steps and the grouping tell rows apart.
+    fn term_keys(&mut self, group_keys: &[Column], splitter: &mut Splitter) -> BTreeSet<Column> {
+        let mut keys = self.variables();
+        keys.extend(group_keys);
+        self.hoist_steps(&keys, splitter);
+        keys.extend(self.steps.iter().flat_map(|step| step.action.reads()));
+        keys
+    }
+
+    fn own_keys(&self, part: usize, keys: &BTreeSet<Column>) -> BTreeSet<Column> {
+        self.parts[part].plan.columns().into_iter().filter(|column| keys.contains(column)).collect()
+    }
+
+    fn may_fold(&self, part: usize, keys: &BTreeSet<Column>, splitter: &Splitter) -> bool {
+        let plan = &self.parts[part].plan;
+        self.parts[part].nature != Nature::Live
+            && plan.sources().iter().any(|source| splitter.shelf.sources.contains_key(source))
+            && splitter.shelf.folds(plan, &self.own_keys(part, keys))
+    }
+
+    /// Replaces a part by its terms.
+    fn fold(
+        &mut self,
+        part: usize,
+        keys: &BTreeSet<Column>,
+        coefficients: Vec<(Column, Aggregate)>,
+        splitter: &mut Splitter,
+    ) -> Result<()> {
+        let mut keys: Vec<Column> = self.own_keys(part, keys).into_iter().collect();
+        let part = &mut self.parts[part];
+        if keys.is_empty() {
+            // No rows must give no term, which an aggregate without keys would not.
+            keys.push(name(&mut part.plan, true.into(), &mut splitter.fresh));
+        }
+        let terms =
+            Plan::Aggregate { input: Box::new(part.plan.take()), keys, aggregates: coefficients, additive: true };
+        part.plan = match part.nature {
+            Nature::Open => by_branch(&terms, splitter)?,
+            _ => splitter.store(terms)?,
+        };
+        part.nature = Nature::Done;
+        Ok(())
+    }
+}
+
+/// Whether a count of rows can stand in for adding the argument up that often.
+fn is_spreadable(aggregate: &Aggregate) -> bool {
+    aggregate.fold != Fold::Sum || aggregate.distinct || aggregate.ty.is_number()
+}
+
+/// Terms over a union, as the union of the terms over each branch.
+fn by_branch(terms: &Plan, splitter: &mut Splitter) -> Result<Plan> {
+    fn union_in(plan: &mut Plan) -> &mut Plan {
+        if matches!(plan, Plan::Union { .. }) { plan } else { union_in(plan.inputs_mut().remove(0)) }
+    }
+    let Plan::Union { inputs: branches, columns } = union_in(&mut terms.clone()).take() else {
+        unreachable!("an open part rests on a union")
+    };
+    let mut inputs = vec![];
+    for branch in branches {
+        let mut copy = terms.clone();
+        *union_in(&mut copy) = renamed(branch, &columns);
+        let copy = copy.renumbered(&mut splitter.fresh);
+        inputs.push(splitter.separate(copy)?);
+    }
+    Ok(Plan::Union { inputs, columns: terms.columns() })
+}

@@ -1,0 +1,120 @@
+//! Cutting a plan into what can be computed now and what must wait for the scenario.
+//!
+//! Some classes are *live*. Whatever does not depend on them is *fixed*. The cut goes in two passes. The first moves
+//! live operators up past fixed ones (`region`), and folds the fixed rows under each aggregate into terms (`fold`).
+//! The second puts every largest fixed subplan on the shelf, and leaves a scan in its place.
+//!
+//! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
+//! on those. A cut that fails in this way is made again, *cautiously*: nothing that can fail overtakes anything live.
+
+mod fold;
+mod narrow;
+mod polynomial;
+mod region;
+mod spread;
+
+use algebra::{Fresh, Plan, Source, optimize, prune};
+use exact::{Expr, Result};
+use language::Declaration;
+
+use crate::classes::{Classes, acting_in, parameters_in};
+use crate::shelf::{Shelf, terms_in};
+use region::Region;
+
+#[derive(Clone, Copy)]
+pub struct Cut<'a> {
+    pub declaration: &'a Declaration,
+    pub live: &'a Classes,
+    pub cautious: bool,
+}
+
+impl Cut<'_> {
+    /// Adds the plan's term queries to the shelf, and returns its residual.
+    pub fn split(self, plan: Plan, shelf: &mut Shelf) -> Result<Plan> {
+        let is_finest = terms_in(&plan).next().is_none();
+        let plan = optimize(plan, &shelf.sources)?;
+        let mut splitter = Splitter { cut: self, is_finest, fresh: Fresh::after([&plan]), first: shelf.len(), shelf };
+        let columns = plan.columns();
+        let separated = prune(splitter.separate(plan)?.keep(columns));
+        splitter.store_fixed(separated, true)
+    }
+}
+
+struct Splitter<'a> {
+    cut: Cut<'a>,
+    /// Whether the plan still reads tables, so that pruning to the declaration has yet to be done.
+    is_finest: bool,
+    fresh: Fresh,
+    /// The first table of terms that this cut adds. Those from here on are done with.
+    first: u32,
+    shelf: &'a mut Shelf,
+}
+
+impl Splitter<'_> {
+    fn is_fixed(&self, plan: &Plan) -> bool {
+        acting_in(plan, self.cut.declaration).is_disjoint(self.cut.live) && terms_in(plan).all(|id| id < self.first)
+    }
+
+    fn has_live_parameter(&self, expr: &Expr) -> bool {
+        !parameters_in(expr).is_disjoint(self.cut.live)
+    }
+
+    /// The same rows, perhaps with further columns, from a plan whose fixed subplans are as large as can be.
+    fn separate(&mut self, plan: Plan) -> Result<Plan> {
+        match plan {
+            _ if self.is_fixed(&plan) => Ok(plan),
+            Plan::Aggregate { input, keys, aggregates, additive } => {
+                Region::of(*input, self)?.aggregate(keys, aggregates, additive, self)
+            }
+            _ if Region::spans(&plan) => {
+                let columns = plan.columns();
+                Ok(Region::of(plan, self)?.assemble(self)?.keep(columns))
+            }
+            _ => plan.map_inputs(|input| {
+                let columns = input.columns();
+                Ok(self.separate(input)?.keep(columns))
+            }),
+        }
+    }
+
+    fn store(&mut self, plan: Plan) -> Result<Plan> {
+        self.shelf.add(plan, self.cut.declaration)
+    }
+
+    /// Shelves the largest fixed subplans. Stored rows have no order, so a sort whose order `shows` stays.
+    fn store_fixed(&mut self, plan: Plan, shows: bool) -> Result<Plan> {
+        let is_fixed = self.is_fixed(&plan);
+        if is_fixed && !(shows && is_sorted(&plan)) {
+            let columns = plan.columns();
+            return if is_at_hand(&plan) { Ok(plan) } else { Ok(self.store(plan)?.keep(columns)) };
+        }
+        if let Plan::Limit { input, .. } = &plan
+            && let (true, Plan::Sort { keys, .. }) = (is_fixed, &**input)
+        {
+            let keys = keys.clone();
+            return Ok(Plan::Sort { input: Box::new(self.store(plan)?), keys });
+        }
+        let shows =
+            matches!(plan, Plan::Limit { .. }) || shows && matches!(plan, Plan::Keep { .. } | Plan::Extend { .. });
+        plan.map_inputs(|input| self.store_fixed(input, shows))
+    }
+}
+
+fn is_sorted(plan: &Plan) -> bool {
+    match plan {
+        Plan::Sort { .. } => true,
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Limit { input, .. } => is_sorted(input),
+        _ => false,
+    }
+}
+
+/// Whether storing the plan's rows would gain nothing.
+fn is_at_hand(plan: &Plan) -> bool {
+    match plan {
+        Plan::Scan { source: Source::Terms(_), .. } => true,
+        Plan::Keep { input, .. } | Plan::Extend { input, value: Expr::Column(_) | Expr::Literal(..), .. } => {
+            is_at_hand(input)
+        }
+        _ => plan.sources().iter().all(|source| matches!(source, Source::Inserted(_))),
+    }
+}

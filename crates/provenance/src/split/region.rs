@@ -1,0 +1,311 @@
+//! Moving live operators up past fixed ones.
+//!
+//! Between two aggregates, a plan is a product of *parts* followed by *steps* that work row by row, and steps may run
+//! in any order that has their inputs ready. So the fixed steps go first, joining fixed parts wherever a fixed equality
+//! links them. A join on a variable stays a step: `calls ⋈ customers` becomes one part, `plans` stays another, and the
+//! number of terms does not depend on how many plans a customer could move to.
+
+use std::collections::BTreeSet;
+
+use algebra::{JoinKind, Plan, Vary, estimate_rows, join_keys};
+use exact::{Column, Expr, Result};
+
+use super::Splitter;
+use crate::build::name;
+use crate::classes::Line;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Nature {
+    Fixed,
+    /// A union with a live branch, such as a table and the rows inserted into it. It can be joined to nothing in
+    /// advance, but work on its own rows can be handed down to each branch.
+    Open,
+    Live,
+    /// It has been replaced by its terms.
+    Done,
+}
+
+pub struct Part {
+    pub plan: Plan,
+    pub nature: Nature,
+    /// The leaves that have been joined into it, by their order in the plan.
+    leaves: Vec<usize>,
+}
+
+pub enum Action {
+    Filter(Expr),
+    /// A filter that later ones imply. It is worth running only if it keeps rows from being stored.
+    Prune(Expr),
+    Extend(Column, Expr),
+    Vary(Vary),
+    /// A join that keeps or drops each left row by itself: any but inner and full.
+    Attach {
+        kind: JoinKind,
+        right: Plan,
+        on: Vec<Expr>,
+    },
+}
+
+pub struct Step {
+    pub action: Action,
+    /// The leaf whose part it goes to, should it read no column.
+    pub home: usize,
+}
+
+#[derive(Default)]
+pub struct Region {
+    pub parts: Vec<Part>,
+    pub steps: Vec<Step>,
+}
+
+impl Action {
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Action::Filter(expr) | Action::Prune(expr) | Action::Extend(_, expr) => vec![expr],
+            Action::Attach { on, .. } => on.iter_mut().collect(),
+            Action::Vary(_) => vec![],
+        }
+    }
+
+    fn exprs(&self) -> &[Expr] {
+        match self {
+            Action::Filter(expr) | Action::Prune(expr) | Action::Extend(_, expr) => std::slice::from_ref(expr),
+            Action::Attach { on, .. } => on,
+            Action::Vary(_) => &[],
+        }
+    }
+
+    /// The columns that it needs from the rows that it works on.
+    pub fn reads(&self) -> BTreeSet<Column> {
+        let mut reads: BTreeSet<Column> = self.exprs().iter().flat_map(Expr::columns).collect();
+        match self {
+            Action::Vary(vary) => reads.extend(vary.reads()),
+            Action::Attach { right, .. } => right.columns().iter().for_each(|column| _ = reads.remove(column)),
+            _ => {}
+        }
+        reads
+    }
+
+    fn onto(self, plan: Plan) -> Plan {
+        match (self, plan) {
+            (Action::Filter(condition), Plan::Join { kind: JoinKind::Inner, left, right, mut on }) => {
+                on.push(condition);
+                Plan::Join { kind: JoinKind::Inner, left, right, on }
+            }
+            (Action::Filter(condition) | Action::Prune(condition), plan) => plan.filter(vec![condition]),
+            (Action::Extend(column, value), plan) => plan.extend(column, value),
+            (Action::Vary(vary), plan) => Plan::Vary { input: Box::new(plan), vary },
+            (Action::Attach { kind, right, on }, plan) => plan.join(kind, right, on),
+        }
+    }
+}
+
+impl Region {
+    /// Whether the plan's top operator belongs in a region.
+    pub fn spans(plan: &Plan) -> bool {
+        match plan {
+            Plan::Join { kind, .. } => *kind != JoinKind::Full,
+            _ => matches!(plan, Plan::Filter { .. } | Plan::Extend { .. } | Plan::Keep { .. } | Plan::Vary { .. }),
+        }
+    }
+
+    /// The region at the top of a plan, with all its fixed work done in its parts.
+    pub fn of(plan: Plan, splitter: &mut Splitter) -> Result<Region> {
+        let mut region = Region::default();
+        region.flatten(plan, splitter);
+        if splitter.is_finest {
+            region.add_pruning(splitter.cut.declaration);
+        }
+        while region.run_fixed_steps(splitter) {}
+        region.steps.retain(|step| !matches!(step.action, Action::Prune(_)));
+        Ok(region)
+    }
+
+    fn flatten(&mut self, plan: Plan, splitter: &Splitter) {
+        let home = self.parts.len();
+        let is_fixed = splitter.is_fixed(&plan);
+        if is_fixed || !Region::spans(&plan) {
+            let nature = match plan {
+                _ if is_fixed => Nature::Fixed,
+                Plan::Union { .. } => Nature::Open,
+                _ => Nature::Live,
+            };
+            return self.parts.push(Part { plan, nature, leaves: vec![home] });
+        }
+        let (inputs, actions): (Vec<Box<Plan>>, Vec<Action>) = match plan {
+            Plan::Keep { input, .. } => (vec![input], vec![]),
+            Plan::Filter { input, conditions } => (vec![input], conditions.into_iter().map(Action::Filter).collect()),
+            Plan::Extend { input, column, value } => (vec![input], vec![Action::Extend(column, value)]),
+            Plan::Vary { input, vary } => (vec![input], vec![Action::Vary(vary)]),
+            Plan::Join { kind: JoinKind::Inner, left, right, on } => {
+                (vec![left, right], on.into_iter().map(Action::Filter).collect())
+            }
+            Plan::Join { kind, left, right, on } => (vec![left], vec![Action::Attach { kind, right: *right, on }]),
+            _ => unreachable!("the plan spans a region"),
+        };
+        inputs.into_iter().for_each(|input| self.flatten(*input, splitter));
+        self.steps.extend(actions.into_iter().map(|action| Step { action, home }));
+    }
+
+    /// Runs each step that can run now, and tells whether there was one.
+    fn run_fixed_steps(&mut self, splitter: &Splitter) -> bool {
+        let steps = std::mem::take(&mut self.steps);
+        let count = steps.len();
+        for step in steps {
+            if self.can_run(&step, splitter) { self.run(step) } else { self.steps.push(step) }
+        }
+        self.steps.len() < count
+    }
+
+    fn can_run(&self, step: &Step, splitter: &Splitter) -> bool {
+        let exprs = step.action.exprs();
+        let can_fail = exprs.iter().any(Expr::can_fail);
+        let overtakes = self.steps.iter().any(|step| !matches!(step.action, Action::Prune(_)));
+        if exprs.iter().any(|expr| splitter.has_live_parameter(expr))
+            || (can_fail && overtakes && splitter.cut.cautious)
+        {
+            return false;
+        }
+        let Some(owners) = self.owners(step) else { return false };
+        let parts: Vec<&Part> = owners.into_iter().map(|owner| &self.parts[owner]).collect();
+        let all_fixed = parts.iter().all(|part| part.nature == Nature::Fixed);
+        match (&step.action, &parts[..]) {
+            (Action::Vary(vary), [_]) => {
+                all_fixed && !vary.classes.iter().any(|(class, _)| splitter.cut.live.contains(&Line::Edit(*class)))
+            }
+            (Action::Attach { right, .. }, [_]) => all_fixed && splitter.is_fixed(right),
+            (_, [part]) => all_fixed || (part.nature == Nature::Open && !can_fail),
+            (Action::Filter(_), [left, _]) => all_fixed && !join_keys(exprs, &left.plan.columns()).0.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// The parts that hold the step's inputs, unless some input is yet to be computed.
+    fn owners(&self, step: &Step) -> Option<BTreeSet<usize>> {
+        let reads = step.action.reads();
+        if reads.is_empty() {
+            return self
+                .parts
+                .iter()
+                .position(|part| part.leaves.contains(&step.home))
+                .map(|home| BTreeSet::from([home]));
+        }
+        reads.into_iter().map(|column| self.owner(column)).collect()
+    }
+
+    pub fn owner(&self, column: Column) -> Option<usize> {
+        self.parts.iter().position(|part| part.plan.columns().contains(&column))
+    }
+
+    fn run(&mut self, step: Step) {
+        let owners = self.owners(&step).expect("steps are in an order that has their inputs ready");
+        let part = self.join(owners);
+        part.plan = step.action.onto(part.plan.take());
+    }
+
+    /// Makes one part of several.
+    fn join(&mut self, mut owners: BTreeSet<usize>) -> &mut Part {
+        let first = owners.pop_first().expect("a region has a part");
+        for other in owners.into_iter().rev() {
+            let other = self.parts.remove(other);
+            let part = &mut self.parts[first];
+            part.plan = part.plan.take().join(JoinKind::Inner, other.plan, vec![]);
+            part.leaves.extend(other.leaves);
+        }
+        &mut self.parts[first]
+    }
+
+    /// The part with the most rows.
+    pub fn largest(&self, splitter: &Splitter) -> usize {
+        let rows = |part: &usize| estimate_rows(&self.parts[*part].plan, &splitter.shelf.sources);
+        (0..self.parts.len()).rev().max_by(|a, b| rows(a).total_cmp(&rows(b))).expect("a region has a part")
+    }
+
+    /// The part that can compute the expression in advance, if any.
+    pub fn home_of(&self, expr: &Expr, splitter: &Splitter) -> Option<usize> {
+        let owners: BTreeSet<usize> =
+            expr.columns().into_iter().map(|column| self.owner(column)).collect::<Option<_>>()?;
+        let home = *owners.first().filter(|_| owners.len() == 1 && !splitter.has_live_parameter(expr))?;
+        match self.parts[home].nature {
+            Nature::Fixed if !splitter.cut.cautious => Some(home),
+            Nature::Fixed | Nature::Open => (!expr.can_fail()).then_some(home),
+            Nature::Live | Nature::Done => None,
+        }
+    }
+
+    /// Has the parts compute the expression's fixed pieces, which take fewer values than their inputs do. Pieces that
+    /// read only `stored` columns are left, since those are in the terms anyway.
+    pub fn hoist(&mut self, expr: &mut Expr, stored: &BTreeSet<Column>, splitter: &mut Splitter) {
+        if !matches!(expr, Expr::Call { .. }) || expr.columns().is_subset(stored) {
+            return;
+        }
+        if let Some(home) = self.home_of(expr, splitter) {
+            let plan = &mut self.parts[home].plan;
+            *expr = computed(plan, expr).unwrap_or_else(|| name(plan, expr.clone(), &mut splitter.fresh)).into();
+            return;
+        }
+        if splitter.is_finest
+            && let Some(narrowed) = self.narrowed(expr, splitter)
+        {
+            *expr = narrowed;
+        }
+        if let Expr::Call { args, .. } = expr {
+            args.iter_mut().for_each(|arg| self.hoist(arg, stored, splitter));
+        }
+    }
+
+    /// The columns that make up variables.
+    pub fn variables(&self) -> BTreeSet<Column> {
+        self.steps
+            .iter()
+            .filter(|step| matches!(step.action, Action::Vary(_)))
+            .flat_map(|step| step.action.reads())
+            .collect()
+    }
+
+    pub fn hoist_steps(&mut self, stored: &BTreeSet<Column>, splitter: &mut Splitter) {
+        let mut steps = std::mem::take(&mut self.steps);
+        for expr in steps.iter_mut().flat_map(|step| step.action.exprs_mut()) {
+            self.hoist(expr, stored, splitter);
+        }
+        self.steps = steps;
+    }
+
+    /// The plan again, with nothing folded.
+    pub fn assemble(mut self, splitter: &mut Splitter) -> Result<Plan> {
+        self.hoist_steps(&self.variables(), splitter);
+        self.finish(splitter)
+    }
+
+    /// Runs the live steps, and joins what is left.
+    pub fn finish(mut self, splitter: &mut Splitter) -> Result<Plan> {
+        for part in self.parts.iter_mut().filter(|part| matches!(part.nature, Nature::Open | Nature::Live)) {
+            part.plan = separate_leaf(part.plan.take(), splitter)?;
+        }
+        for mut step in std::mem::take(&mut self.steps) {
+            if let Action::Attach { kind, right, on } = &mut step.action {
+                *right = match kind {
+                    JoinKind::Left => splitter.separate(right.take())?,
+                    _ => {
+                        let compared: BTreeSet<Column> = on.iter().flat_map(Expr::columns).collect();
+                        let keys = right.columns().into_iter().filter(|column| compared.contains(column)).collect();
+                        Region::of(right.take(), splitter)?.without_repeats(keys, splitter)?
+                    }
+                };
+            }
+            self.run(step);
+        }
+        Ok(self.join((0..self.parts.len()).collect()).plan.take())
+    }
+}
+
+/// Separates the leaf under the steps that a part has run.
+fn separate_leaf(plan: Plan, splitter: &mut Splitter) -> Result<Plan> {
+    if Region::spans(&plan) { plan.map_inputs(|input| separate_leaf(input, splitter)) } else { splitter.separate(plan) }
+}
+
+/// The column in which the top of the plan has already computed the expression.
+fn computed(plan: &Plan, expr: &Expr) -> Option<Column> {
+    let Plan::Extend { input, column, value } = plan else { return None };
+    if value == expr { Some(*column) } else { computed(input, expr) }
+}

@@ -1,0 +1,279 @@
+//! Rewriting aggregates over rows as aggregates over terms.
+//!
+//! Within one term, an expression is *constant* if it reads only the term's keys and other parts; *fixed* if it differs
+//! from row to row but can be computed at capture; and otherwise *mixed*. A mixed sum is multiplied out, so that
+//! `(fee + seconds * rate) * (1 - discount)` becomes `Σ(1 - discount) · fee + Σ(seconds * (1 - discount)) · rate`.
+//! A mixed `min` or `max` that is monotone in its one fixed piece needs only that piece's two ends. Anything else is an
+//! opaque factor: its fixed pieces join the term's keys, which makes it constant.
+//!
+//! Three things keep this exact. A row with one NULL piece adds nothing at all, so it is left out of every coefficient.
+//! Display scales distribute just as the values do. And integer arithmetic must still overflow where a single row's
+//! would, so it is also evaluated at both ends.
+
+use std::collections::BTreeSet;
+
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+
+use super::Splitter;
+use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piece_of, is_ring_operation};
+use super::region::Region;
+use crate::build::{choose, is_null, not, only_if};
+use crate::estimate::Knowledge;
+
+/// The most monomials into which one product is multiplied out.
+const MAX_MONOMIALS: usize = 16;
+
+#[derive(Default)]
+pub struct Spread {
+    /// The columns that tell terms apart.
+    pub keys: BTreeSet<Column>,
+    /// Over the part's rows.
+    pub coefficients: Vec<(Column, Aggregate)>,
+    /// Over the terms.
+    pub aggregates: Vec<(Column, Aggregate)>,
+    /// The original aggregates' columns, from the new ones.
+    pub results: Vec<(Column, Expr)>,
+}
+
+pub struct Spreader<'r, 's> {
+    region: &'r mut Region,
+    part: usize,
+    splitter: &'r mut Splitter<'s>,
+    knowledge: Knowledge,
+    spread: Spread,
+    /// Integer expressions that the aggregate at hand evaluates only to see them overflow.
+    guards: Vec<Expr>,
+}
+
+#[derive(PartialEq)]
+enum Kind {
+    Constant,
+    Fixed,
+    Mixed,
+}
+
+impl<'r, 's> Spreader<'r, 's> {
+    pub fn new(region: &'r mut Region, part: usize, keys: BTreeSet<Column>, splitter: &'r mut Splitter<'s>) -> Self {
+        let knowledge = Knowledge::of(&region.parts[part].plan, splitter.shelf);
+        Spreader { region, part, splitter, knowledge, spread: Spread { keys, ..Spread::default() }, guards: vec![] }
+    }
+
+    pub fn spread(&mut self, aggregates: &[(Column, Aggregate)], is_ungrouped: bool) -> Result<Spread> {
+        for (column, aggregate) in aggregates {
+            let mut result = self.result(aggregate)?;
+            if aggregate.fold == Fold::Count && is_ungrouped {
+                result = Expr::call(Function::Coalesce, vec![result, zero()])?;
+            }
+            let result = self.guarded(result.cast(column.ty)?)?;
+            self.spread.results.push((*column, result));
+        }
+        Ok(std::mem::take(&mut self.spread))
+    }
+
+    fn result(&mut self, aggregate: &Aggregate) -> Result<Expr> {
+        let argument = &aggregate.argument;
+        let over_terms = match (aggregate.fold, self.kind(argument)) {
+            (_, Kind::Fixed) if !aggregate.distinct => aggregate.merge(self.coefficient(aggregate.clone())),
+            (Fold::Count, _) if !aggregate.distinct => aggregate.merge(self.total(argument, Fold::Count)?),
+            (Fold::Sum, _) if !aggregate.distinct => {
+                Aggregate::new(Fold::Sum, self.total(argument, Fold::Sum)?, false)?
+            }
+            (Fold::Min | Fold::Max, Kind::Mixed) if self.is_monotone(argument) => {
+                let ends = self.at_ends(argument)?.map(|argument| Aggregate { argument, ..aggregate.clone() });
+                let function = if aggregate.fold == Fold::Min { Function::Least } else { Function::Greatest };
+                return Expr::call(function, ends.into_iter().map(|end| self.aggregate(end)).collect());
+            }
+            _ => Aggregate { argument: self.opaque(argument), ..aggregate.clone() },
+        };
+        Ok(self.aggregate(over_terms))
+    }
+
+    /// The same value, from an expression that also needs the pending guards evaluated.
+    fn guarded(&mut self, result: Expr) -> Result<Expr> {
+        if self.guards.is_empty() {
+            return Ok(result);
+        }
+        let mut guards = vec![];
+        for guard in std::mem::take(&mut self.guards) {
+            guards.push(self.aggregate(Aggregate::new(Fold::Max, guard, false)?));
+        }
+        let ends = vec![Expr::call(Function::Greatest, guards.clone())?, Expr::call(Function::Least, guards)?];
+        Ok(choose(Expr::call(Function::Less, ends)?, Expr::null(result.ty()), result))
+    }
+
+    fn kind(&self, expr: &Expr) -> Kind {
+        let varies = |column| !self.spread.keys.contains(&column) && self.region.owner(column) == Some(self.part);
+        match expr.columns().into_iter().any(varies) {
+            false => Kind::Constant,
+            true if self.region.home_of(expr, self.splitter) == Some(self.part) => Kind::Fixed,
+            true => Kind::Mixed,
+        }
+    }
+
+    /// Makes the expression constant within each term.
+    fn opaque(&mut self, expr: &Expr) -> Expr {
+        let mut expr = expr.clone();
+        self.region.hoist(&mut expr, &self.spread.keys, self.splitter);
+        self.spread.keys.extend(expr.columns());
+        expr
+    }
+
+    fn coefficient(&mut self, aggregate: Aggregate) -> Expr {
+        intern(&mut self.spread.coefficients, aggregate, self.splitter)
+    }
+
+    fn aggregate(&mut self, aggregate: Aggregate) -> Expr {
+        intern(&mut self.spread.aggregates, aggregate, self.splitter)
+    }
+
+    /// The expression's sum or count over one term's rows.
+    fn total(&mut self, expr: &Expr, fold: Fold) -> Result<Expr> {
+        match expr {
+            Expr::Literal(Value::Null | Value::Int(0), _) if fold == Fold::Sum => return Ok(expr.clone()),
+            Expr::Call { args, .. } if is_lossless_cast(expr) => return self.total(&args[0], fold),
+            Expr::Call { function: Function::Case, args, .. } if self.kind(expr) == Kind::Mixed => {
+                return self.case_total(args, fold);
+            }
+            _ => {}
+        }
+        let polynomial = self.expand(expr, false)?;
+        if fold == Fold::Count {
+            let rows = self.sum_of(None, &polynomial.fixed_pieces)?;
+            let any_null = Expr::any(polynomial.constant_pieces.into_iter().map(is_null));
+            return choose(any_null, zero(), rows).simplify();
+        }
+        let mut total = None;
+        for Monomial { fixed, constant } in polynomial.monomials {
+            let coefficient = self.sum_of(fixed, &polynomial.fixed_pieces)?;
+            total = combine(Function::Add, total, combine(Function::Multiply, Some(coefficient), constant)?)?;
+        }
+        Ok(total.expect("a polynomial has a monomial"))
+    }
+
+    /// All of a term's rows take the same branch, once the conditions are constant.
+    fn case_total(&mut self, args: &[Expr], fold: Fold) -> Result<Expr> {
+        let mut arms: Vec<Expr> = vec![];
+        for (index, arg) in args.iter().enumerate() {
+            if is_condition(index, args) {
+                arms.push(self.opaque(arg));
+                continue;
+            }
+            let outer_guards = self.guards.len();
+            let total = self.total(arg, fold)?;
+            for guard in &mut self.guards[outer_guards..] {
+                let null = || Expr::null(guard.ty());
+                let blanked = |(at, arm): (usize, &Expr)| if at % 2 == 0 { arm.clone() } else { null() };
+                let taken = arms.iter().enumerate().map(blanked).chain([guard.clone()]);
+                *guard = Expr::call(Function::Case, taken.chain((index % 2 == 1).then(null)).collect())?;
+            }
+            arms.push(total);
+        }
+        Expr::call(Function::Case, arms)
+    }
+
+    /// The coefficient that adds up `factor`, or counts, over the rows in which none of the `pieces` is NULL.
+    fn sum_of(&mut self, factor: Option<Expr>, pieces: &[Expr]) -> Result<Expr> {
+        let is_covered = |piece: &Expr| factor.as_ref().is_some_and(|factor| is_piece_of(piece, factor));
+        let doubtful = pieces.iter().filter(|piece| !is_covered(piece));
+        let doubtful = doubtful.filter(|piece| piece.can_fail() || self.knowledge.expr(piece).nullable);
+        let counts = Expr::all(doubtful.map(|piece| not(is_null(piece.clone()))));
+        Ok(self.coefficient(match factor {
+            Some(factor) => Aggregate::new(Fold::Sum, only_if(counts, factor), false)?,
+            None => Aggregate::new(Fold::Count, only_if(counts, true.into()), false)?,
+        }))
+    }
+
+    /// Multiplies out. Where `is_guarded`, an enclosing guard already sees to integer overflow.
+    fn expand(&mut self, expr: &Expr, mut is_guarded: bool) -> Result<Polynomial> {
+        let args = match (self.kind(expr), expr) {
+            (Kind::Fixed, _) => return Ok(Polynomial::fixed(expr.clone())),
+            (Kind::Mixed, Expr::Call { args, .. }) if is_ring_operation(expr) => args,
+            _ => return Ok(Polynomial::constant(self.opaque(expr))),
+        };
+        if expr.ty().is_integer() && expr.call_can_fail() && !is_guarded {
+            if !self.is_monotone(expr) {
+                return Ok(Polynomial::constant(self.opaque(expr)));
+            }
+            let ends = self.at_ends(expr)?;
+            self.guards.extend(ends);
+            is_guarded = true;
+        }
+        let first = self.expand(&args[0], is_guarded)?;
+        let polynomial = match expr {
+            Expr::Call { function: Function::Negate, .. } => first.negated()?,
+            Expr::Call { function: Function::Add, .. } => first.plus(self.expand(&args[1], is_guarded)?)?,
+            Expr::Call { function: Function::Subtract, .. } => {
+                first.plus(self.expand(&args[1], is_guarded)?.negated()?)?
+            }
+            Expr::Call { function: Function::Multiply, .. } => first.times(self.expand(&args[1], is_guarded)?)?,
+            _ => first,
+        };
+        Ok(if polynomial.monomials.len() <= MAX_MONOMIALS {
+            polynomial
+        } else {
+            Polynomial::constant(self.opaque(expr))
+        })
+    }
+
+    /// Whether, within a term, it only rises or only falls with one fixed piece, and is NULL where that is.
+    fn is_monotone(&self, expr: &Expr) -> bool {
+        let (Kind::Mixed, Expr::Call { function, args, ty }) = (self.kind(expr), expr) else {
+            return self.kind(expr) != Kind::Mixed;
+        };
+        if *function == Function::Case {
+            return args.iter().enumerate().all(|(index, arg)| is_condition(index, args) || self.is_monotone(arg));
+        }
+        let varying: Vec<usize> = (0..args.len()).filter(|index| self.kind(&args[*index]) != Kind::Constant).collect();
+        let [index] = varying[..] else { return false };
+        let keeps_order = match function {
+            Function::Add | Function::Subtract | Function::Multiply | Function::Negate | Function::Cast => true,
+            Function::Round | Function::Truncate | Function::Ceil | Function::Floor => index == 0,
+            // The places of a numeric quotient depend on its size, so neighbours can round past each other.
+            Function::Divide => index == 0 && ty.is_integer(),
+            _ => false,
+        };
+        keeps_order && ty.is_number() && args[index].ty().is_number() && self.is_monotone(&args[index])
+    }
+
+    /// A monotone expression at the two ends of its fixed piece.
+    fn at_ends(&mut self, expr: &Expr) -> Result<[Expr; 2]> {
+        Ok([self.at_end(expr, Fold::Min)?, self.at_end(expr, Fold::Max)?])
+    }
+
+    fn at_end(&mut self, expr: &Expr, end: Fold) -> Result<Expr> {
+        match (self.kind(expr), expr) {
+            (Kind::Fixed, _) => {
+                // A finer level's end has its twin in another aggregate, so only its own direction is needed.
+                let own_end = if let Expr::Column(column) = expr { self.knowledge.column(*column).end } else { None };
+                let aggregate = Aggregate::new(own_end.unwrap_or(end), expr.clone(), false)?;
+                self.coefficient(aggregate).cast(expr.ty())
+            }
+            (Kind::Mixed, Expr::Call { function, args, ty }) => {
+                let at = |(index, arg)| match *function == Function::Case && is_condition(index, args) {
+                    true => Ok(self.opaque(arg)),
+                    false => self.at_end(arg, end),
+                };
+                let args = args.iter().enumerate().map(at).collect::<Result<_>>()?;
+                Ok(Expr::Call { function: function.clone(), args, ty: *ty })
+            }
+            _ => Ok(self.opaque(expr)),
+        }
+    }
+}
+
+fn intern(aggregates: &mut Vec<(Column, Aggregate)>, aggregate: Aggregate, splitter: &mut Splitter) -> Expr {
+    if let Some((column, _)) = aggregates.iter().find(|(_, known)| *known == aggregate) {
+        return (*column).into();
+    }
+    let column = splitter.fresh.column(aggregate.ty);
+    aggregates.push((column, aggregate));
+    column.into()
+}
+
+fn zero() -> Expr {
+    Expr::Literal(Value::Int(0), Type::Int8)
+}
+
+fn is_condition(index: usize, case_args: &[Expr]) -> bool {
+    index.is_multiple_of(2) && index + 1 < case_args.len()
+}

@@ -1,0 +1,172 @@
+//! What a scenario does to the variables, and how that turns a residual into an ordinary plan.
+
+use std::collections::BTreeSet;
+
+use algebra::{Fresh, Plan, Source, Vary};
+use exact::{Column, Expr, Result, Value};
+use language::{Declaration, Edit, Table};
+
+use crate::build::{choose, is_true, name, not, renamed};
+use crate::classes::{Classes, Line, parameters_in};
+use crate::vary::{Row, fresh_row, over};
+
+/// An admitted scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Valuation<'a> {
+    pub(crate) declaration: &'a Declaration,
+    /// In order, each with the class that it fits.
+    pub(crate) edits: Vec<(usize, &'a Edit)>,
+    /// A value for every parameter.
+    pub(crate) parameters: Vec<Value>,
+}
+
+impl<'a> Valuation<'a> {
+    /// The one that changes nothing.
+    pub fn baseline(declaration: &'a Declaration) -> Valuation<'a> {
+        let parameters = declaration.parameters.iter().map(|parameter| parameter.default.clone()).collect();
+        Valuation { declaration, edits: vec![], parameters }
+    }
+
+    /// The same changes under a declaration that has further parameters, which are given these values.
+    pub fn extended(&self, declaration: &'a Declaration, values: impl IntoIterator<Item = Value>) -> Valuation<'a> {
+        let parameters = self.parameters.iter().cloned().chain(values).collect();
+        Valuation { declaration, edits: self.edits.clone(), parameters }
+    }
+
+    pub fn parameters(&self) -> &[Value] {
+        &self.parameters
+    }
+
+    /// The classes that it does not leave at their baseline.
+    pub(crate) fn touched(&self) -> Classes {
+        let declared = self.declaration.parameters.iter().zip(&self.parameters).enumerate();
+        let set = declared.filter(|(_, (parameter, value))| parameter.default != **value);
+        self.edits
+            .iter()
+            .map(|(class, _)| Line::Edit(*class))
+            .chain(set.map(|(index, _)| Line::Parameter(index)))
+            .collect()
+    }
+
+    /// The statements that act at a `Vary`, each with the condition that a row is in its scope.
+    pub(crate) fn edits_at<'v>(&'v self, vary: &'v Vary) -> impl Iterator<Item = (Option<Column>, &'a Edit)> + 'v {
+        self.edits.iter().filter_map(|(class, edit)| {
+            vary.classes.iter().find(|(acting, _)| acting == class).map(|(_, scope)| (*scope, *edit))
+        })
+    }
+
+    /// Fills in the plan's parameters, `Vary`s and inserted rows.
+    pub(crate) fn apply(&self, plan: Plan) -> Result<Plan> {
+        let mut fresh = Fresh::after([&plan]);
+        plan.rewrite(&mut |mut node| {
+            for expr in node.exprs_mut().into_iter().filter(|expr| !parameters_in(expr).is_empty()) {
+                expr.replace(&mut |part| match part {
+                    Expr::Parameter(index, ty) => Some(Expr::Literal(self.parameters[*index].clone(), *ty)),
+                    _ => None,
+                });
+                *expr = expr.clone().simplify()?;
+            }
+            Ok(match node {
+                Plan::Vary { input, vary } => self.vary(*input, &vary, &mut fresh),
+                Plan::Scan { source: Source::Inserted(table), columns } => {
+                    self.inserted(&self.declaration.tables[&table], &columns, &mut fresh)
+                }
+                Plan::Union { inputs, columns } => union(inputs, columns),
+                Plan::Filter { input, mut conditions } => {
+                    conditions.retain(|condition| *condition != true.into());
+                    input.filter(conditions)
+                }
+                other => other,
+            })
+        })
+    }
+
+    fn vary(&self, plan: Plan, vary: &Vary, fresh: &mut Fresh) -> Plan {
+        let mut rows = Edited { plan, row: vary.before.iter().copied().collect() };
+        for (scope, edit) in self.edits_at(vary) {
+            rows.edit(edit, scope, fresh);
+        }
+        vary.after.iter().fold(rows.plan, |plan, (position, column)| plan.extend(*column, rows.row[position].into()))
+    }
+
+    /// The rows that the scenario inserts, as its later statements leave them.
+    fn inserted(&self, table: &Table, wanted: &[(usize, Column)], fresh: &mut Fresh) -> Plan {
+        let own = self.edits.iter().filter(|(class, _)| self.declaration.classes[*class].table == table.name);
+        let edits: Vec<&Edit> = own.map(|(_, edit)| *edit).collect();
+        let mut branches = vec![];
+        for (index, edit) in edits.iter().enumerate() {
+            let Edit::Insert { rows } = edit else { continue };
+            let mut rows = Edited::values(table, rows, fresh);
+            edits[index + 1..].iter().for_each(|later| rows.edit(later, None, fresh));
+            let columns = wanted.iter().map(|(position, _)| rows.row[position]).collect();
+            branches.push(rows.plan.keep(columns));
+        }
+        union(branches, wanted.iter().map(|(_, column)| *column).collect())
+    }
+}
+
+/// Rows of a table, part of the way through a scenario.
+pub(crate) struct Edited {
+    pub plan: Plan,
+    /// The columns that hold the current values.
+    pub row: Row,
+}
+
+impl Edited {
+    pub fn values(table: &Table, rows: &[Vec<Value>], fresh: &mut Fresh) -> Edited {
+        let row = fresh_row(table, &(0..table.columns.len()).collect::<BTreeSet<_>>(), fresh);
+        let literal = |(value, column): (&Value, &Column)| Expr::Literal(value.clone(), column.ty);
+        let rows = rows.iter().map(|values| values.iter().zip(row.values()).map(literal).collect()).collect();
+        Edited { plan: Plan::Values { columns: row.values().copied().collect(), rows }, row }
+    }
+
+    /// Whether a statement's condition picks the row, which it cannot if the row is not `within` reach.
+    pub fn picks(&self, condition: &Expr, within: Option<Column>) -> Expr {
+        let own = (*condition != true.into()).then(|| over(condition, &self.row));
+        Expr::all(within.map(Expr::from).into_iter().chain(own))
+    }
+
+    /// Gives the picked rows new values, all computed from the old ones.
+    pub fn update(&mut self, set: &[(usize, Expr)], mut picked: Expr, fresh: &mut Fresh) {
+        if set.len() > 1 && picked != true.into() {
+            picked = name(&mut self.plan, picked, fresh).into();
+        }
+        let old = self.row.clone();
+        for (position, value) in set {
+            let value = match over(value, &old) {
+                value if picked == true.into() => value,
+                value => choose(picked.clone(), value, old[position].into()),
+            };
+            self.row.insert(*position, name(&mut self.plan, value, fresh));
+        }
+    }
+
+    fn edit(&mut self, edit: &Edit, within: Option<Column>, fresh: &mut Fresh) {
+        match edit {
+            Edit::Update { set, condition } => self.update(set, self.picks(condition, within), fresh),
+            Edit::Delete { condition } => {
+                let survives = not(is_true(self.picks(condition, within)));
+                self.plan = self.plan.take().filter(vec![survives]);
+            }
+            Edit::Insert { .. } => {}
+        }
+    }
+}
+
+/// A union without the branches that plainly have no rows, as those for inserted rows mostly do.
+fn union(mut inputs: Vec<Plan>, columns: Vec<Column>) -> Plan {
+    fn is_empty(plan: &Plan) -> bool {
+        match plan {
+            Plan::Values { rows, .. } => rows.is_empty(),
+            Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_empty(input),
+            Plan::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
+            _ => false,
+        }
+    }
+    inputs.retain(|input| !is_empty(input));
+    match inputs.len() {
+        0 => Plan::Values { columns, rows: vec![] },
+        1 => renamed(inputs.remove(0), &columns),
+        _ => Plan::Union { inputs, columns },
+    }
+}

@@ -1,0 +1,146 @@
+//! The tables of variables.
+//!
+//! Terms know only the rows that can reach the result. But a statement fails, or leaves its scope, by what it does to
+//! any row. So each table's variables are also kept by themselves, all of them, for `admit` to try statements on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{Facts, Fresh, Plan, Source, Sources};
+use exact::{Column, Result, Type};
+use language::{Action, Class, Declaration};
+use serde::{Deserialize, Serialize};
+
+use crate::build::{is_true, name};
+use crate::classes::{on_table, readable};
+use crate::shelf::{Keeper, Shelf};
+use crate::vary::{Row, fresh_row, over, positions, scan};
+
+/// By how much a single class's variables must be fewer than the table's to be kept as well.
+const NARROW_GAIN: u64 = 4;
+
+/// What a column of variables holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Holds {
+    /// The table's column at this position.
+    Value(usize),
+    /// Whether the row is in this class's scope.
+    Scope(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Variables {
+    shelf: Shelf,
+    /// For each table of variables on the shelf: the table that it stands for, and its columns.
+    tables: Vec<(String, Vec<Holds>)>,
+}
+
+/// A scan of some variables.
+pub(crate) struct Scanned<'a> {
+    pub plan: Plan,
+    pub row: Row,
+    pub scopes: BTreeMap<usize, Column>,
+    /// For each column, its place in the facts.
+    pub facts: (&'a Facts, BTreeMap<Column, usize>),
+}
+
+pub(crate) fn held_for(index: usize, class: &Class) -> BTreeSet<Holds> {
+    readable(class).into_iter().map(Holds::Value).chain(class.scope.as_ref().map(|_| Holds::Scope(index))).collect()
+}
+
+impl Variables {
+    pub async fn capture(declaration: &Declaration, tables: &Sources, keeper: &mut impl Keeper) -> Result<Variables> {
+        let mut variables = Variables { shelf: Shelf::new(tables), tables: vec![] };
+        for table in declaration.tables.values() {
+            let classes: Vec<_> =
+                on_table(declaration, &table.name).filter(|(_, class)| class.action != Action::Insert).collect();
+            if classes.is_empty() {
+                continue;
+            }
+            let all: BTreeSet<Holds> = classes.iter().flat_map(|(index, class)| held_for(*index, class)).collect();
+            let read = classes
+                .iter()
+                .flat_map(|(_, class)| readable(class).into_iter().chain(class.scope.iter().flat_map(positions)));
+            let mut fresh = Fresh::default();
+            let row = fresh_row(table, &read.collect(), &mut fresh);
+            let mut plan = scan(Source::Named(table.name.clone()), &row);
+            let mut column = |holds: &Holds| match holds {
+                Holds::Value(position) => row[position],
+                Holds::Scope(class) => {
+                    let scope = declaration.classes[*class].scope.as_ref().expect("the class has a scope");
+                    name(&mut plan, is_true(over(scope, &row)), &mut fresh)
+                }
+            };
+            let columns: BTreeMap<Holds, Column> = all.iter().map(|holds| (*holds, column(holds))).collect();
+            let id = variables.shelf.len();
+            let stored = variables.add(&table.name, plan, &columns, declaration)?;
+            variables.shelf.keep(id, None, declaration, keeper).await?;
+
+            let mut narrower: BTreeSet<_> = classes.iter().map(|(index, class)| held_for(*index, class)).collect();
+            narrower.remove(&all);
+            for own in narrower {
+                let next = variables.shelf.len();
+                let own = own.into_iter().map(|holds| (holds, columns[&holds])).collect();
+                variables.add(&table.name, stored.clone(), &own, declaration)?;
+                if variables.shelf.facts(next).rows * NARROW_GAIN <= variables.shelf.facts(id).rows {
+                    variables.shelf.keep(next, None, declaration, keeper).await?;
+                } else {
+                    variables.shelf.truncate(next);
+                    variables.tables.pop();
+                }
+            }
+        }
+        variables.shelf.sources.retain(|source, _| matches!(source, Source::Terms(_)));
+        Ok(variables)
+    }
+
+    fn add(
+        &mut self,
+        table: &str,
+        mut plan: Plan,
+        columns: &BTreeMap<Holds, Column>,
+        declaration: &Declaration,
+    ) -> Result<Plan> {
+        let mut keys: Vec<Column> = columns.values().copied().collect();
+        if keys.is_empty() {
+            let mut fresh = Fresh::after([&plan]);
+            keys.push(name(&mut plan, true.into(), &mut fresh));
+        }
+        let definition = match self.shelf.folds(&plan, &keys.iter().copied().collect()) {
+            true => Plan::Aggregate { input: Box::new(plan), keys, aggregates: vec![], additive: true },
+            false => plan.keep(keys),
+        };
+        self.tables.push((table.to_owned(), columns.keys().copied().collect()));
+        self.shelf.add(definition, declaration)
+    }
+
+    /// A scan of the fewest variables of a table that hold all that is `needed`.
+    pub(crate) fn scan(&self, table: &language::Table, needed: &BTreeSet<Holds>, fresh: &mut Fresh) -> Scanned<'_> {
+        let serves = |(name, holds): &(String, Vec<Holds>)| {
+            *name == table.name && needed.iter().all(|need| holds.contains(need))
+        };
+        let serving = (0..self.shelf.len()).filter(|id| serves(&self.tables[*id as usize]));
+        let id =
+            serving.min_by_key(|id| self.shelf.facts(*id).rows).expect("one table holds the variables of all classes");
+        let (mut row, mut scopes, mut columns) = (Row::new(), BTreeMap::new(), vec![]);
+        for (place, holds) in self.tables[id as usize].1.iter().enumerate().filter(|(_, holds)| needed.contains(holds))
+        {
+            let column = match holds {
+                Holds::Value(position) => *row.entry(*position).or_insert(fresh.column(table.columns[*position].ty)),
+                Holds::Scope(class) => *scopes.entry(*class).or_insert(fresh.column(Type::Bool)),
+            };
+            columns.push((place, column));
+        }
+        let places = columns.iter().map(|(place, column)| (*column, *place)).collect();
+        Scanned {
+            plan: Plan::Scan { source: Source::Terms(id), columns },
+            row,
+            scopes,
+            facts: (self.shelf.facts(id), places),
+        }
+    }
+
+    /// How many tables of variables it has. The keeper may forget any others that it was given.
+    pub fn tables(&self) -> usize {
+        self.tables.len()
+    }
+}

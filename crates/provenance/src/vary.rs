@@ -1,0 +1,143 @@
+//! Marking the places in a plan where scenarios act.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{Fresh, Plan, Source, Vary};
+use exact::{Column, Expr, Result, Type};
+use language::{Action, Class, Declaration, Table};
+
+use crate::build::{is_true, name, only_if};
+use crate::classes::{Classes, Line, inserting, on_table, readable, settable};
+
+/// A table's columns in a plan, by position.
+pub type Row = BTreeMap<usize, Column>;
+
+/// An expression over a table's positions, as one over the row's columns.
+pub fn over(expr: &Expr, row: &Row) -> Expr {
+    let mut expr = expr.clone();
+    expr.replace(&mut |part| match part {
+        Expr::Column(column) => Some(row[&(column.id as usize)].into()),
+        _ => None,
+    });
+    expr
+}
+
+pub fn positions(expr: &Expr) -> impl Iterator<Item = usize> + use<> {
+    expr.columns().into_iter().map(|column| column.id as usize)
+}
+
+pub fn fresh_row(table: &Table, positions: &BTreeSet<usize>, fresh: &mut Fresh) -> Row {
+    positions.iter().map(|&position| (position, fresh.column(table.columns[position].ty))).collect()
+}
+
+pub fn scan(source: Source, row: &Row) -> Plan {
+    Plan::Scan { source, columns: row.clone().into_iter().collect() }
+}
+
+/// Replaces each scan of a table by what the declared classes can make of it.
+pub fn introduce(plan: Plan, declaration: &Declaration) -> Result<Plan> {
+    let mut fresh = Fresh::after([&plan]);
+    plan.rewrite(&mut |node| {
+        Ok(match &node {
+            Plan::Scan { source: Source::Named(table), columns } if on_table(declaration, table).next().is_some() => {
+                varied(&declaration.tables[table], columns, declaration, &mut fresh)
+            }
+            _ => node,
+        })
+    })
+}
+
+fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, fresh: &mut Fresh) -> Plan {
+    let used: BTreeSet<usize> = wanted.iter().map(|(position, _)| *position).collect();
+    let classes = affecting(&used, on_table(declaration, &table.name).collect());
+    let variable: BTreeSet<usize> = classes.iter().flat_map(|(_, class)| readable(class)).collect();
+    let scoped = classes.iter().filter_map(|(_, class)| class.scope.as_ref()).flat_map(positions);
+    let row = fresh_row(table, &used.iter().chain(&variable).copied().chain(scoped).collect(), fresh);
+
+    let (mut plan, captured) = match inserting(declaration, &table.name) {
+        Some(_) => with_inserted(table, &row, fresh),
+        None => (scan(Source::Named(table.name.clone()), &row), None),
+    };
+    // Inserted rows arrive with all later statements applied, so they are in no class's scope here.
+    let mut scope_of = |class: &Class| {
+        let scope = class.scope.as_ref().map(|scope| is_true(over(scope, &row)));
+        let conditions: Vec<Expr> = captured.map(Expr::from).into_iter().chain(scope).collect();
+        (!conditions.is_empty()).then(|| name(&mut plan, Expr::all(conditions), fresh))
+    };
+    let scopes: Vec<_> = classes.iter().map(|(index, class)| (*index, scope_of(class))).collect();
+
+    let changes = |position: &usize| classes.iter().any(|(_, class)| settable(class).contains(position));
+    let after = fresh_row(table, &used.iter().copied().filter(changes).collect(), fresh);
+    let mut before = vec![];
+    for position in variable {
+        // Rows that no class can touch need not be told apart, so what only the statements read is blanked in them.
+        let readers = classes.iter().zip(&scopes).filter(|((_, class), _)| readable(class).contains(&position));
+        let in_scope: Option<Vec<Expr>> =
+            readers.map(|((_, class), (_, scope))| class.scope.as_ref().and(*scope).map(Expr::from)).collect();
+        let value = match in_scope {
+            Some(scopes) if !after.contains_key(&position) => only_if(Expr::any(scopes), row[&position].into()),
+            _ => row[&position].into(),
+        };
+        before.push((position, name(&mut plan, value, fresh)));
+    }
+    if !classes.is_empty() {
+        let deletes = classes.iter().any(|(_, class)| class.action == Action::Delete);
+        let after = after.clone().into_iter().collect();
+        let vary = Vary { table: table.name.clone(), classes: scopes, before, after, deletes };
+        plan = Plan::Vary { input: Box::new(plan), vary };
+    }
+    for (position, column) in wanted {
+        plan = plan.extend(*column, (*after.get(position).unwrap_or(&row[position])).into());
+    }
+    plan.keep(wanted.iter().map(|(_, column)| *column).collect())
+}
+
+/// The `UPDATE` and `DELETE` classes that can show in the `used` columns, be it through each other.
+fn affecting<'a>(used: &BTreeSet<usize>, classes: Vec<(usize, &'a Class)>) -> Vec<(usize, &'a Class)> {
+    let mut seen = used.clone();
+    loop {
+        let shows = |class: &Class| class.action == Action::Delete || settable(class).iter().any(|p| seen.contains(p));
+        let found: Vec<_> = classes.iter().copied().filter(|(_, class)| shows(class)).collect();
+        let known = seen.len();
+        seen.extend(found.iter().flat_map(|(_, class)| readable(class)));
+        if seen.len() == known {
+            return found;
+        }
+    }
+}
+
+/// The table's rows and the inserted ones, with a column that is true in the former.
+fn with_inserted(table: &Table, row: &Row, fresh: &mut Fresh) -> (Plan, Option<Column>) {
+    let mut branch = |source, captured: bool| {
+        let own = fresh_row(table, &row.keys().copied().collect(), fresh);
+        scan(source, &own).extend(fresh.column(Type::Bool), captured.into())
+    };
+    let inputs =
+        vec![branch(Source::Named(table.name.clone()), true), branch(Source::Inserted(table.name.clone()), false)];
+    let captured = fresh.column(Type::Bool);
+    (Plan::Union { inputs, columns: row.values().copied().chain([captured]).collect() }, Some(captured))
+}
+
+/// Where only some of a table's classes are `live`, takes the others out, so that the table's variables grow coarser.
+/// Returns those others too: the plan is no longer right for a scenario that uses them.
+pub fn hold(plan: Plan, live: &Classes, declaration: &Declaration) -> Result<(Plan, Classes)> {
+    let mut held = Classes::new();
+    let plan = plan.rewrite(&mut |node| {
+        let Plan::Vary { input, mut vary } = node else { return Ok(node) };
+        let (kept, dropped): (Vec<_>, Vec<_>) =
+            vary.classes.iter().partition(|(class, _)| live.contains(&Line::Edit(*class)));
+        if kept.is_empty() || dropped.is_empty() {
+            return Ok(Plan::Vary { input, vary });
+        }
+        held.extend(dropped.iter().map(|(class, _)| Line::Edit(*class)));
+        let classes = || kept.iter().map(|(class, _)| &declaration.classes[*class]);
+        let before: Row = vary.before.iter().copied().collect();
+        let (after, unchanged): (Vec<_>, Vec<_>) =
+            vary.after.iter().partition(|(position, _)| classes().any(|class| settable(class).contains(position)));
+        vary.before.retain(|(position, _)| classes().any(|class| readable(class).contains(position)));
+        vary.deletes = classes().any(|class| class.action == Action::Delete);
+        let plan = Plan::Vary { input, vary: Vary { classes: kept, after, ..vary } };
+        Ok(unchanged.into_iter().fold(plan, |plan, (position, column)| plan.extend(column, before[&position].into())))
+    })?;
+    Ok((plan, held))
+}
