@@ -1,0 +1,153 @@
+//! From a row's codes to its group's slot, without hashing.
+//!
+//! Each dimension that holds keys sorts its own rows into classes, and the classes' numbers are the digits of the slot.
+//! One more slot, the last, is a drain for rows that a filter on a dimension rejects: it is cheaper to add such a row
+//! where nobody looks than to take it out of every column.
+
+use arrow::buffer::ScalarBuffer;
+use exact::{Expr, Result, Vector};
+
+use crate::context::Context;
+use crate::frame::{Chunk, Frame, Step};
+use crate::table::{Classes, Columns, Table};
+
+/// Slots that no row uses must still be cleared and searched, so there may be only so many.
+const SLOTS_PER_ROW_MAX: usize = 2;
+const SLOTS_ALWAYS_ALLOWED: usize = 1 << 10;
+
+pub struct Groups {
+    digits: Vec<Digit>,
+    /// The product of the digits' classes.
+    count: usize,
+    /// The keys that are the same in all rows, as one row.
+    constants: Table,
+}
+
+struct Digit {
+    dimension: usize,
+    radix: u32,
+    /// By code, the class times the radix, or the drain. None if that is the code times the radix.
+    offsets: Option<Vec<u32>>,
+    /// By class.
+    keys: Table,
+}
+
+impl Groups {
+    /// Where the dimensions cannot supply the digits, the frame is settled and its rows are numbered one by one. It
+    /// keeps the columns in `read`.
+    pub fn new(frame: Frame, keys: &Columns, read: &Columns, context: &mut Context) -> Result<(Frame, Groups)> {
+        if let Some(groups) = Groups::from_dimensions(&frame, keys) {
+            return Ok((frame, groups));
+        }
+        let table = frame.settle(&(keys | read), context)?;
+        context.claim(table.rows, 1)?;
+        let classes = table.classes(keys);
+        let mut frame = Frame::from(table);
+        let dimension = frame.add_dimension(classes.all_ids().into(), Table::new(classes.keys.rows));
+        let (count, digit) = (classes.keys.rows, Digit { dimension, radix: 1, offsets: None, keys: classes.keys });
+        Ok((frame, Groups { digits: vec![digit], count, constants: Table::new(1) }))
+    }
+
+    fn from_dimensions(frame: &Frame, keys: &Columns) -> Option<Groups> {
+        let mut groups = Groups { digits: vec![], count: 1, constants: Table::new(1) };
+        for &key in keys.iter().filter(|key| frame.dimension_of(**key).is_none()) {
+            groups.constants.columns.push((key, Vector::constant(frame.constant(key)?.clone(), key.ty, 1)));
+        }
+        for (dimension, (_, table)) in frame.dimensions.iter().enumerate() {
+            if keys.iter().any(|key| table.has(*key)) {
+                let (Classes { ids, keys }, radix) = (table.classes(keys), groups.count as u32);
+                groups.count *= keys.rows;
+                (groups.count <= SLOTS_ALWAYS_ALLOWED.max(frame.rows * SLOTS_PER_ROW_MAX)).then_some(())?;
+                let offsets = ids.map(|ids| ids.iter().map(|id| id * radix).collect());
+                groups.digits.push(Digit { dimension, radix, offsets, keys });
+            }
+        }
+        Some(groups)
+    }
+
+    /// The slots that stand for groups.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn slots(&self) -> usize {
+        self.count + 1
+    }
+
+    /// Takes over those of the frame's filters that read a dimension. `arguments` are still to be computed by row.
+    pub fn absorb_filters(&mut self, frame: &mut Frame, arguments: &[&Expr]) {
+        let mut rejected_rows_cost = !arguments.is_empty();
+        if arguments.iter().any(|argument| argument.can_fail()) {
+            return;
+        }
+        for index in (0..frame.steps.len()).rev() {
+            if let Step::Filter(Expr::Column(column)) = frame.steps[index]
+                && let Some(dimension) = frame.dimension_of(column)
+                && let passing = frame.dimensions[dimension].1.vector(column).truths()
+                && (!rejected_rows_cost || passing.count_set_bits() * 2 >= passing.len())
+            {
+                let drain = self.count as u32;
+                let offsets = self.offsets(dimension, passing.len());
+                (!&passing).set_indices().for_each(|code| offsets[code] = drain);
+                frame.steps.remove(index);
+            } else if frame.steps[index].expr().can_fail() {
+                // The filters before it guard it.
+                return;
+            } else {
+                rejected_rows_cost = true;
+            }
+        }
+    }
+
+    fn offsets(&mut self, dimension: usize, codes: usize) -> &mut [u32] {
+        let index = self.digits.iter().position(|digit| digit.dimension == dimension).unwrap_or_else(|| {
+            self.digits.push(Digit { dimension, radix: 1, offsets: Some(vec![0; codes]), keys: Table::new(1) });
+            self.digits.len() - 1
+        });
+        let Digit { radix, offsets, .. } = &mut self.digits[index];
+        offsets.get_or_insert_with(|| (0..codes as u32).map(|code| code * *radix).collect())
+    }
+
+    /// Each is below [`Groups::slots`].
+    pub fn slots_of(&self, chunk: &Chunk) -> ScalarBuffer<u32> {
+        if let [Digit { dimension, offsets: None, .. }] = self.digits[..] {
+            return chunk.codes(dimension).clone();
+        }
+        let mut slots = vec![0; chunk.rows()];
+        for Digit { dimension, radix, offsets, .. } in &self.digits {
+            match offsets {
+                Some(offsets) => add_offsets(&mut slots, chunk.codes(*dimension), offsets, self.count as u32),
+                None => add_codes(&mut slots, chunk.codes(*dimension), *radix, self.count as u32),
+            }
+        }
+        slots.into()
+    }
+
+    pub fn keys_of(&self, slots: &ScalarBuffer<u32>) -> Table {
+        let constant = |(key, one): &(_, Vector)| (*key, Vector::constant(one.value(0), one.ty, slots.len()));
+        let mut table = Table::flat(slots.len(), self.constants.columns.iter().map(constant));
+        for Digit { radix, keys, .. } in self.digits.iter().filter(|digit| !digit.keys.is_bare()) {
+            let class = |slot: &u32| slot / radix % keys.rows as u32;
+            table.attach(
+                if keys.rows == self.count { slots.clone() } else { slots.iter().map(class).collect() },
+                keys.clone(),
+            );
+        }
+        table
+    }
+}
+
+vectorised! {
+    fn add_offsets(slots: &mut [u32], codes: &[u32], offsets: &[u32], drain: u32) {
+        let Some(last) = offsets.len().checked_sub(1) else { return };
+        for (slot, &code) in slots.iter_mut().zip(codes) {
+            *slot = drain.min(*slot + offsets[last.min(code as usize)]);
+        }
+    }
+}
+
+vectorised! {
+    fn add_codes(slots: &mut [u32], codes: &[u32], radix: u32, drain: u32) {
+        slots.iter_mut().zip(codes).for_each(|(slot, code)| *slot = drain.min(*slot + code * radix));
+    }
+}

@@ -1,0 +1,85 @@
+//! What all operators of one run share.
+
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use algebra::{Fresh, Plan};
+use exact::{Code, Error, Result};
+use serde::{Deserialize, Serialize};
+
+/// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
+const VALUE_BYTES: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct Limits<'a> {
+    /// Looked at every few thousand rows.
+    pub cancel: &'a AtomicBool,
+    pub memory_bytes: usize,
+}
+
+/// Which paths a run took. Its `Display` is one line for `EXPLAIN`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    /// Stored terms, less those that a selective filter skipped.
+    pub terms_read: u64,
+    pub terms_skipped: u64,
+    /// Expressions computed once for each row of a dimension, and not for each term.
+    pub hoisted: u64,
+    /// Pairs of dimensions made into one, so that an expression over both could be hoisted.
+    pub crossed: u64,
+    /// Joins made on a dimension's rows.
+    pub dimension_joins: u64,
+    /// Sums and counts that were proved to fit machine words, and added without checks.
+    pub packed_sums: u64,
+    /// Aggregates whose argument was computed row by row.
+    pub general_aggregates: u64,
+    /// Rows that had to be written to memory between operators.
+    pub rows_materialised: u64,
+}
+
+impl fmt::Display for Trace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} terms read", self.terms_read)?;
+        let counts = [
+            (self.terms_skipped, "skipped"),
+            (self.hoisted, "expressions hoisted"),
+            (self.crossed, "dimensions crossed"),
+            (self.dimension_joins, "joins on dimensions"),
+            (self.packed_sums, "packed sums"),
+            (self.general_aggregates, "general aggregates"),
+            (self.rows_materialised, "rows materialised"),
+        ];
+        counts.iter().filter(|(count, _)| *count > 0).try_for_each(|(count, what)| write!(f, ", {count} {what}"))
+    }
+}
+
+pub struct Context<'a> {
+    pub fresh: Fresh,
+    pub trace: Trace,
+    limits: Limits<'a>,
+    claimed_bytes: usize,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(plan: &Plan, limits: Limits<'a>) -> Context<'a> {
+        Context { fresh: Fresh::after([plan]), trace: Trace::default(), limits, claimed_bytes: 0 }
+    }
+
+    pub fn check_cancel(&self) -> Result<()> {
+        if self.limits.cancel.load(Ordering::Relaxed) {
+            return Err(Error::new(Code::CANCELED, "the statement was canceled"));
+        }
+        Ok(())
+    }
+
+    /// Accounts for rows that are about to be held. Nothing is given back, so the bound is on all that a run ever
+    /// holds: a plan that comes near it is better served by an executor that can spill.
+    pub fn claim(&mut self, rows: usize, columns: usize) -> Result<()> {
+        self.claimed_bytes = self.claimed_bytes.saturating_add(rows.saturating_mul(columns.max(1) * VALUE_BYTES));
+        // Rows are numbered in 32 bits, which this bound on the bytes guarantees.
+        if self.claimed_bytes > self.limits.memory_bytes.min(u32::MAX as usize) {
+            return Err(Error::new(Code::OUT_OF_MEMORY, "the plan is too large to evaluate in memory"));
+        }
+        self.check_cancel()
+    }
+}

@@ -1,0 +1,138 @@
+//! Moves work from a frame's many rows to its dimensions' few.
+//!
+//! An expression whose columns all lie in one dimension is computed there. Two further steps bring most others to that
+//! form. A condition on plain columns is itself a dimension, of two or three rows, with computed codes. And two small
+//! dimensions can be *crossed* into one that holds every pair of their rows. So
+//!
+//! ```text
+//! CASE WHEN kind = 'local' OR call_id < 5000 THEN 0.3 ELSE discount END
+//! ```
+//!
+//! is tabulated over (kind, discount) × (false, true), and what is left for a term is to add a bit to its code.
+//!
+//! A dimension may hold rows that no term reaches, or that a `CASE` would have spared. So where computing fails, the
+//! expression is not hoisted: the rows that really reach it then decide whether there is an error.
+
+use exact::{Column, Expr, Type, Value, Vector};
+
+use super::ranges::RangeTest;
+use super::{Codes, Digit, Frame};
+use crate::context::Context;
+use crate::table::{Dimension, Table};
+
+/// Dimensions are crossed only if the result has this many times fewer rows than the frame.
+const CROSS_SAVING: usize = 8;
+/// A larger table would be slower to look up in than the expression is to compute.
+const CROSS_ROWS_MAX: usize = 1 << 17;
+
+/// What an expression's value depends on.
+#[derive(Default)]
+struct Factors<'a> {
+    dimensions: Vec<usize>,
+    conditions: Vec<&'a Expr>,
+}
+
+impl Frame {
+    /// The same expression, with each largest part that a dimension can compute replaced by a column there.
+    pub fn hoist(&mut self, expr: &Expr, context: &mut Context) -> Expr {
+        let mut expr = expr.clone();
+        expr.replace(&mut |part| match part {
+            Expr::Column(column) => self.constant(*column).map(|value| Expr::Literal(value.clone(), column.ty)),
+            _ => None,
+        });
+        expr.replace(&mut |part| match part {
+            Expr::Call { .. } if !part.contains(&|part| matches!(part, Expr::Column(_))) => {
+                let value = part.evaluate(1, &|_| unreachable!("it reads no column")).ok()?.value(0);
+                Some(Expr::Literal(value, part.ty()))
+            }
+            Expr::Call { .. } => self.tabulate(part, context).map(Expr::Column),
+            _ => None,
+        });
+        expr
+    }
+
+    fn known(&self, expr: &Expr) -> Option<Column> {
+        self.hoisted.iter().find(|(known, _)| known == expr).map(|(_, column)| *column)
+    }
+
+    fn tabulate(&mut self, whole: &Expr, context: &mut Context) -> Option<Column> {
+        let mut expr = whole.clone();
+        expr.replace(&mut |part| self.known(part).map(Expr::Column));
+        if let Expr::Column(column) = expr {
+            return Some(column);
+        }
+        let mut factors = Factors::default();
+        self.find_factors(&expr, &mut factors)?;
+        let Factors { mut dimensions, conditions } = factors;
+        let digits: Vec<_> = conditions.iter().map(|condition| self.digit(condition)).collect();
+        let sizes = dimensions.iter().map(|index| self.dimensions[*index].1.rows);
+        let rows = sizes.chain(digits.iter().map(|(_, values)| values.len())).fold(1, usize::saturating_mul);
+        let worth_it = match (&dimensions[..], &digits[..]) {
+            ([_], []) | ([], [(Digit::Test(_), _)]) => true,
+            ([], _) => false,
+            _ => rows <= CROSS_ROWS_MAX.min(self.rows / CROSS_SAVING),
+        };
+        worth_it.then_some(())?;
+
+        for (condition, (digit, values)) in conditions.into_iter().zip(digits) {
+            let column = context.fresh.column(Type::Bool);
+            let table = Table::flat(values.len(), [(column, Vector::from_values(values, Type::Bool))]);
+            dimensions.push(self.add_dimension(Codes(vec![(digit, 1)]), table));
+            self.hoisted.push((condition.clone(), column));
+        }
+        expr.replace(&mut |part| self.known(part).map(Expr::Column));
+        // From the last down, since each crossing takes the later of its two out of the list.
+        dimensions.sort_unstable();
+        for pair in dimensions.windows(2).rev() {
+            self.cross(pair[0], pair[1]);
+            context.trace.crossed += 1;
+        }
+        let column = self.dimensions[dimensions[0]].1.compute(expr, &mut context.fresh).ok()?;
+        self.hoisted.push((whole.clone(), column));
+        context.trace.hoisted += 1;
+        Some(column)
+    }
+
+    /// None if the expression needs more of a row than its codes and some conditions.
+    fn find_factors<'a>(&self, expr: &'a Expr, factors: &mut Factors<'a>) -> Option<()> {
+        if expr.ty() == Type::Bool && !expr.can_fail() {
+            let columns = expr.columns();
+            if !columns.is_empty() && columns.iter().all(|column| self.plain(*column).is_some()) {
+                if !factors.conditions.contains(&expr) {
+                    factors.conditions.push(expr);
+                }
+                return Some(());
+            }
+        }
+        if let Expr::Column(column) = expr {
+            let index = self.dimension_of(*column)?;
+            if !factors.dimensions.contains(&index) {
+                factors.dimensions.push(index);
+            }
+        }
+        expr.args().iter().try_for_each(|arg| self.find_factors(arg, factors))
+    }
+
+    /// A condition on plain columns as a digit, and the value that each digit stands for.
+    fn digit(&self, condition: &Expr) -> (Digit, &'static [Value]) {
+        match RangeTest::new(condition, self) {
+            Some(test) => (Digit::Test(test), &[Value::Bool(false), Value::Bool(true)]),
+            None => (Digit::Truth(condition.clone()), &[Value::Bool(false), Value::Bool(true), Value::Null]),
+        }
+    }
+
+    fn cross(&mut self, earlier: usize, later: usize) {
+        let (Codes(major_digits), major) = self.dimensions.remove(later);
+        let (Codes(digits), table) = &mut self.dimensions[earlier];
+        let (minors, majors) = (table.rows as u32, major.rows as u32);
+        digits.extend(major_digits.into_iter().map(|(digit, radix)| (digit, radix * minors)));
+        let minor = std::mem::replace(table, Table::new(table.rows * major.rows));
+        let minor_codes = (0..minors).collect::<Vec<_>>().repeat(major.rows);
+        let mut major_codes = Vec::with_capacity(table.rows);
+        (0..majors).for_each(|code| major_codes.extend(std::iter::repeat_n(code, minor.rows)));
+        table.dimensions = vec![
+            Dimension { codes: minor_codes.into(), table: minor },
+            Dimension { codes: major_codes.into(), table: major },
+        ];
+    }
+}

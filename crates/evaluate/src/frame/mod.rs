@@ -1,0 +1,225 @@
+//! Factored rows, with the work that is still to be done on each.
+//!
+//! A frame is a [`Table`] whose own columns and codes may still be packed in a segment, and a list of *steps*: the
+//! `Extend`s and `Filter`s that could not be hoisted into a dimension. Steps run only when an operator scans the frame,
+//! a chunk at a time, so their results never leave the cache.
+
+mod hoist;
+mod ranges;
+mod scan;
+
+use arrow::buffer::ScalarBuffer;
+use exact::{Column, Data, Expr, Result, Value, Vector};
+
+use crate::context::Context;
+use crate::segment::{Packed, StoredColumn};
+use crate::table::{Columns, Table, compose};
+use ranges::RangeTest;
+pub use scan::{Chunk, Scan};
+
+/// A filter picks its rows out at once if it keeps at most one in this many.
+const SELECTIVE: usize = 32;
+
+pub struct Frame {
+    /// Before any step has dropped some.
+    pub rows: usize,
+    plain: Vec<(Column, Plain)>,
+    pub dimensions: Vec<(Codes, Table)>,
+    pub steps: Vec<Step>,
+    /// Expressions that already have a column in some dimension.
+    hoisted: Vec<(Expr, Column)>,
+}
+
+#[derive(Clone)]
+pub enum Plain {
+    Stored(StoredColumn),
+    Memory(Vector),
+}
+
+pub enum Step {
+    Extend(Column, Expr),
+    Filter(Expr),
+}
+
+/// How to find a row's code: the sum of some digits, each times its radix. The first radix is 1.
+pub struct Codes(Vec<(Digit, u32)>);
+
+enum Digit {
+    Stored(Packed),
+    Memory(ScalarBuffer<u32>),
+    /// 1 where the test holds, and otherwise 0.
+    Test(RangeTest),
+    /// A condition on plain columns: 0 for false, 1 for true and 2 for NULL.
+    Truth(Expr),
+}
+
+impl From<Packed> for Codes {
+    fn from(codes: Packed) -> Codes {
+        Codes(vec![(Digit::Stored(codes), 1)])
+    }
+}
+
+impl From<ScalarBuffer<u32>> for Codes {
+    fn from(codes: ScalarBuffer<u32>) -> Codes {
+        Codes(vec![(Digit::Memory(codes), 1)])
+    }
+}
+
+impl From<Table> for Frame {
+    fn from(table: Table) -> Frame {
+        Frame {
+            plain: table.columns.into_iter().map(|(column, vector)| (column, Plain::Memory(vector))).collect(),
+            dimensions: table
+                .dimensions
+                .into_iter()
+                .map(|dimension| (dimension.codes.into(), dimension.table))
+                .collect(),
+            ..Frame::new(table.rows)
+        }
+    }
+}
+
+impl Step {
+    pub fn expr(&self) -> &Expr {
+        let (Step::Extend(_, expr) | Step::Filter(expr)) = self;
+        expr
+    }
+}
+
+impl Frame {
+    pub fn new(rows: usize) -> Frame {
+        Frame { rows, plain: vec![], dimensions: vec![], steps: vec![], hoisted: vec![] }
+    }
+
+    pub fn add_stored(&mut self, column: Column, stored: &StoredColumn) {
+        self.plain.push((column, stored.constant().map_or_else(|| Plain::Stored(stored.clone()), Plain::Memory)));
+    }
+
+    pub fn add_dimension(&mut self, codes: Codes, table: Table) -> usize {
+        self.dimensions.push((codes, table));
+        self.dimensions.len() - 1
+    }
+
+    pub fn plain(&self, column: Column) -> Option<&Plain> {
+        self.plain.iter().find(|(name, _)| *name == column).map(|(_, plain)| plain)
+    }
+
+    pub fn constant(&self, column: Column) -> Option<&Value> {
+        match self.plain(column)? {
+            Plain::Memory(Vector { data: Data::Constant(value), nulls: None, .. }) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn dimension_of(&self, column: Column) -> Option<usize> {
+        self.dimensions.iter().position(|(_, table)| table.has(column))
+    }
+
+    pub fn extend(&mut self, column: Column, value: &Expr, context: &mut Context) {
+        match self.hoist(value, context) {
+            Expr::Literal(value, ty) => {
+                self.plain.push((column, Plain::Memory(Vector::constant(value, ty, self.rows))))
+            }
+            Expr::Column(same) if let Some(plain) = self.plain(same) => self.plain.push((column, plain.clone())),
+            Expr::Column(same) if let Some(index) = self.dimension_of(same) => {
+                self.dimensions[index].1.alias(same, column)
+            }
+            value => self.steps.push(Step::Extend(column, value)),
+        }
+    }
+
+    /// A column with the expression's values.
+    pub fn bind(&mut self, value: &Expr, context: &mut Context) -> Column {
+        if let Expr::Column(column) = value {
+            return *column;
+        }
+        let column = context.fresh.column(value.ty());
+        self.extend(column, value, context);
+        column
+    }
+
+    pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
+        if self.pick_few(condition, context).is_some() {
+            return;
+        }
+        let condition = self.hoist(condition, context);
+        let always = match &condition {
+            Expr::Column(column) if let Some(index) = self.dimension_of(*column) => {
+                let home = self.dimensions[index].1.home(&Columns::from([*column]));
+                home.vector(*column).truths().count_set_bits() == home.rows
+            }
+            _ => condition == true.into(),
+        };
+        if !always {
+            self.steps.push(Step::Filter(condition));
+        }
+    }
+
+    /// Applies a filter that the zone maps help with and that few rows pass. Large dimensions dissolve as those rows
+    /// are copied out, so all that follows costs in proportion to them.
+    fn pick_few(&mut self, condition: &Expr, context: &mut Context) -> Option<()> {
+        // Earlier steps will see only the rows picked, so they must have no error to raise on the others.
+        self.steps.iter().all(|step| !step.expr().can_fail()).then_some(())?;
+        let rows = RangeTest::new(condition, self)?.rows(self.rows / SELECTIVE)?;
+        let column = |(column, plain): &(Column, Plain)| match plain {
+            Plain::Stored(stored) => (*column, stored.take(&rows)),
+            Plain::Memory(vector) => (*column, vector.take(&rows)),
+        };
+        let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
+        for (Codes(digits), table) in &self.dimensions {
+            let codes = match &digits[..] {
+                [(Digit::Stored(codes), _)] => codes.take(&rows).into_iter().map(|code| code as u32).collect(),
+                [(Digit::Memory(codes), _)] => compose(codes, &rows),
+                _ => return None,
+            };
+            picked.attach(codes, table.clone());
+        }
+        let skipped = (self.rows - rows.len()) as u64;
+        context.trace.terms_skipped += skipped;
+        context.trace.terms_read -= skipped;
+        *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };
+        Some(())
+    }
+
+    /// Runs the steps, and writes what is needed of the rows that pass to memory.
+    pub fn settle(self, needed: &Columns, context: &mut Context) -> Result<Table> {
+        if let Some(table) = self.as_table() {
+            return Ok(table.project(needed));
+        }
+        let own: Vec<Column> = needed.iter().copied().filter(|column| self.dimension_of(*column).is_none()).collect();
+        let dimensions = self.dimensions.iter().map(|(_, table)| table.project(needed)).enumerate();
+        let mut dimensions: Vec<_> =
+            dimensions.filter(|(_, table)| !table.is_bare()).map(|(index, table)| (index, table, vec![])).collect();
+        let (mut rows, mut parts) = (0, vec![vec![]; own.len()]);
+
+        let scan = Scan::new(self);
+        for start in scan.starts() {
+            let chunk = scan.chunk(start)?;
+            context.claim(chunk.rows(), own.len() + dimensions.len())?;
+            if chunk.rows() > 0 {
+                rows += chunk.rows();
+                parts.iter_mut().zip(&own).for_each(|(parts, column)| parts.push(chunk.vector(*column)));
+                dimensions.iter_mut().for_each(|(index, _, codes)| codes.extend_from_slice(chunk.codes(*index)));
+            }
+        }
+        context.trace.rows_materialised += rows as u64;
+        let mut table =
+            Table::flat(rows, own.iter().zip(parts).map(|(name, parts)| (*name, Vector::concat(&parts, name.ty))));
+        dimensions.into_iter().for_each(|(_, dimension, codes)| table.attach(codes.into(), dimension));
+        Ok(table)
+    }
+
+    /// The frame as it is, if there is nothing to run or unpack.
+    fn as_table(&self) -> Option<Table> {
+        let mut table = self.steps.is_empty().then(|| Table::new(self.rows))?;
+        for (column, plain) in &self.plain {
+            let Plain::Memory(vector) = plain else { return None };
+            table.columns.push((*column, vector.clone()));
+        }
+        for (Codes(digits), dimension) in &self.dimensions {
+            let [(Digit::Memory(codes), _)] = &digits[..] else { return None };
+            table.attach(codes.clone(), dimension.clone());
+        }
+        Some(table)
+    }
+}

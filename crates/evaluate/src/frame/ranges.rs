@@ -1,0 +1,203 @@
+//! Conditions that ask whether one stored column lies in some ranges, which zone maps can mostly answer.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+
+use exact::{Column, Expr, Function, Value};
+
+use super::{Frame, Plain};
+use crate::integers;
+use crate::segment::{BLOCK_ROWS, Packed};
+
+/// With more ranges than this in a block's zone, a sieve beats trying each.
+const RANGES_TRIED_MAX: usize = 3;
+const SIEVE_SLOTS: usize = 1 << 15;
+
+/// Inclusive, ascending and apart.
+type Ranges = Vec<(i64, i64)>;
+
+/// Never NULL, and never an error.
+pub struct RangeTest {
+    values: Packed,
+    ranges: Ranges,
+    /// Whether the test is for lying outside the ranges. `NOT IN` is then as few values as `IN`.
+    outside: bool,
+    /// By a value's low bits, whether it could be in some range.
+    sieve: OnceCell<Vec<bool>>,
+}
+
+impl RangeTest {
+    pub fn new(condition: &Expr, frame: &Frame) -> Option<RangeTest> {
+        let columns = condition.columns();
+        let column = *columns.first().filter(|_| columns.len() == 1)?;
+        let Plain::Stored(stored) = frame.plain(column)? else { return None };
+        let ranges = ranges(condition, column).filter(|_| stored.valid.is_none())?;
+        let outside = matches!(ranges[..], [(i64::MIN, _), .., (_, i64::MAX)]);
+        let ranges = if outside { complement(&ranges) } else { ranges };
+        Some(RangeTest { values: stored.values.clone(), ranges, outside, sieve: OnceCell::new() })
+    }
+
+    /// The rows that pass, unless they are more than `limit`.
+    pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
+        let (mut runs, mut count, mut buffer) = (vec![], 0, [0; BLOCK_ROWS]);
+        for index in 0..self.values.blocks().len() {
+            self.passing(index, &mut buffer, &mut |run| {
+                count += run.len();
+                runs.push((index * BLOCK_ROWS + run.start) as u32..(index * BLOCK_ROWS + run.end) as u32);
+            });
+            (count <= limit).then_some(())?;
+        }
+        Some(runs.into_iter().flatten().collect())
+    }
+
+    /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
+    pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
+        let mut buffer = None;
+        for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
+            match self.decided(index) {
+                Some(false) => {}
+                Some(true) => add(codes, radix),
+                None => {
+                    self.passing(index, buffer.get_or_insert([0; BLOCK_ROWS]), &mut |run| add(&mut codes[run], radix))
+                }
+            }
+        }
+    }
+
+    fn near(&self, index: usize) -> &[(i64, i64)] {
+        let block = &self.values.blocks()[index];
+        let from = &self.ranges[self.ranges.partition_point(|(_, high)| *high < block.min)..];
+        &from[..from.partition_point(|(low, _)| *low <= block.max)]
+    }
+
+    /// Whether all rows of a block pass or none does, if its zone tells.
+    fn decided(&self, index: usize) -> Option<bool> {
+        let block = &self.values.blocks()[index];
+        match self.near(index) {
+            [] => Some(self.outside),
+            [(low, high)] if *low <= block.min && block.max <= *high => Some(!self.outside),
+            _ => None,
+        }
+    }
+
+    /// Reports, in order, the runs of a block's rows that pass.
+    fn passing(&self, index: usize, buffer: &mut [i64; BLOCK_ROWS], report: &mut impl FnMut(Range<usize>)) {
+        let len = BLOCK_ROWS.min(self.values.len() - index * BLOCK_ROWS);
+        match self.decided(index) {
+            Some(false) => {}
+            Some(true) => report(0..len),
+            None if self.outside => {
+                let mut end = 0;
+                self.inside(index, buffer, &mut |run| report(std::mem::replace(&mut end, run.end)..run.start));
+                report(end..len);
+            }
+            None => self.inside(index, buffer, report),
+        }
+    }
+
+    fn inside(&self, index: usize, buffer: &mut [i64; BLOCK_ROWS], report: &mut impl FnMut(Range<usize>)) {
+        let (near, values) = (self.near(index), self.values.read_block(index, buffer));
+        if self.values.blocks()[index].ascending {
+            let rows = |&(low, high)| values.partition_point(|v| *v < low)..values.partition_point(|v| *v <= high);
+            return near.iter().map(rows).for_each(report);
+        }
+        let sieve = (near.len() > RANGES_TRIED_MAX).then(|| self.sieve.get_or_init(|| self.make_sieve()));
+        let inside = |value: i64| match sieve {
+            Some(sieve) if !sieve[value as usize % SIEVE_SLOTS] => false,
+            _ => near.get(near.partition_point(|(_, high)| *high < value)).is_some_and(|(low, _)| *low <= value),
+        };
+        (0..values.len()).filter(|&row| inside(values[row])).for_each(|row| report(row..row + 1));
+    }
+
+    fn make_sieve(&self) -> Vec<bool> {
+        let mut values = self.ranges.iter().flat_map(|&(low, high)| low..=high);
+        let mut sieve = vec![false; SIEVE_SLOTS];
+        values.by_ref().take(SIEVE_SLOTS).for_each(|value| sieve[value as usize % SIEVE_SLOTS] = true);
+        if values.next().is_some() { vec![true; SIEVE_SLOTS] } else { sieve }
+    }
+}
+
+vectorised! {
+    fn add(codes: &mut [u32], radix: u32) {
+        codes.iter_mut().for_each(|code| *code += radix);
+    }
+}
+
+/// The values of `column`, which is never NULL, for which the condition is true. For all others it is false.
+fn ranges(condition: &Expr, column: Column) -> Option<Ranges> {
+    let Expr::Call { function, args, .. } = condition else {
+        return match condition {
+            Expr::Literal(Value::Bool(truth), _) => Some(if *truth { complement(&[]) } else { vec![] }),
+            _ => None,
+        };
+    };
+    let each = || args.iter().map(|arg| ranges(arg, column));
+    let is_column = |expr: &Expr| match expr {
+        Expr::Call { function: Function::Cast, args, ty } => {
+            args[0] == column.into()
+                && !expr.call_can_fail()
+                && integers::scale(*ty).is_some()
+                && column.ty.is_integer()
+        }
+        _ => *expr == column.into(),
+    };
+    match (function, &args[..]) {
+        (Function::Or, _) => Some(union(each().collect::<Option<Vec<_>>>()?.concat())),
+        (Function::And, _) => {
+            Some(complement(&union(each().map(|arg| Some(complement(&arg?))).collect::<Option<Vec<_>>>()?.concat())))
+        }
+        (Function::Not, [arg]) => Some(complement(&ranges(arg, column)?)),
+        (Function::Coalesce, [arg, ..]) | (Function::Same, [arg, Expr::Literal(Value::Bool(true), _)]) => {
+            ranges(arg, column)
+        }
+        (Function::In(members), [arg]) if is_column(arg) => {
+            let point = |member| integers::of_value(member, column.ty).map(|value| (value, value));
+            Some(union(members.iter().map(point).collect::<Option<_>>()?))
+        }
+        (_, [arg, Expr::Literal(value, _)]) if is_column(arg) => {
+            compared(function, integers::of_value(value, column.ty)?, false)
+        }
+        (_, [Expr::Literal(value, _), arg]) if is_column(arg) => {
+            compared(function, integers::of_value(value, column.ty)?, true)
+        }
+        _ => None,
+    }
+}
+
+fn compared(function: &Function, value: i64, swapped: bool) -> Option<Ranges> {
+    let (mut at_most, mut at_least) = ((i64::MIN, value), (value, i64::MAX));
+    if swapped {
+        std::mem::swap(&mut at_most, &mut at_least);
+    }
+    match function {
+        Function::Equal | Function::Same => Some(vec![(value, value)]),
+        Function::NotEqual => Some(complement(&[(value, value)])),
+        Function::LessOrEqual => Some(vec![at_most]),
+        Function::Greater => Some(complement(&[at_most])),
+        Function::GreaterOrEqual => Some(vec![at_least]),
+        Function::Less => Some(complement(&[at_least])),
+        _ => None,
+    }
+}
+
+fn union(mut ranges: Ranges) -> Ranges {
+    ranges.sort_unstable();
+    ranges.dedup_by(|later, earlier| {
+        let touch = later.0 <= earlier.1.saturating_add(1);
+        if touch {
+            earlier.1 = earlier.1.max(later.1);
+        }
+        touch
+    });
+    ranges
+}
+
+fn complement(ranges: &[(i64, i64)]) -> Ranges {
+    let (mut gaps, mut from) = (vec![], Some(i64::MIN));
+    for &(low, high) in ranges {
+        gaps.extend(from.filter(|from| *from < low).map(|from| (from, low - 1)));
+        from = high.checked_add(1);
+    }
+    gaps.extend(from.map(|from| (from, i64::MAX)));
+    gaps
+}

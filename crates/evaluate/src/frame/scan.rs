@@ -1,0 +1,150 @@
+//! Runs a frame's steps, a chunk of rows at a time. Nothing is unpacked or looked up until something asks for it.
+
+use std::cell::{OnceCell, RefCell};
+
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use exact::{Column, Expr, Result, Vector};
+
+use super::{Codes, Digit, Frame, Plain, Step};
+use crate::segment::BLOCK_ROWS;
+use crate::table::compose;
+
+/// A few columns of this many rows stay in the first-level cache.
+const CHUNK_ROWS: usize = 2 * BLOCK_ROWS;
+
+/// Columns that were made on first use.
+#[derive(Default)]
+struct Memo(RefCell<Vec<(Column, Vector)>>);
+
+impl Memo {
+    fn get_or(&self, column: Column, make: impl FnOnce() -> Vector) -> Vector {
+        if let Some((_, vector)) = self.0.borrow().iter().find(|(name, _)| *name == column) {
+            return vector.clone();
+        }
+        let vector = make();
+        self.0.borrow_mut().push((column, vector.clone()));
+        vector
+    }
+}
+
+pub struct Scan {
+    frame: Frame,
+    /// Columns of nested dimensions, brought up to the outermost so that a row needs one look-up.
+    flattened: Memo,
+}
+
+/// Those rows of a chunk that pass the filters.
+pub struct Chunk<'a> {
+    scan: &'a Scan,
+    start: usize,
+    /// Before filtering.
+    len: usize,
+    /// Counted from `start`. None for all.
+    passing: Option<ScalarBuffer<u32>>,
+    vectors: Memo,
+    codes: Vec<OnceCell<ScalarBuffer<u32>>>,
+}
+
+impl Scan {
+    pub fn new(frame: Frame) -> Scan {
+        Scan { frame, flattened: Memo::default() }
+    }
+
+    pub fn starts(&self) -> impl Iterator<Item = usize> + use<> {
+        (0..self.frame.rows).step_by(CHUNK_ROWS)
+    }
+
+    /// If it has no rows, then the steps' columns may be missing.
+    pub fn chunk(&self, start: usize) -> Result<Chunk<'_>> {
+        let (len, codes) =
+            (CHUNK_ROWS.min(self.frame.rows - start), vec![OnceCell::new(); self.frame.dimensions.len()]);
+        let mut chunk = Chunk { scan: self, start, len, passing: None, vectors: Memo::default(), codes };
+        for step in &self.frame.steps {
+            let vector = chunk.evaluate(step.expr())?;
+            match step {
+                Step::Extend(column, _) => chunk.vectors.0.get_mut().push((*column, vector)),
+                Step::Filter(_) => chunk.keep(&vector.truths()),
+            }
+            if chunk.rows() == 0 {
+                break;
+            }
+        }
+        Ok(chunk)
+    }
+}
+
+impl Chunk<'_> {
+    pub fn rows(&self) -> usize {
+        self.passing.as_ref().map_or(self.len, |rows| rows.len())
+    }
+
+    pub fn evaluate(&self, expr: &Expr) -> Result<Vector> {
+        expr.evaluate(self.rows(), &|column| self.vector(column))
+    }
+
+    pub fn vector(&self, column: Column) -> Vector {
+        let Scan { frame, flattened } = self.scan;
+        self.vectors.get_or(column, || match (frame.dimension_of(column), &self.passing) {
+            (Some(index), _) => {
+                flattened.get_or(column, || frame.dimensions[index].1.vector(column)).take(self.codes(index))
+            }
+            (None, Some(passing)) => self.unfiltered(column).take(passing),
+            (None, None) => self.unfiltered(column),
+        })
+    }
+
+    fn unfiltered(&self, column: Column) -> Vector {
+        match self.scan.frame.plain(column).expect("the plan defines the column") {
+            Plain::Stored(stored) => stored.read(self.start, self.len),
+            Plain::Memory(vector) => vector.slice(self.start, self.len),
+        }
+    }
+
+    /// Each is below the number of rows in that dimension.
+    pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
+        self.codes[dimension].get_or_init(|| {
+            let codes = self.unfiltered_codes(&self.scan.frame.dimensions[dimension].0);
+            self.passing.as_ref().map_or_else(|| codes.clone(), |passing| compose(&codes, passing))
+        })
+    }
+
+    fn unfiltered_codes(&self, Codes(digits): &Codes) -> ScalarBuffer<u32> {
+        let (start, len) = (self.start, self.len);
+        let (mut codes, rest) = match &digits[..] {
+            [(Digit::Memory(codes), _)] => return codes.slice(start, len),
+            [(Digit::Stored(codes), _), rest @ ..] => (codes.read_codes(start, len), rest),
+            all => (vec![0; len], all),
+        };
+        for (digit, radix) in rest {
+            match digit {
+                Digit::Stored(digits) => add_digits(&mut codes, &digits.read_codes(start, len), *radix),
+                Digit::Memory(digits) => add_digits(&mut codes, &digits[start..], *radix),
+                Digit::Test(test) => test.add_to(&mut codes, start, *radix),
+                Digit::Truth(condition) => {
+                    let truth = condition.evaluate(len, &|column| self.unfiltered(column)).expect("it cannot fail");
+                    truth.truths().set_indices().for_each(|row| codes[row] += radix);
+                    if truth.bounds().nullable {
+                        (0..len).filter(|row| truth.is_null(*row)).for_each(|row| codes[row] += 2 * radix);
+                    }
+                }
+            }
+        }
+        codes.into()
+    }
+
+    fn keep(&mut self, truths: &BooleanBuffer) {
+        if truths.count_set_bits() == truths.len() {
+            return;
+        }
+        let rows: ScalarBuffer<u32> = truths.set_indices_u32().collect();
+        self.vectors.0.get_mut().iter_mut().for_each(|(_, vector)| *vector = vector.take(&rows));
+        self.codes.iter_mut().filter_map(OnceCell::get_mut).for_each(|codes| *codes = compose(codes, &rows));
+        self.passing = Some(self.passing.as_ref().map_or_else(|| rows.clone(), |passing| compose(passing, &rows)));
+    }
+}
+
+vectorised! {
+    fn add_digits(codes: &mut [u32], digits: &[u32], radix: u32) {
+        codes.iter_mut().zip(digits).for_each(|(code, digit)| *code += digit * radix);
+    }
+}

@@ -1,0 +1,250 @@
+//! From rows to segments.
+//!
+//! Rows are only packed as they come. When a segment is full, the layout's groups are tried from the innermost out,
+//! with all rows at hand: a group becomes a dimension if its distinct rows are few. A column that is nearly unique is
+//! first taken out of its group and stored plain, and a group that fails hands its members to the group around it.
+//!
+//! ```text
+//! Group[ Group[ Group[customer…], Group[month] ], Group[call_id, seconds, kind] ]
+//! ```
+//!
+//! becomes, for terms that are single calls: `call_id`, a code for (customer, month), and a code for (seconds, kind).
+
+use bytes::Bytes;
+use exact::{Type, Vector};
+use serde::{Deserialize, Serialize};
+
+use super::column::{Staged, Staging, StoredColumn};
+use super::format::{self, DEPTH_MAX, SEGMENT_ROWS_MAX, StoredTable};
+use super::packed::{BLOCK_ROWS, Packed, pack_codes};
+use crate::numbering::{Keys, Numbered};
+use crate::summary::Sketch;
+use crate::{Batch, Summary};
+
+/// A dimension pays for its codes only if its rows are used this often on average.
+const USES_PER_ROW_MIN: usize = 3;
+/// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does.
+const STAGED_BYTES_MAX: usize = 48 << 20;
+/// How many rows are staged between looks at that bound.
+const PUSH_ROWS_MAX: usize = 1 << 14;
+
+/// Which columns vary together. Only speed and size depend on it. Columns that it does not name are stored loose.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Layout {
+    /// By position.
+    Column(usize),
+    Group(Vec<Layout>),
+}
+
+/// Turns a stream of rows into segments, in the same order.
+pub struct Encoder {
+    types: Vec<Type>,
+    layout: Layout,
+    rows: usize,
+    columns: Vec<Staging>,
+    summary: Summary,
+}
+
+impl Encoder {
+    pub fn new(types: &[Type], layout: &Layout) -> Encoder {
+        let columns = types.iter().copied().map(Staging::new).collect();
+        Encoder {
+            types: types.to_vec(),
+            layout: layout.clone(),
+            rows: 0,
+            columns,
+            summary: Summary::of_width(types.len()),
+        }
+    }
+
+    /// Takes rows, and returns the segments that they filled: mostly none.
+    pub fn push(&mut self, batch: &Batch) -> Vec<Bytes> {
+        assert_eq!(batch.columns.len(), self.types.len());
+        let (mut segments, mut start) = (vec![], 0);
+        while start < batch.rows {
+            let len = (batch.rows - start).min(SEGMENT_ROWS_MAX - self.rows).min(PUSH_ROWS_MAX);
+            self.columns
+                .iter_mut()
+                .zip(&batch.columns)
+                .for_each(|(column, vector)| column.push(&vector.slice(start, len)));
+            (self.rows, start) = (self.rows + len, start + len);
+            let bytes: usize = self.columns.iter().map(Staging::size_bytes).sum();
+            if self.rows == SEGMENT_ROWS_MAX || bytes >= STAGED_BYTES_MAX {
+                segments.push(self.seal());
+            }
+        }
+        segments
+    }
+
+    /// The last segment, unless it would be empty, and what is known of all rows pushed.
+    pub fn finish(mut self) -> (Option<Bytes>, Summary) {
+        ((self.rows > 0).then(|| self.seal()), self.summary)
+    }
+
+    fn seal(&mut self) -> Bytes {
+        let rows = std::mem::take(&mut self.rows);
+        let staged = std::mem::replace(&mut self.columns, self.types.iter().copied().map(Staging::new).collect());
+        let unplaced =
+            staged.into_iter().enumerate().map(|(position, column)| Some(Member::new(position, column.finish())));
+        let mut factoring = Factoring { rows, unplaced: unplaced.collect(), plain: vec![] };
+
+        let mut members = factoring.place(&self.layout, 1);
+        let loose: Vec<_> = factoring.unplaced.drain(..).flatten().collect();
+        for member in loose.into_iter().chain(factoring.plain) {
+            absorb(member, &mut members, rows);
+        }
+        self.summary.rows += rows as u64;
+        format::write(&self.types, &table(members, rows, None, &mut self.summary))
+    }
+}
+
+/// A part of a segment in the making. Each has a value, or a code, for every row of the segment.
+enum Member {
+    Integers(usize, StoredColumn),
+    /// A column of other values, which is a dimension from the start.
+    Coded(usize, Packed, Vector),
+    /// With the first row of the segment that has each code.
+    Dimension {
+        codes: Packed,
+        firsts: Vec<u32>,
+        members: Vec<Member>,
+    },
+}
+
+impl Member {
+    fn new(position: usize, column: Staged) -> Member {
+        match column {
+            Staged::Integers(column) => Member::Integers(position, column),
+            Staged::Coded { codes, values } => Member::Coded(position, codes, values),
+        }
+    }
+
+    /// Rows are equal in this member if they are in all of these.
+    fn parts(&self) -> Vec<&Packed> {
+        match self {
+            Member::Integers(_, column) => column.parts().collect(),
+            Member::Coded(_, codes, _) | Member::Dimension { codes, .. } => vec![codes],
+        }
+    }
+
+    fn has_more_values_than(&self, limit: usize) -> bool {
+        let values = self.parts()[0];
+        let (min, max) = values.range();
+        max.abs_diff(min) >= limit as u64 && {
+            let mut sketch = Sketch::default();
+            values.for_each_block(|block| block.iter().for_each(|&value| sketch.insert(value as u64)));
+            sketch.estimate() > limit as u64
+        }
+    }
+}
+
+struct Factoring {
+    rows: usize,
+    /// By position.
+    unplaced: Vec<Option<Member>>,
+    /// Columns with too many values for any dimension.
+    plain: Vec<Member>,
+}
+
+impl Factoring {
+    /// The dimensions that a part of the layout comes to.
+    fn place(&mut self, layout: &Layout, depth: usize) -> Vec<Member> {
+        let mut members = vec![];
+        let parts = match layout {
+            Layout::Group(parts) => parts,
+            Layout::Column(_) => std::slice::from_ref(layout),
+        };
+        for part in parts {
+            match part {
+                Layout::Group(_) => members.extend(self.place(part, depth + 1)),
+                Layout::Column(position) => match self.unplaced.get_mut(*position).and_then(Option::take) {
+                    Some(column) if column.has_more_values_than(self.rows / USES_PER_ROW_MIN) => {
+                        self.plain.push(column)
+                    }
+                    column => members.extend(column),
+                },
+            }
+        }
+        if depth + 1 >= DEPTH_MAX {
+            return members;
+        }
+        match self.dimension(members) {
+            Ok(dimension) => vec![dimension],
+            Err(members) => {
+                let alone = |member| self.dimension(vec![member]).map_or_else(|same| same, |dimension| vec![dimension]);
+                members.into_iter().flat_map(alone).collect()
+            }
+        }
+    }
+
+    /// Gives the members back if there is nothing to gain.
+    fn dimension(&self, members: Vec<Member>) -> Result<Member, Vec<Member>> {
+        if matches!(members[..], [] | [Member::Coded(..) | Member::Dimension { .. }]) {
+            return Err(members);
+        }
+        let mut keys = Keys::new(self.rows);
+        for part in members.iter().flat_map(Member::parts) {
+            keys.push_integers(part.range(), |add| part.for_each_block(add));
+        }
+        match keys.number_at_most(self.rows / USES_PER_ROW_MIN) {
+            Some(Numbered { ids, firsts }) => Ok(Member::Dimension { codes: pack_codes(&ids), firsts, members }),
+            None => Err(members),
+        }
+    }
+}
+
+/// Moves a column into a dimension whose code decides its value, or else adds it to the terms' own.
+fn absorb(column: Member, members: &mut Vec<Member>, rows: usize) {
+    let constant = column.parts().iter().all(|part| part.range().0 == part.range().1);
+    for member in members.iter_mut().filter(|_| !constant) {
+        if let Member::Dimension { codes, firsts, members } = member
+            && column.parts().iter().all(|part| decides(codes, firsts, part, rows))
+        {
+            return members.push(column);
+        }
+    }
+    members.push(column);
+}
+
+fn decides(codes: &Packed, firsts: &[u32], part: &Packed, rows: usize) -> bool {
+    let mut seen = Vec::with_capacity(firsts.len());
+    (0..rows).step_by(BLOCK_ROWS).all(|start| {
+        let len = BLOCK_ROWS.min(rows - start);
+        codes.read_codes(start, len).into_iter().zip(part.read(start, len)).all(|(code, value)| {
+            // Codes are given out in the order of their first rows.
+            if code as usize == seen.len() {
+                seen.push(value);
+            }
+            seen[code as usize] == value
+        })
+    })
+}
+
+/// The stored form of the members: of all rows of the segment, or of a dimension's `firsts`.
+fn table(members: Vec<Member>, rows: usize, firsts: Option<&[u32]>, summary: &mut Summary) -> StoredTable {
+    let mut stored = StoredTable { rows: firsts.map_or(rows, <[u32]>::len), ..StoredTable::default() };
+    let own_codes = |codes: Packed| match firsts {
+        Some(firsts) => pack_codes(&codes.take(firsts).into_iter().map(|code| code as u32).collect::<Vec<_>>()),
+        None => codes,
+    };
+    for member in members {
+        match member {
+            Member::Integers(position, column) => {
+                let column = if let Some(firsts) = firsts { column.repack(firsts) } else { column };
+                column.blocks().for_each(|block| summary.observe_column(position, &block));
+                stored.columns.push((position, column));
+            }
+            Member::Coded(position, codes, values) => {
+                summary.observe_column(position, &values);
+                let lists = vec![(position, format::write_list(&values))];
+                stored
+                    .dimensions
+                    .push((own_codes(codes), StoredTable { rows: values.len, lists, ..StoredTable::default() }));
+            }
+            Member::Dimension { codes, firsts, members } => {
+                stored.dimensions.push((own_codes(codes), table(members, rows, Some(&firsts), summary)));
+            }
+        }
+    }
+    stored
+}

@@ -1,0 +1,173 @@
+//! The bytes of a segment: packed bits and lists of values, then a header that says where each lies, then a footer.
+//!
+//! ```text
+//! bits … | header (postcard) | header's length (u32) | "WIT1"
+//! ```
+//!
+//! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
+
+use bytes::Bytes;
+use exact::{Error, Result, Type, Value, Vector};
+use serde::{Deserialize, Serialize};
+
+use super::column::StoredColumn;
+use super::packed::{Directory, Packed};
+use crate::integers;
+
+const MAGIC: &[u8; 4] = b"WIT1";
+
+/// The encoder starts a new segment here, which bounds its memory.
+pub const SEGMENT_ROWS_MAX: usize = 5 << 19;
+/// Dimensions nest no deeper than this.
+pub const DEPTH_MAX: usize = 16;
+
+/// The terms of a segment, or the rows of one of its dimensions.
+#[derive(Clone, Debug, Default)]
+pub struct StoredTable {
+    pub rows: usize,
+    /// Columns are known by their positions.
+    pub columns: Vec<(usize, StoredColumn)>,
+    /// Columns that are not made of integers, as serialised values. Only dimensions have them.
+    pub lists: Vec<(usize, Bytes)>,
+    pub dimensions: Vec<(Packed, StoredTable)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    types: Vec<Type>,
+    /// Each comes after its dimensions, so that they can be read back without recursion.
+    tables: Vec<TableHeader>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TableHeader {
+    rows: usize,
+    columns: Vec<(usize, PackedHeader, Option<PackedHeader>)>,
+    lists: Vec<(usize, Extent)>,
+    codes: Vec<PackedHeader>,
+}
+
+type PackedHeader = (Directory, Extent);
+type Extent = std::ops::Range<usize>;
+
+pub fn damaged() -> Error {
+    Error::internal("a segment of terms is damaged, or was written by a newer version")
+}
+
+pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
+    let mut writer = Writer { bytes: vec![], tables: vec![] };
+    writer.table(terms);
+    let header = Header { types: types.to_vec(), tables: writer.tables };
+    let header = postcard::to_stdvec(&header).expect("a header serialises");
+    let mut bytes = writer.bytes;
+    bytes.extend([&header[..], &(header.len() as u32).to_le_bytes(), MAGIC].concat());
+    bytes.into()
+}
+
+struct Writer {
+    bytes: Vec<u8>,
+    tables: Vec<TableHeader>,
+}
+
+impl Writer {
+    fn table(&mut self, table: &StoredTable) {
+        table.dimensions.iter().for_each(|(_, dimension)| self.table(dimension));
+        let column = |(position, column): &(usize, StoredColumn)| {
+            (*position, self.packed(&column.values), column.valid.as_ref().map(|valid| self.packed(valid)))
+        };
+        let columns = table.columns.iter().map(column).collect();
+        let lists = table.lists.iter().map(|(position, list)| (*position, self.extent(list))).collect();
+        let codes = table.dimensions.iter().map(|(codes, _)| self.packed(codes)).collect();
+        self.tables.push(TableHeader { rows: table.rows, columns, lists, codes });
+    }
+
+    fn packed(&mut self, packed: &Packed) -> PackedHeader {
+        let (directory, bits) = packed.parts();
+        (directory.clone(), self.extent(bits))
+    }
+
+    fn extent(&mut self, bytes: &[u8]) -> Extent {
+        const CACHE_LINE_BYTES: usize = 64;
+        let start = self.bytes.len().next_multiple_of(CACHE_LINE_BYTES);
+        self.bytes.resize(start, 0);
+        self.bytes.extend_from_slice(bytes);
+        start..self.bytes.len()
+    }
+}
+
+pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
+    let (rest, length) = bytes.strip_suffix(MAGIC)?.split_last_chunk()?;
+    let header = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
+    let Header { types, tables } = postcard::from_bytes(header).ok()?;
+
+    let mut reader = Reader { bytes, unseen: types.iter().copied().map(Some).collect() };
+    let mut stack: Vec<(StoredTable, usize)> = vec![];
+    for table in tables {
+        let dimensions = stack.split_off(stack.len().checked_sub(table.codes.len())?);
+        let depth = dimensions.iter().map(|(_, depth)| depth + 1).max().unwrap_or(0);
+        (depth <= DEPTH_MAX).then_some(())?;
+        stack.push((reader.table(table, dimensions.into_iter().map(|(dimension, _)| dimension))?, depth));
+    }
+    let (terms, _) = stack.pop()?;
+    (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().all(Option::is_none)).then_some((types, terms))
+}
+
+struct Reader<'a> {
+    bytes: &'a Bytes,
+    /// The types of the columns not yet found. Each must be found exactly once.
+    unseen: Vec<Option<Type>>,
+}
+
+impl Reader<'_> {
+    fn table(&mut self, header: TableHeader, dimensions: impl Iterator<Item = StoredTable>) -> Option<StoredTable> {
+        let rows = (1..=SEGMENT_ROWS_MAX).contains(&header.rows).then_some(header.rows)?;
+        let mut table = StoredTable { rows, ..StoredTable::default() };
+        for (position, values, valid) in header.columns {
+            let (ty, values) = (self.unseen.get_mut(position)?.take()?, self.packed(rows, values)?);
+            let valid = match valid {
+                Some(valid) => Some(self.packed(rows, valid)?),
+                None => None,
+            };
+            integers::limit(ty)?;
+            table.columns.push((position, StoredColumn { ty, values, valid }));
+        }
+        for (position, extent) in header.lists {
+            self.unseen.get_mut(position)?.take()?;
+            table.lists.push((position, self.extent(extent)?));
+        }
+        for (codes, dimension) in header.codes.into_iter().zip(dimensions) {
+            let codes = self.packed(rows, codes).filter(|codes| codes.holds_codes(dimension.rows))?;
+            table.dimensions.push((codes, dimension));
+        }
+        Some(table)
+    }
+
+    fn packed(&self, rows: usize, (directory, extent): PackedHeader) -> Option<Packed> {
+        Packed::new(rows, directory, self.extent(extent)?)
+    }
+
+    fn extent(&self, extent: Extent) -> Option<Bytes> {
+        self.bytes.get(extent).map(|bytes| self.bytes.slice_ref(bytes))
+    }
+}
+
+pub fn write_list(vector: &Vector) -> Bytes {
+    let values: Vec<Value> = (0..vector.len).map(|row| vector.value(row)).collect();
+    postcard::to_stdvec(&values).expect("values serialise").into()
+}
+
+pub fn read_list(list: &[u8], ty: Type, rows: usize) -> Result<Vector> {
+    let fits = |value: &Value| match (value, ty) {
+        (Value::Numeric(number), Type::Decimal { precision, scale }) => {
+            number.scale == scale && (precision.is_none() || i128::try_from(&number.digits).is_ok())
+        }
+        (Value::Null, _)
+        | (Value::Numeric(_), Type::Numeric)
+        | (Value::Text(_), Type::Text | Type::Json)
+        | (Value::Interval(_), Type::Interval)
+        | (Value::Float(_), Type::Float4 | Type::Float8) => true,
+        _ => false,
+    };
+    let values: Vec<Value> = postcard::from_bytes(list).map_err(|_| damaged())?;
+    if values.len() == rows && values.iter().all(fits) { Ok(Vector::from_values(&values, ty)) } else { Err(damaged()) }
+}

@@ -1,0 +1,315 @@
+//! Integers in as few bits as each block of 1,024 needs.
+//!
+//! A block holds each value's distance from the block's least, or, where the values ascend, from the one before. Its
+//! least and greatest value double as a zone map.
+//!
+//! The bits are interleaved as in FastLanes: value `i` lies in lane `i % 32`, and each lane is a stream of 32-bit
+//! words. Thirty-two neighbouring values then sit at the same shift in neighbouring words, so one loop unpacks every
+//! width, the compiler vectorises it, and a single value can still be found without reading the rest. Distances of more
+//! than 32 bits are two such planes, the low one first.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::integers;
+
+pub const BLOCK_ROWS: usize = 1024;
+const LANES: usize = 32;
+/// One word of every lane. A block has one for each bit of its width.
+const STRIPE_BYTES: usize = LANES * size_of::<u32>();
+/// Differences must be summed to be read, which is worth it only if they save this many bits a value.
+const DELTA_SAVING_BITS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub min: i64,
+    pub max: i64,
+    /// Whether the values ascend and are stored as differences.
+    pub ascending: bool,
+    width: u8,
+    stripe: u32,
+}
+
+/// All of a packed column but its bits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Directory {
+    blocks: Vec<Block>,
+    /// The sum of the values' magnitudes, which bounds every sum over them.
+    total: u128,
+}
+
+/// Cheap to clone. Whatever its bytes, no value read lies outside its block's range.
+#[derive(Clone, Debug)]
+pub struct Packed {
+    len: usize,
+    range: (i64, i64),
+    directory: Arc<Directory>,
+    bits: Bytes,
+}
+
+impl Packed {
+    /// None if the parts do not fit together.
+    pub fn new(len: usize, directory: Directory, bits: Bytes) -> Option<Packed> {
+        let fits = |block: &Block| {
+            let end = (block.stripe as usize + usize::from(block.width)) * STRIPE_BYTES;
+            block.min <= block.max && block.width <= if block.ascending { 32 } else { 64 } && end <= bits.len()
+        };
+        let blocks = &directory.blocks;
+        let range = blocks.iter().map(|block| (block.min, block.max)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let sound = blocks.len() == len.div_ceil(BLOCK_ROWS) && blocks.iter().all(fits);
+        sound.then(|| Packed { len, range: range.unwrap_or((0, 0)), directory: directory.into(), bits })
+    }
+
+    pub fn parts(&self) -> (&Directory, &[u8]) {
+        (&self.directory, &self.bits)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn range(&self) -> (i64, i64) {
+        self.range
+    }
+
+    pub fn total(&self) -> u128 {
+        self.directory.total
+    }
+
+    pub fn blocks(&self) -> &[Block] {
+        &self.directory.blocks
+    }
+
+    /// Bounds on some rows, by the zone maps.
+    pub fn range_of(&self, start: usize, len: usize) -> (i64, i64) {
+        let blocks = &self.blocks()[start / BLOCK_ROWS..(start + len).div_ceil(BLOCK_ROWS)];
+        blocks.iter().fold((self.range.1, self.range.0), |(min, max), block| (min.min(block.min), max.max(block.max)))
+    }
+
+    fn stripes(&self, block: &Block) -> &[[u8; STRIPE_BYTES]] {
+        &self.bits.as_chunks().0[block.stripe as usize..][..block.width.into()]
+    }
+
+    /// The values of a block, without the padding of the last.
+    pub fn read_block<'a>(&self, index: usize, buffer: &'a mut [i64; BLOCK_ROWS]) -> &'a [i64] {
+        let block = &self.blocks()[index];
+        unpack_values(self.stripes(block), block, buffer);
+        &buffer[..BLOCK_ROWS.min(self.len - index * BLOCK_ROWS)]
+    }
+
+    pub fn for_each_block(&self, mut visit: impl FnMut(&[i64])) {
+        let mut buffer = [0; BLOCK_ROWS];
+        (0..self.blocks().len()).for_each(|index| visit(self.read_block(index, &mut buffer)));
+    }
+
+    /// `len` values from `start`, where a block begins.
+    pub fn read(&self, start: usize, len: usize) -> Vec<i64> {
+        self.read_with(start, len, unpack_values)
+    }
+
+    /// As [`Packed::read`], for a column that [`Packed::holds_codes`].
+    pub fn read_codes(&self, start: usize, len: usize) -> Vec<u32> {
+        self.read_with(start, len, unpack_codes)
+    }
+
+    pub fn holds_codes(&self, count: usize) -> bool {
+        let narrow = |block: &Block| !block.ascending && block.width <= 32;
+        self.range.0 >= 0 && (self.range.1 as u64) < count as u64 && self.blocks().iter().all(narrow)
+    }
+
+    fn read_with<T: Copy + Default>(
+        &self,
+        start: usize,
+        len: usize,
+        unpack: impl Fn(&[[u8; STRIPE_BYTES]], &Block, &mut [T; BLOCK_ROWS]),
+    ) -> Vec<T> {
+        assert!(start.is_multiple_of(BLOCK_ROWS) && start + len <= self.len);
+        let mut values = vec![T::default(); len.next_multiple_of(BLOCK_ROWS)];
+        for (out, block) in values.as_chunks_mut().0.iter_mut().zip(&self.blocks()[start / BLOCK_ROWS..]) {
+            unpack(self.stripes(block), block, out);
+        }
+        values.truncate(len);
+        values
+    }
+
+    /// The values of these rows, which had best ascend.
+    pub fn take(&self, rows: &[u32]) -> Vec<i64> {
+        let (mut unpacked, mut buffer) = (None, [0; BLOCK_ROWS]);
+        let value = |&row: &u32| {
+            let (index, place) = (row as usize / BLOCK_ROWS, row as usize % BLOCK_ROWS);
+            let block = &self.blocks()[index];
+            if !block.ascending {
+                let (low, high) = planes(self.stripes(block));
+                return block.at(u64::from(pick(low, place)) | u64::from(pick(high, place)) << 32);
+            }
+            if unpacked.replace(index) != Some(index) {
+                self.read_block(index, &mut buffer);
+            }
+            buffer[place]
+        };
+        rows.iter().map(value).collect()
+    }
+}
+
+impl Block {
+    #[inline(always)]
+    fn at(&self, distance: u64) -> i64 {
+        self.min.wrapping_add_unsigned(distance.min(self.max.abs_diff(self.min)))
+    }
+}
+
+type Plane = [[u8; STRIPE_BYTES]];
+
+fn planes(stripes: &Plane) -> (&Plane, &Plane) {
+    stripes.split_at(stripes.len().min(32))
+}
+
+#[inline(always)]
+fn word(stripe: &[u8; STRIPE_BYTES], lane: usize) -> u32 {
+    u32::from_le_bytes(stripe.as_chunks().0[lane])
+}
+
+/// The 32 values at one place in every lane.
+#[inline(always)]
+fn unpack_row(plane: &Plane, row: usize) -> impl Fn(usize) -> u32 {
+    let (width, empty) = (plane.len(), &[0; STRIPE_BYTES]);
+    let (stripe, shift) = (row * width / 32, (row * width % 32) as u32);
+    let (low, high) = (plane.get(stripe).unwrap_or(empty), plane.get(stripe + 1).unwrap_or(empty));
+    let mask = ((1_u64 << width) - 1) as u32;
+    move |lane| (word(low, lane) >> shift | word(high, lane) << 1 << (31 - shift)) & mask
+}
+
+fn pick(plane: &Plane, place: usize) -> u32 {
+    unpack_row(plane, place / LANES)(place % LANES)
+}
+
+#[inline(always)]
+fn unpack_plane<T>(plane: &Plane, out: &mut [T; BLOCK_ROWS], mut store: impl FnMut(&mut T, u32)) {
+    for (row, out) in out.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
+        let lanes: [u32; LANES] = std::array::from_fn(unpack_row(plane, row));
+        out.iter_mut().zip(lanes).for_each(|(out, distance)| store(out, distance));
+    }
+}
+
+vectorised! {
+    fn unpack_codes(stripes: &Plane, block: &Block, out: &mut [u32; BLOCK_ROWS]) {
+        let (min, span) = (block.min as u32, (block.max - block.min) as u32);
+        unpack_plane(stripes, out, |out, distance| *out = min + distance.min(span));
+    }
+}
+
+vectorised! {
+    fn unpack_values(stripes: &Plane, block: &Block, out: &mut [i64; BLOCK_ROWS]) {
+        let (block, (low, high)) = (*block, planes(stripes));
+        if high.is_empty() && !block.ascending {
+            let span = u32::try_from(block.max.abs_diff(block.min)).unwrap_or(u32::MAX);
+            return unpack_plane(low, out, |out, distance| *out = block.min + i64::from(distance.min(span)));
+        }
+        unpack_plane(low, out, |out, bits| *out = bits.into());
+        if block.ascending {
+            let mut sum = 0;
+            for value in out.iter_mut() {
+                sum += *value;
+                *value = sum;
+            }
+        } else {
+            unpack_plane(high, out, |out, bits| *out |= i64::from(bits) << 32);
+        }
+        out.iter_mut().for_each(|value| *value = block.at(*value as u64));
+    }
+}
+
+vectorised! {
+    fn pack_plane(values: &[u32; BLOCK_ROWS], width: usize, bits: &mut Vec<u8>) {
+        let mut words = [[0_u32; LANES]; 33];
+        for (row, values) in values.as_chunks::<LANES>().0.iter().enumerate() {
+            let (stripe, shift) = (row * width / 32, (row * width % 32) as u32);
+            words[stripe].iter_mut().zip(values).for_each(|(word, value)| *word |= value << shift);
+            words[stripe + 1].iter_mut().zip(values).for_each(|(word, value)| *word |= value >> 1 >> (31 - shift));
+        }
+        words[..width].iter().for_each(|stripe| bits.extend_from_slice(stripe.map(u32::to_le_bytes).as_flattened()));
+    }
+}
+
+/// Packs a stream of integers.
+#[derive(Default)]
+pub struct Packer {
+    /// Codes are read in the hottest loops, so they are never stored as differences.
+    for_codes: bool,
+    pending: Vec<i64>,
+    len: usize,
+    directory: Directory,
+    bits: Vec<u8>,
+}
+
+impl Packer {
+    pub fn for_codes() -> Packer {
+        Packer { for_codes: true, ..Packer::default() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bits.len()
+    }
+
+    pub fn extend<T: Copy + Into<i64>>(&mut self, mut values: &[T]) {
+        while !values.is_empty() {
+            let (now, later) = values.split_at(values.len().min(BLOCK_ROWS - self.pending.len()));
+            self.pending.extend(now.iter().map(|&value| value.into()));
+            if self.pending.len() == BLOCK_ROWS {
+                self.pack_block();
+            }
+            values = later;
+        }
+    }
+
+    pub fn finish(mut self) -> Packed {
+        if !self.pending.is_empty() {
+            self.pack_block();
+        }
+        Packed::new(self.len, self.directory, self.bits.into()).expect("the blocks were just packed")
+    }
+
+    fn pack_block(&mut self) {
+        let values = &mut self.pending;
+        let (min, max) = integers::range(values);
+        self.len += values.len();
+        self.directory.total += integers::total(values);
+        values.resize(BLOCK_ROWS, values[values.len() - 1]);
+
+        let bits = |distance: u64| u64::BITS - distance.leading_zeros();
+        let mut width = bits(max.abs_diff(min));
+        let mut ascending = false;
+        if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
+            let step = bits(values.windows(2).fold(0, |any, pair| any | pair[1].abs_diff(pair[0])));
+            ascending = step <= 32 && step + DELTA_SAVING_BITS <= width;
+            width = if ascending { step } else { width };
+        }
+        let stripe = (self.bits.len() / STRIPE_BYTES) as u32;
+        self.directory.blocks.push(Block { min, max, ascending, width: width as u8, stripe });
+
+        for shift in (0..width).step_by(32) {
+            let mut plane = [0; BLOCK_ROWS];
+            if ascending {
+                plane[1..]
+                    .iter_mut()
+                    .zip(values.windows(2))
+                    .for_each(|(out, pair)| *out = pair[1].abs_diff(pair[0]) as u32);
+            } else {
+                plane
+                    .iter_mut()
+                    .zip(&*values)
+                    .for_each(|(out, value)| *out = (value.wrapping_sub(min) >> shift) as u32);
+            }
+            pack_plane(&plane, (width - shift).min(32) as usize, &mut self.bits);
+        }
+        values.clear();
+    }
+}
+
+pub fn pack_codes(codes: &[u32]) -> Packed {
+    let mut packer = Packer::for_codes();
+    packer.extend(codes);
+    packer.finish()
+}

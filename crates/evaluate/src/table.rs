@@ -1,0 +1,225 @@
+//! Factored rows in memory.
+//!
+//! A table has columns of its own, and dimensions: smaller tables, with a code for each row that says which of theirs
+//! goes with it. Every column lives in exactly one table of that tree. A dimension may hold rows that no code reaches.
+
+use std::collections::BTreeSet;
+
+use algebra::Fresh;
+use arrow::buffer::ScalarBuffer;
+use exact::{Column, Expr, Result, Value, Vector};
+
+use crate::numbering::{Keys, Numbered};
+
+pub type Columns = BTreeSet<Column>;
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub rows: usize,
+    pub columns: Vec<(Column, Vector)>,
+    pub dimensions: Vec<Dimension>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Dimension {
+    pub codes: ScalarBuffer<u32>,
+    pub table: Table,
+}
+
+/// The rows of a table, sorted into classes that agree on some keys.
+pub struct Classes {
+    /// Each row's class. None if each row is a class of its own, with the same number.
+    pub ids: Option<ScalarBuffer<u32>>,
+    /// Each class's keys. A class may have no rows.
+    pub keys: Table,
+}
+
+impl Classes {
+    pub fn ids_of(&self, rows: &ScalarBuffer<u32>) -> ScalarBuffer<u32> {
+        self.ids.as_ref().map_or_else(|| rows.clone(), |ids| compose(ids, rows))
+    }
+
+    pub fn all_ids(&self) -> ScalarBuffer<u32> {
+        self.ids.clone().unwrap_or_else(|| (0..self.keys.rows as u32).collect())
+    }
+}
+
+pub fn compose(codes: &[u32], rows: &[u32]) -> ScalarBuffer<u32> {
+    rows.iter().map(|&row| codes[row as usize]).collect::<Vec<_>>().into()
+}
+
+impl Table {
+    pub fn new(rows: usize) -> Table {
+        Table { rows, columns: vec![], dimensions: vec![] }
+    }
+
+    pub fn flat(rows: usize, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
+        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![] }
+    }
+
+    pub fn is_bare(&self) -> bool {
+        self.columns.is_empty() && self.dimensions.is_empty()
+    }
+
+    pub fn has(&self, column: Column) -> bool {
+        self.own(column).is_some() || self.dimensions.iter().any(|dimension| dimension.table.has(column))
+    }
+
+    pub fn has_all(&self, columns: &Columns) -> bool {
+        columns.iter().all(|column| self.has(*column))
+    }
+
+    fn own(&self, column: Column) -> Option<&Vector> {
+        self.columns.iter().find(|(name, _)| *name == column).map(|(_, vector)| vector)
+    }
+
+    /// A column's values where it lives, and each row's place among them unless that is here.
+    fn locate(&self, column: Column) -> (&Vector, Option<ScalarBuffer<u32>>) {
+        if let Some(vector) = self.own(column) {
+            return (vector, None);
+        }
+        let Dimension { codes, table } = self.dimension_of(column);
+        let (vector, places) = table.locate(column);
+        (vector, Some(places.map_or_else(|| codes.clone(), |places| compose(&places, codes))))
+    }
+
+    fn dimension_of(&self, column: Column) -> &Dimension {
+        self.dimensions.iter().find(|dimension| dimension.table.has(column)).expect("the plan defines the column")
+    }
+
+    /// A column's value in each row.
+    pub fn vector(&self, column: Column) -> Vector {
+        self.own(column).cloned().unwrap_or_else(|| {
+            let Dimension { codes, table } = self.dimension_of(column);
+            table.vector(column).take(codes)
+        })
+    }
+
+    /// The smallest table in the tree whose rows decide these columns.
+    pub fn home(&mut self, columns: &Columns) -> &mut Table {
+        match self.dimensions.iter().position(|dimension| dimension.table.has_all(columns)) {
+            Some(index) => self.dimensions[index].table.home(columns),
+            None => self,
+        }
+    }
+
+    pub fn alias(&mut self, column: Column, alias: Column) {
+        let home = self.home(&Columns::from([column]));
+        home.columns.push((alias, home.vector(column)));
+    }
+
+    /// Each column under any number of new names. Dimensions that are left with nothing go.
+    pub fn renamed(&self, names: &dyn Fn(Column) -> Vec<Column>) -> Table {
+        let copies =
+            |(column, vector): &(Column, Vector)| names(*column).into_iter().zip(std::iter::repeat(vector.clone()));
+        let dimension = |old: &Dimension| Dimension { codes: old.codes.clone(), table: old.table.renamed(names) };
+        Table {
+            rows: self.rows,
+            columns: self.columns.iter().flat_map(copies).collect(),
+            dimensions: self.dimensions.iter().map(dimension).filter(|dimension| !dimension.table.is_bare()).collect(),
+        }
+    }
+
+    pub fn project(&self, columns: &Columns) -> Table {
+        self.renamed(&|column| columns.get(&column).copied().into_iter().collect())
+    }
+
+    /// Gives each row the columns of `other`'s row at its code. Unless that table is much the smaller they are copied,
+    /// so work on a dimension never costs more than the same work on the rows that use it.
+    pub fn attach(&mut self, codes: ScalarBuffer<u32>, other: Table) {
+        if other.rows * 2 > self.rows {
+            let Table { columns, dimensions, .. } = other.take(&codes);
+            self.columns.extend(columns);
+            self.dimensions.extend(dimensions);
+        } else if !other.is_bare() {
+            self.dimensions.push(Dimension { codes, table: other });
+        }
+    }
+
+    pub fn take(&self, rows: &[u32]) -> Table {
+        let mut taken = Table::flat(rows.len(), self.columns.iter().map(|(name, vector)| (*name, vector.take(rows))));
+        self.dimensions.iter().for_each(|Dimension { codes, table }| taken.attach(compose(codes, rows), table.clone()));
+        taken
+    }
+
+    /// The same rows, and then one that is NULL throughout.
+    pub fn padded(&self) -> Table {
+        let column = |(name, vector): &(Column, Vector)| {
+            (*name, Vector::concat(&[vector.clone(), Vector::constant(Value::Null, name.ty, 1)], name.ty))
+        };
+        let dimension = |Dimension { codes, table }: &Dimension| Dimension {
+            codes: codes.iter().copied().chain([table.rows as u32]).collect(),
+            table: table.padded(),
+        };
+        Table {
+            rows: self.rows + 1,
+            columns: self.columns.iter().map(column).collect(),
+            dimensions: self.dimensions.iter().map(dimension).collect(),
+        }
+    }
+
+    /// The rows of all the tables. A column that lives in a dimension in each stays in one.
+    pub fn concat(mut tables: Vec<Table>, columns: &Columns) -> Table {
+        if tables.len() == 1 {
+            return tables.remove(0);
+        }
+        let mut all = Table::new(tables.iter().map(|table| table.rows).sum());
+        for &column in columns {
+            let located: Vec<_> = tables.iter().map(|table| table.locate(column)).collect();
+            let values: usize = located.iter().map(|(vector, _)| vector.len).sum();
+            if values * 2 > all.rows {
+                let parts: Vec<_> = tables.iter().map(|table| table.vector(column)).collect();
+                all.columns.push((column, Vector::concat(&parts, column.ty)));
+                continue;
+            }
+            let (mut codes, mut parts, mut offset) = (Vec::with_capacity(all.rows), vec![], 0);
+            for (vector, places) in located {
+                match places {
+                    Some(places) => codes.extend(places.iter().map(|place| offset + place)),
+                    None => codes.extend(offset..offset + vector.len as u32),
+                }
+                offset += vector.len as u32;
+                parts.push(vector.clone());
+            }
+            all.attach(codes.into(), Table::flat(values, [(column, Vector::concat(&parts, column.ty))]));
+        }
+        all
+    }
+
+    /// Adds a column with the expression's values, computing each part of it in the smallest table that can.
+    pub fn compute(&mut self, mut expr: Expr, fresh: &mut Fresh) -> Result<Column> {
+        expr.replace(&mut |part| {
+            let columns =
+                matches!(part, Expr::Call { .. }).then(|| part.columns()).filter(|columns| !columns.is_empty())?;
+            let dimension = self.dimensions.iter_mut().find(|dimension| dimension.table.has_all(&columns))?;
+            // The rows on which it fails there may never be reached, so then it is left to be computed here.
+            dimension.table.compute(part.clone(), fresh).ok().map(Expr::Column)
+        });
+        if let Expr::Column(column) = expr {
+            return Ok(column);
+        }
+        let (column, vector) = (fresh.column(expr.ty()), expr.evaluate(self.rows, &|column| self.vector(column))?);
+        self.columns.push((column, vector));
+        Ok(column)
+    }
+
+    /// Sorts the rows by those of `keys` that the table has.
+    pub fn classes(&self, keys: &Columns) -> Classes {
+        let table = self.project(keys);
+        if let ([], [Dimension { codes, table }]) = (&table.columns[..], &table.dimensions[..]) {
+            let classes = table.classes(keys);
+            return Classes { ids: Some(classes.ids_of(codes)), keys: classes.keys };
+        }
+        let mut digits = Keys::new(self.rows);
+        table.columns.iter().for_each(|(_, vector)| digits.push_vector(vector));
+        for Dimension { codes, table } in &table.dimensions {
+            let classes = table.classes(keys);
+            digits.push_ids(classes.ids_of(codes).iter().copied(), classes.keys.rows);
+        }
+        match digits.number() {
+            Numbered { firsts, .. } if firsts.len() == self.rows => Classes { ids: None, keys: table },
+            Numbered { ids, firsts } => Classes { ids: Some(ids.into()), keys: table.take(&firsts) },
+        }
+    }
+}
