@@ -14,6 +14,7 @@ impl Display for Source {
             Source::Terms(number) => write!(f, "terms {number}"),
             Source::Inserted(table) => write!(f, "rows inserted into {table}"),
             Source::Stage(number) => write!(f, "stage {number}"),
+            Source::FirstShard => f.write_str("the first shard"),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! One [`Plan`] type serves from the binder to both executors. It knows nothing of SQL text, files or machines.
 
 mod display;
+mod estimate;
 mod join_keys;
 mod optimize;
 mod plan;
@@ -10,8 +11,9 @@ mod source;
 mod stage;
 mod traverse;
 
+pub use estimate::estimate_rows;
 pub use join_keys::{JoinKey, join_keys};
-pub use optimize::{estimate_rows, optimize, prune};
+pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary};
 pub use source::{ColumnFacts, Distribution, Facts, Source, Sources};
 pub use stage::{Goal, Runs, Stage, Staged, stage};

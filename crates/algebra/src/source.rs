@@ -15,6 +15,8 @@ pub enum Source {
     Inserted(String),
     /// The result of an earlier stage of the same statement.
     Stage(u32),
+    /// No columns, and one row in the first shard only. Joined to whole rows, it makes them count once among shards.
+    FirstShard,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

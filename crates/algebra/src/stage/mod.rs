@@ -1,18 +1,32 @@
 //! Cutting a plan over sharded sources into stages.
+//!
+//! The plan is walked from its leaves, and each subtree becomes a [`Part`]: a plan that is either *whole*, or is to
+//! be run on every shard, where its rows are then spread by some *keys*. Most operators work on each shard alone.
+//! For one that needs rows of several shards, an input is *gathered*: it becomes a stage, whose result is whole.
+//! All the art is in gathering little: partial aggregates, the smaller side of a join, the rows of one heavy key.
 
-use exact::Result;
+mod aggregate;
+mod join;
+mod part;
+
+use std::collections::BTreeSet;
+
+use exact::{Column, Expr, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Distribution, Plan, Sources};
+use self::part::{Key, Part};
+use crate::{Distribution, Fresh, Plan, Source, Sources};
+
+/// So few rows that gathering them is cheaper than any way around it.
+const FEW_ROWS: f64 = 20_000.0;
 
 /// What is to become of a plan's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
-    /// They are wanted in one place: the last stage runs once.
+    /// They are wanted in one place: the last stage runs once, and merges even an additive aggregate at the top.
     Answer,
-    /// They are stored, and may stay in the shards that made them. If they are `additive`, the reader will merge the
-    /// rows of the topmost aggregate again, so each shard may keep its own partial results.
-    Store { additive: bool },
+    /// They are stored, and may stay in the shards that made them.
+    Store,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,7 +40,7 @@ pub enum Runs {
     /// Anywhere. It reads only whole sources and earlier stages.
     Once,
     /// Once for each shard, reading that shard of each sharded source, and all of the others. Its result is the
-    /// rows of all these runs.
+    /// rows of all these runs. One run may also stand for several shards.
     PerShard {
         /// Makes fewer rows of the same meaning from the rows of some runs, which it reads as this stage's own
         /// `Source::Stage`. It may be applied any number of times, or never.
@@ -44,6 +58,159 @@ pub struct Staged {
 }
 
 /// Cuts an optimised plan, without parameters or `Vary`, into stages.
-pub fn stage(plan: Plan, _sources: &Sources, _goal: Goal) -> Result<Staged> {
-    Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Whole })
+pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal) -> Result<Staged> {
+    if goal == Goal::Answer {
+        merge_topmost(&mut plan);
+    }
+    let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
+    if !plan.contains(&sharded) {
+        return Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Whole });
+    }
+    let columns = plan.columns();
+    let wanted = columns.iter().copied().collect();
+    let mut planner = Planner { sources, fresh: Fresh::after([&plan]), stages: vec![] };
+    let mut part = planner.part(&plan, &wanted, None)?;
+    if goal == Goal::Answer {
+        part = planner.gather(part, &wanted);
+    }
+    let distribution = part.distribution(&columns);
+    let runs = if part.is_whole() { Runs::Once } else { Runs::PerShard { combine: None } };
+    planner.stages.push(Stage { plan: part.plan.keep(columns), runs });
+    Ok(Staged { stages: planner.stages, distribution })
+}
+
+fn merge_topmost(plan: &mut Plan) {
+    match plan {
+        Plan::Aggregate { additive, .. } => *additive = false,
+        _ => plan.inputs_mut().into_iter().for_each(merge_topmost),
+    }
+}
+
+/// A sharded source's key and split values.
+fn distribution<'a>(source: &Source, sources: &'a Sources) -> Option<(Option<usize>, &'a [Value])> {
+    match &sources.get(source)?.distribution {
+        Distribution::Whole => None,
+        Distribution::Sharded { key, split } => Some((*key, split)),
+    }
+}
+
+type Wanted = BTreeSet<Column>;
+
+struct Planner<'a> {
+    sources: &'a Sources,
+    fresh: Fresh,
+    stages: Vec<Stage>,
+}
+
+impl Planner<'_> {
+    /// The plan's rows with at least the `wanted` among its columns. Only the `first_rows` will be read.
+    fn part(&mut self, plan: &Plan, wanted: &Wanted, first_rows: Option<i64>) -> Result<Part> {
+        let with_reads = || wanted | &plan.reads();
+        Ok(match plan {
+            Plan::Scan { source, columns } => {
+                let keys = distribution(source, self.sources).map(|(key, split)| {
+                    let keys = columns.iter().filter(|(position, _)| Some(*position) == key);
+                    keys.map(|(_, column)| Key { column: *column, split: split.to_vec() }).collect()
+                });
+                Part { plan: plan.clone(), keys }
+            }
+            Plan::Values { .. } => Part::whole(plan.clone()),
+            Plan::Keep { input, .. } => self.part(input, wanted, first_rows)?,
+            Plan::Extend { input, column, value } => {
+                self.part(input, &with_reads(), first_rows)?.extend(*column, value)
+            }
+            Plan::Filter { input, conditions } => {
+                self.part(input, &with_reads(), None)?.map(|input| input.filter(conditions.clone()))
+            }
+            Plan::Vary { input, vary } => self
+                .part(input, &with_reads(), None)?
+                .map(|input| Plan::Vary { input: Box::new(input), vary: vary.clone() }),
+            Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, wanted)?,
+            Plan::Aggregate { input, .. } => {
+                let input = self.part(input, &plan.reads(), None)?;
+                self.aggregate(input, plan)?
+            }
+            Plan::Union { inputs, columns } => {
+                let branch = |input: &Plan| {
+                    let own = input.columns();
+                    Ok((self.part(input, &own.iter().copied().collect(), None)?, own))
+                };
+                Part::union(inputs.iter().map(branch).collect::<Result<_>>()?, columns.clone())
+            }
+            Plan::Sort { input, keys } => {
+                let sort = |input| Plan::Sort { input: Box::new(input), keys: keys.clone() };
+                let input = self.part(input, &with_reads(), None)?;
+                self.gather_first(input, &with_reads(), first_rows, sort).map(sort)
+            }
+            Plan::Limit { input, offset, count } => {
+                let first_rows = row_count(count).and_then(|count| count.checked_add(skipped(offset)?));
+                let input = self.part(input, wanted, first_rows)?;
+                let input = self.gather_first(input, wanted, first_rows, |input| input);
+                input.map(|input| Plan::Limit { input: Box::new(input), offset: offset.clone(), count: count.clone() })
+            }
+        })
+    }
+
+    /// The part as a whole one.
+    fn gather(&mut self, part: Part, wanted: &Wanted) -> Part {
+        if part.is_whole() { part } else { self.cut(part.narrowed(wanted), |_| None) }
+    }
+
+    /// As [`Planner::gather`], but each shard sends only its `first_rows` in the `order`.
+    fn gather_first(
+        &mut self,
+        part: Part,
+        wanted: &Wanted,
+        first_rows: Option<i64>,
+        order: impl Fn(Plan) -> Plan,
+    ) -> Part {
+        let Some(count) = first_rows.filter(|_| !part.is_whole()) else { return self.gather(part, wanted) };
+        let first = |input| Plan::Limit {
+            input: Box::new(order(input)),
+            offset: Expr::null(Type::Int8),
+            count: Expr::Literal(Value::Int(count), Type::Int8),
+        };
+        self.cut(part.narrowed(wanted).map(first), |result| Some(first(result.clone())))
+    }
+
+    /// Makes the part a stage, and gives a scan of its result. `combine` gets that scan too.
+    fn cut(&mut self, part: Part, combine: impl FnOnce(&Plan) -> Option<Plan>) -> Part {
+        let columns = part.plan.columns().into_iter().enumerate().collect();
+        let result = Plan::Scan { source: Source::Stage(self.stages.len() as u32), columns };
+        let runs = if part.is_whole() { Runs::Once } else { Runs::PerShard { combine: combine(&result) } };
+        self.stages.push(Stage { plan: part.plan, runs });
+        Part::whole(result)
+    }
+
+    /// A whole part that every shard may compute for itself. A limit might choose other rows each time.
+    fn repeatable(&mut self, part: Part, wanted: &Wanted) -> Part {
+        let fickle = |plan: &Plan| matches!(plan, Plan::Limit { .. } | Plan::Aggregate { additive: true, .. });
+        if part.is_whole() && !part.plan.contains(&fickle) { part } else { self.cut(part.narrowed(wanted), |_| None) }
+    }
+
+    /// All rows of parts that have the same `columns`, and that may define the same ones.
+    fn together(&mut self, parts: Vec<Part>, columns: Vec<Column>) -> Part {
+        let branches = parts.into_iter().map(|part| part.renumbered(&columns, &mut self.fresh)).collect();
+        Part::union(branches, columns)
+    }
+
+    /// The part with a column that holds this value.
+    fn computed(&mut self, part: Part, value: &Expr) -> (Part, Column) {
+        if let Expr::Column(column) = value {
+            return (part, *column);
+        }
+        let column = self.fresh.column(value.ty());
+        (part.extend(column, value), column)
+    }
+}
+
+fn row_count(expr: &Expr) -> Option<i64> {
+    match expr.clone().simplify() {
+        Ok(Expr::Literal(Value::Int(count), _)) if count >= 0 => Some(count),
+        _ => None,
+    }
+}
+
+fn skipped(offset: &Expr) -> Option<i64> {
+    if matches!(offset, Expr::Literal(Value::Null, _)) { Some(0) } else { row_count(offset) }
 }

@@ -1,0 +1,150 @@
+//! What can be told of conditions by looking at them.
+
+use std::collections::HashMap;
+
+use exact::{Column, Expr, Function, Result, Value};
+
+use crate::{JoinKind, Plan, Source, Sources};
+
+/// The conditions that must all hold for this one to, with what the branches of an `OR` share taken out of it.
+pub(super) fn conjuncts(condition: Expr) -> Vec<Expr> {
+    match condition {
+        Expr::Literal(Value::Bool(true), _) => vec![],
+        Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
+        Expr::Call { function: Function::Or, ref args, .. } => {
+            let mut branches: Vec<_> = args.iter().cloned().map(conjuncts).collect();
+            let mut shared = branches.first().cloned().unwrap_or_default();
+            shared.retain(|part| !part.can_fail() && branches.iter().all(|branch| branch.contains(part)));
+            if shared.is_empty() {
+                return vec![condition];
+            }
+            branches.iter_mut().for_each(|branch| branch.retain(|part| !shared.contains(part)));
+            if !branches.iter().any(Vec::is_empty) {
+                shared.push(Expr::any(branches.into_iter().map(Expr::all)));
+            }
+            shared
+        }
+        _ => vec![condition],
+    }
+}
+
+/// What an `OR` over several tables demands of the one with these columns, if each branch demands something.
+pub(super) fn implied(condition: &Expr, columns: &[Column]) -> Option<Expr> {
+    let Expr::Call { function: Function::Or, args, .. } = condition else { return None };
+    if reads_only(condition, columns) {
+        return None;
+    }
+    let demand = |branch: &Expr| {
+        let mut parts = conjuncts(branch.clone());
+        parts.retain(|part| !part.can_fail() && !part.columns().is_empty() && reads_only(part, columns));
+        (!parts.is_empty()).then(|| Expr::all(parts))
+    };
+    args.iter().map(demand).collect::<Option<Vec<_>>>().map(Expr::any)
+}
+
+/// What `condition`, which confines one column to constants, says of the column that `equality` makes equal to it.
+pub(super) fn transferred(condition: &Expr, equality: &Expr) -> Option<Expr> {
+    let Expr::Call { function: function @ (Function::Equal | Function::In(_)), args, ty } = condition else {
+        return None;
+    };
+    let [confined @ Expr::Column(_), constants @ ..] = args.as_slice() else { return None };
+    let Expr::Call { function: Function::Equal, args: pair, .. } = equality else { return None };
+    let other = &pair[1 - pair.iter().position(|side| side == confined)?];
+    let applies = matches!(other, Expr::Column(_))
+        && other.ty() == confined.ty()
+        && constants.iter().all(|constant| matches!(constant, Expr::Literal(..)));
+    let args = std::iter::once(other).chain(constants).cloned();
+    applies.then(|| Expr::Call { function: function.clone(), args: args.collect(), ty: *ty })
+}
+
+pub(super) fn reads_only(expr: &Expr, columns: &[Column]) -> bool {
+    !expr.contains(&|part| matches!(part, Expr::Column(column) if !columns.contains(column)))
+}
+
+/// The conditions that go ahead, and those that stay. If `careful`, one that can fail overtakes none.
+pub(super) fn split(conditions: Vec<Expr>, careful: bool, goes: impl Fn(&Expr) -> bool) -> (Vec<Expr>, Vec<Expr>) {
+    let (mut ahead, mut behind) = (vec![], vec![]);
+    for condition in conditions {
+        let held = careful && !behind.is_empty() && condition.can_fail();
+        if !held && goes(&condition) { ahead.push(condition) } else { behind.push(condition) }
+    }
+    (ahead, behind)
+}
+
+/// Puts `a - b <> 0` before `x / (a - b) > 1`, as PostgreSQL does by their costs. A condition overtakes only one
+/// that computes all on which it can fail, so this raises no new error.
+pub(super) fn guards_first(conditions: Vec<Expr>) -> Vec<Expr> {
+    let mut ordered: Vec<Expr> = vec![];
+    for condition in conditions {
+        let risks = risks(&condition);
+        let guards = |earlier: &Expr| {
+            let theirs = self::risks(earlier);
+            theirs.len() > risks.len() && risks.iter().all(|risk| theirs.contains(risk))
+        };
+        let overtaken = ordered.iter().rev().take_while(|earlier| guards(earlier)).count();
+        ordered.insert(ordered.len() - overtaken, condition);
+    }
+    ordered
+}
+
+fn risks(expr: &Expr) -> Vec<&Expr> {
+    let mut risks = vec![];
+    expr.walk(&mut |part| risks.extend(part.call_can_fail().then_some(part)));
+    risks
+}
+
+/// Whether the condition cannot be true of a row in which all these columns are NULL.
+pub(super) fn rejects_nulls(condition: &Expr, columns: &[Column]) -> bool {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => args.iter().any(|arg| rejects_nulls(arg, columns)),
+        Expr::Call { function: Function::Or, args, .. } => args.iter().all(|arg| rejects_nulls(arg, columns)),
+        Expr::Call { function: Function::Not, args, .. } => match &args[0] {
+            Expr::Call { function: Function::IsNull, args, .. } => is_null(&args[0], columns),
+            other => is_null(other, columns),
+        },
+        _ => is_null(condition, columns),
+    }
+}
+
+fn is_null(expr: &Expr, nulls: &[Column]) -> bool {
+    match expr {
+        Expr::Column(column) => nulls.contains(column),
+        Expr::Call { function, args, .. } => function.is_strict() && args.iter().any(|arg| is_null(arg, nulls)),
+        _ => false,
+    }
+}
+
+pub(super) fn substituted(mut expr: Expr, values: &HashMap<Column, Expr>) -> Result<Expr> {
+    let mut changed = false;
+    expr.replace(&mut |part| {
+        let Expr::Column(column) = part else { return None };
+        values.get(column).cloned().inspect(|_| changed = true)
+    });
+    if changed { expr.simplify() } else { Ok(expr) }
+}
+
+/// Drops the tests for NULL that the inputs' tables rule out, which lets most `NOT IN`s be hashed.
+pub(super) fn without_null_tests(mut condition: Expr, inputs: [&Plan; 2], sources: &Sources) -> Result<Expr> {
+    condition.replace(&mut |part| {
+        let Expr::Call { function: Function::IsNull, args, .. } = part else { return None };
+        let Expr::Column(column) = args[0] else { return None };
+        inputs.iter().any(|input| is_never_null(input, column, sources)).then(|| false.into())
+    });
+    condition.simplify()
+}
+
+fn is_never_null(plan: &Plan, column: Column, sources: &Sources) -> bool {
+    match plan {
+        Plan::Scan { source: source @ Source::Named(_), columns } => {
+            let position = columns.iter().find(|(_, other)| *other == column).map(|(position, _)| *position);
+            let facts = position.and_then(|position| sources.get(source)?.columns.get(position));
+            facts.is_some_and(|facts| !facts.nullable)
+        }
+        Plan::Extend { input, column: copy, value: Expr::Column(original) } if *copy == column => {
+            is_never_null(input, *original, sources)
+        }
+        Plan::Join { kind: JoinKind::Left, left, .. } => is_never_null(left, column, sources),
+        Plan::Join { kind: JoinKind::Full, .. } | Plan::Union { .. } | Plan::Vary { .. } => false,
+        _ => plan.inputs().into_iter().any(|input| is_never_null(input, column, sources)),
+    }
+}

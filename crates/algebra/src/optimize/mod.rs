@@ -1,0 +1,77 @@
+//! From a plan that is right to one that is also quick.
+//!
+//! The plan is cut into regions at its aggregates, unions, sorts and limits. Within a region the order of operators
+//! is free: `region` takes it apart into leaves and items, and `order` puts it together again.
+//!
+//! Only errors make the order visible. An item that cannot fail moves anywhere. One that can is put where PostgreSQL
+//! puts it: a condition on the first rows that have its columns, though after every guard there, and a value on the
+//! last. A plan over a capture's terms has lost the shape that PostgreSQL would see, so it is treated *carefully*:
+//! what can fail never moves below anything that it was above.
+
+mod conditions;
+mod order;
+mod prune;
+mod region;
+mod share;
+
+use exact::{Expr, Result};
+pub use prune::prune;
+
+use self::region::Region;
+use crate::{Fresh, Plan, Source, Sources};
+
+/// Pushes conditions down, turns products into joins, orders the joins with the largest input leftmost, and prunes.
+/// The result has the same columns in the same order. Parameters and `Vary` may be present.
+pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
+    let columns = plan.columns();
+    let mut fresh = Fresh::after([&plan]);
+    let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
+    let plan = prune(plan).rewrite(&mut simplify)?;
+    let plan = Optimizer { sources, careful }.filtered(plan, vec![])?;
+    let plan = prune(plan.keep(columns.clone())).rewrite(&mut |plan| Ok(share::share(plan, &mut fresh)))?;
+    Ok(plan.keep(columns))
+}
+
+fn simplify(mut plan: Plan) -> Result<Plan> {
+    for expr in plan.exprs_mut() {
+        *expr = std::mem::replace(expr, true.into()).simplify()?;
+    }
+    Ok(plan)
+}
+
+#[derive(Clone, Copy)]
+struct Optimizer<'a> {
+    sources: &'a Sources,
+    careful: bool,
+}
+
+impl Optimizer<'_> {
+    /// The plan's rows that pass the conditions, with at least its columns, in any order.
+    fn filtered(self, plan: Plan, conditions: Vec<Expr>) -> Result<Plan> {
+        let columns = plan.columns();
+        let region = Region::of(plan.filter(conditions), self)?;
+        if region.is_empty() { Ok(Plan::Values { columns, rows: vec![] }) } else { order::assemble(region, self) }
+    }
+
+    /// As [`Optimizer::filtered`], for an operator that bounds a region.
+    fn leaf(self, plan: Plan, conditions: Vec<Expr>) -> Result<Plan> {
+        Ok(match plan {
+            Plan::Aggregate { input, keys, aggregates, additive } if !keys.is_empty() => {
+                let (below, above) = conditions::split(conditions, true, |c| conditions::reads_only(c, &keys));
+                let input = Box::new(self.filtered(*input, below)?);
+                Plan::Aggregate { input, keys, aggregates, additive }.filter(above)
+            }
+            Plan::Union { inputs, columns } => {
+                let branch = |input: Plan| {
+                    let own = input.columns();
+                    let renamed = columns.iter().zip(&own).map(|(outer, own)| (*outer, Expr::from(*own))).collect();
+                    let conditions = conditions.iter().map(|c| conditions::substituted(c.clone(), &renamed));
+                    Ok(self.filtered(input, conditions.collect::<Result<_>>()?)?.keep(own))
+                };
+                Plan::Union { inputs: inputs.into_iter().map(branch).collect::<Result<_>>()?, columns }
+            }
+            Plan::Sort { input, keys } => Plan::Sort { input: Box::new(self.filtered(*input, conditions)?), keys },
+            _ => plan.map_inputs(|input| self.filtered(input, vec![]))?.filter(conditions),
+        })
+    }
+}

@@ -1,0 +1,289 @@
+//! Putting a region together again.
+//!
+//! Each leaf starts as a *tree*. Whatever takes rows away is placed on a tree as soon as that has all it needs, and
+//! whatever only adds columns waits until they are read. Then the two trees whose join is the smallest are joined,
+//! and so on until one is left. In a star, this joins the small tables to each other and the large one last.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use exact::{Column, Expr, Function, Result};
+
+use super::Optimizer;
+use super::conditions::reads_only;
+use super::region::{Action, Item, Region};
+use crate::estimate::Estimate;
+use crate::{JoinKind, Plan, estimate_rows};
+
+/// The largest input is streamed, unless it is thought to have shrunk this many times below the other side. To build
+/// on it by mistake costs far more than to stream it by mistake.
+const SHRINKAGE_TO_BUILD: f64 = 8.0;
+
+/// Trees, each named by one of its leaves.
+type Trees = BTreeSet<usize>;
+
+struct Tree {
+    plan: Plan,
+    estimate: Estimate,
+    /// The rows of its largest leaf.
+    weight: f64,
+}
+
+/// What must be there before an item is.
+struct Needs {
+    leaves: Vec<usize>,
+    items: Vec<usize>,
+}
+
+enum State {
+    Waiting(Item),
+    /// On the tree that has this leaf.
+    Placed(usize),
+}
+
+#[derive(Clone, Copy)]
+enum Origin {
+    Leaf(usize),
+    Item(usize),
+}
+
+struct Forest<'a> {
+    optimizer: Optimizer<'a>,
+    trees: BTreeMap<usize, Tree>,
+    tree_of_leaf: Vec<usize>,
+    states: Vec<State>,
+    needs: Vec<Needs>,
+    origins: HashMap<Column, Origin>,
+}
+
+pub(super) fn assemble(region: Region, optimizer: Optimizer) -> Result<Plan> {
+    let mut forest = Forest::new(&region.leaves, region.items, optimizer);
+    for (number, leaf) in region.leaves.into_iter().enumerate() {
+        forest.plant(number, leaf)?;
+    }
+    (0..forest.trees.len()).for_each(|tree| forest.settle(tree));
+    while forest.trees.len() > 1 {
+        let (left, right) = forest.cheapest_pair();
+        forest.join(left, right);
+        forest.settle(left);
+    }
+    let last = forest.tree_of_leaf[0];
+    (0..forest.states.len()).for_each(|item| forest.place(item, last));
+    Ok(forest.tree(last).plan.take())
+}
+
+impl<'a> Forest<'a> {
+    fn new(leaves: &[Plan], items: Vec<Item>, optimizer: Optimizer<'a>) -> Forest<'a> {
+        let mut origins = HashMap::new();
+        for (number, leaf) in leaves.iter().enumerate() {
+            origins.extend(leaf.columns().into_iter().map(|column| (column, Origin::Leaf(number))));
+        }
+        for (number, item) in items.iter().enumerate() {
+            origins.extend(item.defines.iter().map(|column| (*column, Origin::Item(number))));
+        }
+        let needs = |item: &Item| {
+            let mut needs = Needs { leaves: vec![], items: vec![] };
+            if item.can_fail {
+                // A condition on parameters alone has no place of its own, but may be a guard.
+                let guards = |other: &Item| other.filters() && (optimizer.careful || other.reads.is_empty());
+                needs.items.extend(item.items_below.clone().filter(|other| guards(&items[*other])));
+                needs.leaves.extend(item.leaves_below.clone().filter(|_| optimizer.careful));
+            }
+            for column in &item.reads {
+                match origins.get(column).unwrap_or_else(|| panic!("the plan reads {column:?}, which it lacks")) {
+                    Origin::Leaf(leaf) => needs.leaves.push(*leaf),
+                    Origin::Item(item) => needs.items.push(*item),
+                }
+            }
+            needs
+        };
+        let needs = items.iter().map(needs).collect();
+        let states = items.into_iter().map(State::Waiting).collect();
+        Forest { optimizer, trees: BTreeMap::new(), tree_of_leaf: (0..leaves.len()).collect(), states, needs, origins }
+    }
+
+    fn tree(&mut self, tree: usize) -> &mut Tree {
+        self.trees.get_mut(&tree).expect("no leaf points at a tree that was joined away")
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = (usize, &Item)> {
+        self.states.iter().enumerate().filter_map(|(number, state)| match state {
+            State::Waiting(item) => Some((number, item)),
+            State::Placed(_) => None,
+        })
+    }
+
+    fn take(&mut self, item: usize, tree: usize) -> Action {
+        match std::mem::replace(&mut self.states[item], State::Placed(tree)) {
+            State::Waiting(item) => item.action,
+            State::Placed(_) => unreachable!("an item is placed once"),
+        }
+    }
+
+    fn take_condition(&mut self, item: usize, tree: usize) -> Expr {
+        let Action::Condition(condition) = self.take(item, tree) else { unreachable!("the item is a condition") };
+        condition
+    }
+
+    /// For each item: the trees that it needs, and whether placing it now would compute something that can fail.
+    fn survey(&self) -> Vec<(Trees, bool)> {
+        let mut survey: Vec<(Trees, bool)> = vec![];
+        for (state, needs) in self.states.iter().zip(&self.needs) {
+            survey.push(match state {
+                State::Placed(leaf) => (Trees::from([self.tree_of_leaf[*leaf]]), false),
+                State::Waiting(item) => {
+                    let direct = needs.leaves.iter().map(|leaf| self.tree_of_leaf[*leaf]);
+                    let indirect = needs.items.iter().flat_map(|other| survey[*other].0.iter().copied());
+                    let risky = item.can_fail || needs.items.iter().any(|other| survey[*other].1);
+                    (direct.chain(indirect).collect(), risky)
+                }
+            });
+        }
+        survey
+    }
+
+    fn is_ready(&self, item: usize) -> bool {
+        self.needs[item].items.iter().all(|other| matches!(self.states[*other], State::Placed(_)))
+    }
+
+    /// Makes a leaf a tree, and hands it the conditions that it may push further down.
+    fn plant(&mut self, number: usize, leaf: Plan) -> Result<()> {
+        let (columns, survey) = (leaf.columns(), self.survey());
+        let own = self.waiting().filter(|(item, _)| survey[*item].0 == Trees::from([number]));
+        let mut own: Vec<_> = own.filter(|(_, item)| item.filters()).map(|(item, _)| item).collect();
+        own.sort_by_key(|item| survey[*item].1);
+        let (mut conditions, mut overtaking) = (vec![], false);
+        for item in own {
+            let State::Waiting(waiting) = &self.states[item] else { continue };
+            let plain = waiting.condition().is_some_and(|condition| reads_only(condition, &columns));
+            if plain && self.is_ready(item) && !(overtaking && waiting.can_fail) {
+                conditions.push(self.take_condition(item, number));
+            } else {
+                overtaking = true;
+            }
+        }
+        let unfiltered = self.optimizer.careful.then(|| estimate_rows(&leaf, self.optimizer.sources));
+        let plan = self.optimizer.leaf(leaf, conditions)?;
+        let estimate = Estimate::of(&plan, self.optimizer.sources);
+        self.trees.insert(number, Tree { weight: unfiltered.unwrap_or(estimate.rows), plan, estimate });
+        Ok(())
+    }
+
+    /// Places on a tree what should not wait for its next join.
+    fn settle(&mut self, tree: usize) {
+        let Optimizer { sources, careful } = self.optimizer;
+        let (rows, weight) = (self.trees[&tree].estimate.rows, self.trees[&tree].weight);
+        let small = self.trees.values().any(|other| other.weight > weight);
+        loop {
+            let survey = self.survey();
+            let rank = |(number, item): (usize, &Item)| {
+                let (trees, risky) = &survey[number];
+                let now = match &item.action {
+                    _ if item.filters() => true,
+                    Action::Vary(_) => true,
+                    _ if !small || (*risky && !careful) => false,
+                    Action::Attach { right, .. } => careful || estimate_rows(right, sources) <= rows,
+                    _ => true,
+                };
+                let cheap = item.condition().is_some() && self.is_ready(number);
+                (now && *trees == Trees::from([tree])).then_some((!item.filters(), *risky, !cheap && !*risky, number))
+            };
+            let Some((.., item)) = self.waiting().filter_map(rank).min() else { break };
+            self.place(item, tree);
+        }
+        let tree = self.tree(tree);
+        tree.estimate = Estimate::of(&tree.plan, sources);
+    }
+
+    /// Places an item, if it is still waiting, after those that it needs.
+    fn place(&mut self, item: usize, tree: usize) {
+        if let State::Placed(_) = self.states[item] {
+            return;
+        }
+        self.needs[item].items.clone().into_iter().for_each(|other| self.place(other, tree));
+        let action = self.take(item, tree);
+        let plan = &mut self.tree(tree).plan;
+        *plan = match (plan.take(), action) {
+            (Plan::Filter { input, mut conditions }, Action::Condition(condition)) => {
+                conditions.push(condition);
+                Plan::Filter { input, conditions }
+            }
+            (input, Action::Condition(condition)) => input.filter(vec![condition]),
+            (input, Action::Extend(column, value)) => input.extend(column, value),
+            (input, Action::Vary(vary)) => Plan::Vary { input: Box::new(input), vary },
+            (input, Action::Attach { kind, right, on }) => input.join(kind, right, on),
+        };
+    }
+
+    /// The sides of an equality between one tree and another, that of the `first` tree first.
+    fn key<'e>(&self, condition: &'e Expr, first: usize, survey: &[(Trees, bool)]) -> Option<(&'e Expr, &'e Expr)> {
+        let Expr::Call { function: Function::Equal | Function::Same, args, .. } = condition else { return None };
+        let tree = |side: &Expr| {
+            let trees = side.columns().into_iter().flat_map(|column| match self.origins[&column] {
+                Origin::Leaf(leaf) => Trees::from([self.tree_of_leaf[leaf]]),
+                Origin::Item(item) => survey[item].0.clone(),
+            });
+            let trees: Trees = trees.collect();
+            trees.first().copied().filter(|_| trees.len() == 1)
+        };
+        match (tree(&args[0])? == first, tree(&args[1])? == first) {
+            (true, false) => Some((&args[0], &args[1])),
+            (false, true) => Some((&args[1], &args[0])),
+            _ => None,
+        }
+    }
+
+    /// The trees to join next: the one to stream, and the one to build on.
+    fn cheapest_pair(&self) -> (usize, usize) {
+        let survey = self.survey();
+        let mut links: BTreeMap<(usize, usize), Vec<(&Expr, &Expr)>> = BTreeMap::new();
+        for (number, item) in self.waiting() {
+            if let (Some(condition), &[a, b]) = (item.condition(), &Vec::from_iter(survey[number].0.clone())[..]) {
+                links.entry((a, b)).or_default().extend(self.key(condition, a, &survey));
+            }
+        }
+        if links.is_empty() {
+            let mut trees: Vec<_> = self.trees.keys().copied().collect();
+            trees.sort_by(|a, b| self.trees[a].estimate.rows.total_cmp(&self.trees[b].estimate.rows));
+            links.insert((trees[0], trees[1]), vec![]);
+        }
+        let costs =
+            links.iter().map(|(&(a, b), keys)| (self.trees[&a].estimate.matches(&self.trees[&b].estimate, keys), a, b));
+        let (_, a, b) = costs.min_by(|x, y| x.0.total_cmp(&y.0)).expect("there is a link");
+        let (heavy, light) = if self.trees[&a].weight >= self.trees[&b].weight { (a, b) } else { (b, a) };
+        let shrunk = self.trees[&heavy].estimate.rows * SHRINKAGE_TO_BUILD < self.trees[&light].estimate.rows;
+        if shrunk && !self.optimizer.careful { (light, heavy) } else { (heavy, light) }
+    }
+
+    fn join(&mut self, left: usize, right: usize) {
+        let pair = Trees::from([left, right]);
+        let (mut on, mut hashed) = (vec![], false);
+        // A key is computed for every row, matched or not, so one that can fail is taken only for want of another.
+        for risk in [false, true] {
+            for item in 0..self.states.len() {
+                let survey = self.survey();
+                let State::Waiting(Item { action: Action::Condition(condition), .. }) = &self.states[item] else {
+                    continue;
+                };
+                let is_key = self.key(condition, left, &survey).is_some();
+                let needs = self.needs[item].items.clone();
+                let separable = needs.iter().all(|other| survey[*other].0.len() <= 1);
+                if survey[item] != (pair.clone(), risk) || !separable || (risk && (hashed || !is_key)) {
+                    continue;
+                }
+                for other in needs {
+                    let side = self.survey()[other].0.first().copied().unwrap_or(right);
+                    self.place(other, side);
+                }
+                on.push(self.take_condition(item, left));
+                hashed |= is_key;
+            }
+        }
+        let built = self.trees.remove(&right).expect("the pair are trees");
+        self.tree_of_leaf.iter_mut().filter(|tree| **tree == right).for_each(|tree| *tree = left);
+        let sources = self.optimizer.sources;
+        let tree = self.tree(left);
+        tree.plan = tree.plan.take().join(JoinKind::Inner, built.plan, on);
+        tree.estimate = Estimate::of(&tree.plan, sources);
+        tree.weight = tree.weight.max(built.weight);
+    }
+}

@@ -1,0 +1,210 @@
+//! Joins over shards.
+//!
+//! A join works shard by shard if every left row finds all its matches in its own shard: because the right side is
+//! whole, or because both are spread by the join's key. The other cases are brought to these two.
+
+use exact::{Column, Expr, Function, Result, Type, Value};
+
+use super::aggregate::grouped;
+use super::part::{Key, Part, heavy_and_light, merged, same_value_as};
+use super::{FEW_ROWS, Planner, Wanted};
+use crate::{JoinKind, Plan, estimate_rows};
+
+/// A join apart from its inputs.
+#[derive(Clone, Copy)]
+struct Join<'a> {
+    kind: JoinKind,
+    on: &'a [Expr],
+    /// Of its result.
+    wanted: &'a Wanted,
+    /// The inputs before they were staged, for estimates.
+    left: &'a Plan,
+    right: &'a Plan,
+}
+
+impl Join<'_> {
+    fn mirrored(self, kind: JoinKind) -> Self {
+        Join { kind, left: self.right, right: self.left, ..self }
+    }
+
+    fn reads(&self) -> Wanted {
+        self.on.iter().flat_map(Expr::columns).collect()
+    }
+
+    fn needs(&self) -> Wanted {
+        self.wanted | &self.reads()
+    }
+
+    /// Whether it asks only if a match exists.
+    fn is_test(&self) -> bool {
+        matches!(self.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+    }
+
+    /// The columns that it demands to be equal, each pair both ways round, and whether NULLs are.
+    fn equalities(&self) -> impl Iterator<Item = (Column, Column, bool)> {
+        let pair = |condition: &Expr| {
+            let Expr::Call { function: function @ (Function::Equal | Function::Same), args, .. } = condition else {
+                return None;
+            };
+            let (a, b, nulls) = (same_value_as(&args[0])?, same_value_as(&args[1])?, *function == Function::Same);
+            are_alike(a.ty, b.ty).then_some([(a, b, nulls), (b, a, nulls)])
+        };
+        self.on.iter().filter_map(pair).flatten()
+    }
+
+    /// The join of each shard's own rows.
+    fn local(&self, left: Part, right: Part) -> Part {
+        let padded = |part: &Part| part.keys().iter().map(Key::padded).collect::<Vec<_>>();
+        let keys = (!left.is_whole() || !right.is_whole()).then(|| match self.kind {
+            JoinKind::Inner => {
+                let mut keys = [left.keys(), right.keys()].concat();
+                for (known, equal, _) in self.equalities() {
+                    let split = keys.iter().find(|key| key.column == known).map(|key| key.split.clone());
+                    keys.extend(split.map(|split| Key { column: equal, split }));
+                }
+                keys
+            }
+            JoinKind::Left => [left.keys(), &padded(&right)].concat(),
+            JoinKind::Full => [padded(&left), padded(&right)].concat(),
+            _ => left.keys().to_vec(),
+        });
+        Part { plan: left.plan.join(self.kind, right.plan, self.on.to_vec()), keys }
+    }
+
+    /// Keys of the two sides that it makes equal, with the values that are split on either side and can match.
+    fn shared_key(&self, left: &Part, right: &Part) -> Option<(Key, Key)> {
+        let pairs = self.equalities().filter_map(|(a, b, nulls_equal)| {
+            let matching = |key: &Key| {
+                let split = key.split.iter().filter(|value| nulls_equal || **value != Value::Null);
+                Key { column: key.column, split: split.cloned().collect() }
+            };
+            Some((matching(left.key(&a.into())?), matching(right.key(&b.into())?)))
+        });
+        pairs.min_by_key(|(a, b)| a.split.len() + b.split.len())
+    }
+}
+
+/// Whether equal values of these types are the same kind of [`Value`], and so hash to the same shard.
+fn are_alike(a: Type, b: Type) -> bool {
+    a == b || (a.is_integer() && b.is_integer()) || (a.is_numeric() && b.is_numeric())
+}
+
+impl Planner<'_> {
+    pub(super) fn join(
+        &mut self,
+        kind: JoinKind,
+        left: &Plan,
+        right: &Plan,
+        on: &[Expr],
+        wanted: &Wanted,
+    ) -> Result<Part> {
+        let join = Join { kind, on, wanted, left, right };
+        let needs = join.needs();
+        let (left, right) = (self.part(left, &needs, None)?, self.part(right, &needs, None)?);
+        match join.shared_key(&left, &right) {
+            Some((a, b)) if a.split.is_empty() && b.split.is_empty() => Ok(join.local(left, right)),
+            Some(keys) => self.with_heavy_values(join, left, right, keys),
+            None => Ok(self.apart(join, left, right)),
+        }
+    }
+
+    fn rows(&self, plan: &Plan) -> f64 {
+        estimate_rows(plan, self.sources)
+    }
+
+    /// A join whose sides share a key, but for some heavy values. Only the rows with those are treated as apart.
+    fn with_heavy_values(&mut self, join: Join, left: Part, right: Part, (a, b): (Key, Key)) -> Result<Part> {
+        let right_is_heavier =
+            a.split.is_empty() || (!b.split.is_empty() && self.rows(join.right) > self.rows(join.left));
+        if join.kind == JoinKind::Inner && right_is_heavier {
+            return self.with_heavy_values(join.mirrored(JoinKind::Inner), right, left, (b, a));
+        }
+        let split = merged(&a.split, &b.split);
+        let (heavy, light) = heavy_and_light(b.column, &split)?;
+        let (heavy_right, light_right) = (right.clone().filter(heavy), right.filter(light));
+        if join.is_test() || (join.kind != JoinKind::Full && !right_is_heavier) {
+            // Every shard gets the right side's heavy rows beside its own light ones, and the left is read once.
+            let columns = light_right.columns_among(&join.needs());
+            let everywhere = Part { keys: Some(vec![]), ..self.broadcast(join, heavy_right) };
+            let right = self.together(vec![light_right, everywhere], columns);
+            return Ok(join.local(left, right));
+        }
+        let (heavy, light) = heavy_and_light(a.column, &split)?;
+        let (heavy_left, light_left) = (left.clone().filter(heavy), left.filter(light));
+        let (heavy_left, heavy_right) = if right_is_heavier {
+            (self.gather(heavy_left, &join.needs()), heavy_right)
+        } else {
+            (heavy_left, self.gather(heavy_right, &join.needs()))
+        };
+        let mut heavy = self.apart(join, heavy_left, heavy_right);
+        let light = join.local(light_left, light_right);
+        if join.kind == JoinKind::Left {
+            // Wherever these rows are, they have split values.
+            heavy = if heavy.is_whole() { heavy.in_first_shard(vec![]) } else { heavy };
+            heavy.keys = Some(vec![Key { column: a.column, split }]);
+        }
+        let columns = light.columns_among(join.wanted);
+        Ok(self.together(vec![light, heavy], columns))
+    }
+
+    /// A join whose matches may be in different shards.
+    fn apart(&mut self, join: Join, mut left: Part, mut right: Part) -> Part {
+        if left.is_whole() && right.is_whole() {
+            return join.local(left, right);
+        }
+        if right.is_whole() || (!left.is_whole() && self.rows(join.right) <= self.rows(join.left).max(FEW_ROWS)) {
+            right = self.broadcast(join, right);
+            if join.kind != JoinKind::Full {
+                return join.local(left, right);
+            }
+            return self.whole_left(join.mirrored(JoinKind::Full), right, left);
+        }
+        left = self.repeatable(left, &join.needs());
+        if join.kind == JoinKind::Inner { join.local(left, right) } else { self.whole_left(join, left, right) }
+    }
+
+    /// The right side as a whole part.
+    fn broadcast(&mut self, join: Join, right: Part) -> Part {
+        if right.is_whole() || !join.is_test() {
+            return self.repeatable(right, &join.needs());
+        }
+        self.gather_distinct(right, &join.reads())
+    }
+
+    /// Enough rows to tell which values these columns take together.
+    fn gather_distinct(&mut self, part: Part, wanted: &Wanted) -> Part {
+        let keys = part.columns_among(wanted);
+        if keys.is_empty() {
+            return self.gather_first(part, wanted, Some(1), |any| any);
+        }
+        let distinct = |input| grouped(input, keys.clone(), vec![], true);
+        self.cut(part.map(distinct), |parts| Some(distinct(parts.clone())))
+    }
+
+    /// A join other than an inner one of a whole left side with a sharded right side. No shard can tell alone that a
+    /// left row has no match, so the values that do match are gathered.
+    fn whole_left(&mut self, join: Join, left: Part, right: Part) -> Part {
+        if self.rows(join.right) <= FEW_ROWS {
+            let right = self.broadcast(join, right);
+            return join.local(left, right);
+        }
+        let matching = join.mirrored(JoinKind::Semi).local(right.clone(), left.clone());
+        let right_reads = right.columns_among(&join.reads()).into_iter().collect();
+        let matching = self.gather_distinct(matching, &right_reads);
+        if join.is_test() {
+            return join.local(left, matching);
+        }
+        let mut unmatched = Join { kind: JoinKind::Anti, ..join }.local(left.clone(), matching);
+        let mut own = left.columns_among(join.wanted);
+        for column in right.columns_among(join.wanted) {
+            let null = self.fresh.column(column.ty);
+            own.push(null);
+            unmatched = unmatched.extend(null, &Expr::null(column.ty));
+        }
+        let columns = [left.columns_among(join.wanted), right.columns_among(join.wanted)].concat();
+        let kind = if join.kind == JoinKind::Full { JoinKind::Left } else { JoinKind::Inner };
+        let matched = join.mirrored(kind).local(right, left);
+        let parts = vec![matched.renumbered(&columns, &mut self.fresh), unmatched.renumbered(&own, &mut self.fresh)];
+        Part::union(parts, columns)
+    }
+}
