@@ -10,7 +10,7 @@ use algebra::{Fresh, Plan};
 use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Value};
 use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
-use crate::build::{differ, is_null, is_true, name, not};
+use crate::build::{is_null, is_true, name, not, same};
 use crate::classes::{on_table, readable, settable};
 use crate::valuation::{Edited, Valuation};
 use crate::variables::{Holds, Variables};
@@ -195,7 +195,7 @@ fn breach(
         let outside = within(domain, (*new).into())?.map(|within| not(is_true(within)));
         let reasons: Vec<Expr> = out_of_scope.iter().cloned().chain(outside).collect();
         if !reasons.is_empty() {
-            breaches.push(Expr::all([differ((*old).into(), (*new).into()), Expr::any(reasons)]));
+            breaches.push(Expr::all([not(same((*old).into(), (*new).into())), Expr::any(reasons)]));
         }
     }
     Ok((!breaches.is_empty()).then(|| Expr::any(breaches)))

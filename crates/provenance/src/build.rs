@@ -20,9 +20,9 @@ pub fn is_true(condition: Expr) -> Expr {
     test(Function::Coalesce, vec![condition, false.into()])
 }
 
-/// `IS DISTINCT FROM`, for two values of one type.
-pub fn differ(a: Expr, b: Expr) -> Expr {
-    not(test(Function::Same, vec![a, b]))
+/// `IS NOT DISTINCT FROM`, for two values of one type.
+pub fn same(a: Expr, b: Expr) -> Expr {
+    test(Function::Same, vec![a, b])
 }
 
 /// A `CASE` of two values of one type.

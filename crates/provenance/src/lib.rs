@@ -25,6 +25,7 @@ mod estimate;
 mod levels;
 mod route;
 mod shelf;
+mod show;
 mod split;
 mod valuation;
 mod variables;
