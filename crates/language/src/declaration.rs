@@ -46,6 +46,8 @@ pub struct Parameter {
     /// Without the `$`.
     pub name: String,
     pub ty: Type,
+    /// The `n` of `varchar(n)`.
+    pub max_chars: Option<u32>,
     pub default: Value,
     pub domain: Domain,
 }
@@ -56,4 +58,14 @@ pub enum Domain {
     Any,
     List(Vec<Value>),
     Between(Value, Value),
+}
+
+impl Domain {
+    pub fn contains(&self, value: &Value) -> bool {
+        match self {
+            Domain::Any => true,
+            Domain::List(members) => members.iter().any(|member| member.compare(value).is_eq()),
+            Domain::Between(low, high) => low.compare(value).is_le() && value.compare(high).is_le(),
+        }
+    }
 }

@@ -14,6 +14,15 @@ pub const MAX_TRIES_PER_TOKEN: usize = 64;
 pub const MAX_SET_OPERATORS: usize = 128;
 /// Columns of a table or a result. The same as PostgreSQL's.
 pub const MAX_COLUMNS: usize = 1_600;
+/// Operators and calls inside one another. A run of `AND`s or of `OR`s counts once.
+pub const MAX_EXPRESSION_DEPTH: usize = 200;
+/// Items of `FROM` and subqueries in one statement.
+pub const MAX_RELATIONS: usize = 256;
+/// Relational operators on top of one another.
+pub const MAX_PLAN_DEPTH: usize = 1_000;
+/// Operators and expression nodes that are made by copying, as each use of a `WITH` query does. Copies of copies grow
+/// exponentially.
+pub const MAX_COPIED_PARTS: usize = 200_000;
 /// The highest `$n`, which the protocol counts in 16 bits.
 pub const MAX_PLACEHOLDERS: usize = 65_535;
 

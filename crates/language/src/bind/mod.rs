@@ -1,15 +1,43 @@
 //! From syntax to plans.
-#![allow(unused)]
+//!
+//! The binder does what PostgreSQL's analyser does: it resolves names, gives types, and names the result's columns.
+//! What it leaves is plain algebra. A comma join is a product under a filter, `DISTINCT` and the set operators are
+//! aggregates, and a subquery is a join, so that no part of a finished plan refers to a row outside it.
+//!
+//! It does not make plans quick: that is [`algebra::optimize`]'s job.
+
+mod aggregate;
+mod call;
+mod capture;
+mod change;
+mod decorrelate;
+mod domain;
+mod expr;
+mod from;
+mod group;
+mod membership;
+mod naming;
+mod operand;
+mod order;
+mod query;
+mod scope;
+mod select;
+mod set;
+mod subquery;
+mod types;
 
 use std::collections::BTreeMap;
 
-use exact::{Expr, Result, Type, Value};
-use sqlparser::ast;
+use algebra::{Fresh, Plan};
+use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 
-use crate::{
-    Condition, CreateCapture, Declaration, Definition, Field, Insert, Query, Scenario, Select, Table, TableColumn,
-    WhatIf,
-};
+pub(crate) use self::change::column_default;
+use self::query::Rows;
+use self::scope::{Clause, Frame, Scope};
+use self::subquery::Subquery;
+pub(crate) use self::types::stored_column;
+use crate::limits::{MAX_COPIED_PARTS, too_complex};
+use crate::{Condition, Field, Name, Parameter, Query, Select, Table};
 
 /// Where the binder finds tables, captures and views, by the names that [`crate::Statement::relations`] gives.
 pub trait Relations {
@@ -32,49 +60,178 @@ pub enum Argument {
     Pending(Option<Type>),
 }
 
-/// Checks the parts of one statement.
+/// Checks the parts of one statement. After an error it is of no further use.
 pub struct Binder<'a> {
     relations: &'a dyn Relations,
+    arguments: &'a [Argument],
+    /// The type that each argument's first use gave it.
+    inferred: Vec<Option<Type>>,
+    /// Whether some argument is pending, so that nothing can be computed yet.
+    describing: bool,
+    /// The parameters, while a capture's query is bound.
+    parameters: Option<Vec<Parameter>>,
+    fresh: Fresh,
+    /// What names can refer to, outermost first.
+    frames: Vec<Frame>,
+    /// The `WITH` queries in sight, outermost first.
+    named_queries: Vec<(String, Rows)>,
+    /// By the column that stands for each one's value in expressions.
+    subqueries: BTreeMap<Column, Subquery>,
+    /// Each use of a column outside an aggregate, and its position.
+    mentions: Vec<(Column, u32)>,
+    spent: Spent,
+}
+
+/// What counts against [`crate::limits`].
+#[derive(Default)]
+struct Spent {
+    expression_depth: usize,
+    relations: usize,
+    copied_parts: usize,
 }
 
 impl<'a> Binder<'a> {
     pub fn new(relations: &'a dyn Relations, arguments: &'a [Argument]) -> Binder<'a> {
-        Binder { relations }
+        Binder {
+            relations,
+            arguments,
+            inferred: vec![None; arguments.len()],
+            describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
+            parameters: None,
+            fresh: Fresh::default(),
+            frames: Vec::new(),
+            named_queries: Vec::new(),
+            subqueries: BTreeMap::new(),
+            mentions: Vec::new(),
+            spent: Spent::default(),
+        }
     }
 
     pub fn query(&mut self, select: &Select) -> Result<Query> {
-        todo!()
-    }
-
-    pub fn capture(&mut self, create: &CreateCapture) -> Result<Definition> {
-        todo!()
-    }
-
-    /// What the statements mean to one capture. See also [`WhatIf::check_known`].
-    pub fn scenario(&mut self, what_if: &WhatIf, declaration: &Declaration) -> Result<Scenario> {
-        todo!()
-    }
-
-    /// Whole rows, as they are to be stored.
-    pub fn insert(&mut self, insert: &Insert) -> Result<Vec<Vec<Value>>> {
-        todo!()
+        self.spent = Spent::default();
+        // A capture is asked many times, and must pick the same rows each time.
+        let Rows { mut plan, outputs } = self.rows(&select.0, self.parameters.is_some())?;
+        if !self.describing {
+            plan = plan.rewrite(&mut simplify_operator)?;
+        }
+        let fields = outputs.into_iter().map(|output| Field { name: output.name, ty: output.column.ty }).collect();
+        Ok(Query { plan, fields })
     }
 
     /// A predicate over the rows of `relation`, in which a field's column is numbered by its position.
     pub fn condition(&mut self, condition: &Condition, relation: &str, fields: &[Field]) -> Result<Expr> {
-        todo!()
+        let scope = Scope::of_table(relation, &Table::of_fields(relation, fields));
+        let predicate = self.within(scope, Clause::Question, |binder| binder.predicate(&condition.0, "WHERE"))?;
+        self.simplified(predicate)
     }
 
     /// The type of each argument: as given, or else as it has been used so far, or else text.
     pub fn argument_types(&self) -> Vec<Type> {
-        todo!()
+        let types = self.arguments.iter().zip(&self.inferred).map(|(argument, inferred)| match argument {
+            Argument::Typed(_, ty) | Argument::Pending(Some(ty)) => *ty,
+            _ => inferred.unwrap_or(Type::Text),
+        });
+        types.collect()
+    }
+
+    fn table(&self, name: &Name) -> Result<&'a Table> {
+        self.relations.relation(&name.text).ok_or_else(|| {
+            Error::new(Code::UNKNOWN_RELATION, format!("relation \"{}\" does not exist", name.text)).at(name.position)
+        })
+    }
+
+    fn simplified(&self, expr: Expr) -> Result<Expr> {
+        if self.describing { Ok(expr) } else { expr.simplify() }
+    }
+
+    /// The value of an expression that reads no columns.
+    fn constant(&self, expr: Expr) -> Result<Value> {
+        match self.simplified(expr)? {
+            Expr::Literal(value, _) => Ok(value),
+            _ if self.describing => Ok(Value::Null),
+            other => Err(Error::internal(format!("{other} is no constant"))),
+        }
+    }
+
+    fn copy_expr(&mut self, expr: &Expr) -> Result<Expr> {
+        self.count_copied(size(expr)).map(|()| expr.clone())
+    }
+
+    /// The same plan with columns of its own.
+    fn copy_plan(&mut self, plan: &Plan) -> Result<Plan> {
+        let mut parts = 0;
+        plan.walk(&mut |node| parts += 1 + node.defines().len() + node.exprs().into_iter().map(size).sum::<usize>());
+        self.count_copied(parts).map(|()| plan.renumbered(&mut self.fresh))
+    }
+
+    fn count_copied(&mut self, parts: usize) -> Result<()> {
+        self.spent.copied_parts += parts;
+        if self.spent.copied_parts > MAX_COPIED_PARTS {
+            return Err(too_complex("parts, once the repeated ones are written out", MAX_COPIED_PARTS));
+        }
+        Ok(())
+    }
+
+    /// Adds a column to `plan`.
+    fn compute(&mut self, plan: &mut Plan, value: Expr) -> Column {
+        let column = self.fresh.column(value.ty());
+        *plan = plan.take().extend(column, value);
+        column
     }
 }
 
-pub(crate) fn stored_column(name: String, ty: &ast::DataType) -> Result<TableColumn> {
-    todo!()
+fn size(expr: &Expr) -> usize {
+    1 + expr.args().iter().map(size).sum::<usize>()
 }
 
-pub(crate) fn column_default(value: &ast::Expr, column: &TableColumn) -> Result<Value> {
-    todo!()
+/// A call with a boolean result whose arguments need no casts.
+fn test(function: Function, args: Vec<Expr>) -> Expr {
+    Expr::Call { function, args, ty: Type::Bool }
+}
+
+fn not(condition: Expr) -> Expr {
+    test(Function::Not, vec![condition])
+}
+
+fn is_null(value: Expr) -> Expr {
+    test(Function::IsNull, vec![value])
+}
+
+fn bigint(value: i64) -> Expr {
+    Expr::Literal(Value::Int(value), Type::Int8)
+}
+
+/// The value by which rows group and sort.
+fn canonical(value: Expr) -> Expr {
+    let ty = value.ty();
+    if ty.has_synonyms() { Expr::Call { function: Function::Canonical, args: vec![value], ty } } else { value }
+}
+
+/// Replaces columns in an expression.
+fn substitute(expr: &mut Expr, with: &BTreeMap<Column, Expr>) {
+    expr.replace(&mut |part| if let Expr::Column(column) = part { with.get(column).cloned() } else { None });
+}
+
+/// Adds the conjuncts of `condition` to `conjuncts`, but for those that are plainly true.
+fn split(condition: Expr, conjuncts: &mut Vec<Expr>) {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => args.into_iter().for_each(|arg| split(arg, conjuncts)),
+        Expr::Literal(Value::Bool(true), _) => {}
+        other => conjuncts.push(other),
+    }
+}
+
+fn simplify_operator(mut plan: Plan) -> Result<Plan> {
+    if let Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } = &mut plan {
+        // As one conjunction, so that a false conjunct spares those after it.
+        split(Expr::all(std::mem::take(conditions)).simplify()?, conditions);
+    } else {
+        for expr in plan.exprs_mut() {
+            *expr = std::mem::replace(expr, false.into()).simplify()?;
+        }
+    }
+    Ok(match plan {
+        Plan::Filter { input, conditions } => input.filter(conditions),
+        other => other,
+    })
 }

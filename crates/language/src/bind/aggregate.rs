@@ -1,0 +1,147 @@
+//! Calls of aggregates, each in terms of the four folds.
+
+use exact::{Aggregate, Code, Error, Expr, Fold, Function, Result, Type};
+use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::call::arguments;
+use super::scope::Clause;
+use super::{Binder, canonical};
+
+#[derive(Clone, Copy)]
+pub(super) enum Statistic {
+    Plain(Fold),
+    Average,
+    /// `bool_and` is the least of its values, and `bool_or` the greatest.
+    Logical(Fold),
+}
+
+/// PostgreSQL's aggregates that we lack.
+const OTHERS: &str = "array_agg bit_and bit_or bit_xor corr covar_pop covar_samp grouping json_agg jsonb_agg mode \
+    percentile_cont percentile_disc regr_intercept regr_slope stddev stddev_pop stddev_samp string_agg var_pop \
+    var_samp variance";
+
+/// Where an aggregate's own argument and filter stand.
+const ARGUMENT: Clause = Clause::Row("the argument of an aggregate");
+
+impl Statistic {
+    pub fn named(name: &str) -> Result<Option<Statistic>> {
+        Ok(Some(match name {
+            "count" => Statistic::Plain(Fold::Count),
+            "sum" => Statistic::Plain(Fold::Sum),
+            "min" => Statistic::Plain(Fold::Min),
+            "max" => Statistic::Plain(Fold::Max),
+            "avg" => Statistic::Average,
+            "bool_and" | "every" => Statistic::Logical(Fold::Min),
+            "bool_or" => Statistic::Logical(Fold::Max),
+            _ if OTHERS.split(' ').any(|other| other == name) => {
+                return Err(Error::unsupported(format_args!("aggregate {name}"))
+                    .with_hint("The aggregates are count, sum, avg, min, max, bool_and and bool_or."));
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn takes(self, ty: Type) -> bool {
+        match self {
+            Statistic::Plain(Fold::Min | Fold::Max) => ty != Type::Bool,
+            Statistic::Logical(_) => ty == Type::Bool,
+            Statistic::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,
+            Statistic::Plain(_) => true,
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn aggregate(&mut self, statistic: Statistic, name: &str, call: &ast::Function) -> Result<Expr> {
+        self.check_aggregate_allowed()?;
+        let mentioned = self.mentions.len();
+        let argument = self.in_clause(ARGUMENT, |binder| binder.aggregate_argument(statistic, name, call))?;
+        let columns: Vec<_> = self.mentions.drain(mentioned..).map(|(column, _)| column).collect();
+        let (own, outer) = self.frames.split_last().expect("aggregates are allowed in this frame");
+        if columns.iter().all(|column| own.scope.name_of(*column).is_none())
+            && columns.iter().any(|column| outer.iter().any(|frame| frame.scope.name_of(*column).is_some()))
+        {
+            let hint = "Compute it in a subquery in FROM, and refer to its column.";
+            return Err(Error::unsupported("an outer query's aggregate inside a subquery").with_hint(hint));
+        }
+
+        let distinct = matches!(&call.args, FunctionArguments::List(list)
+            if list.duplicate_treatment == Some(DuplicateTreatment::Distinct));
+        match statistic {
+            Statistic::Plain(Fold::Count) => self.count(argument, distinct),
+            Statistic::Plain(Fold::Sum) => self.sum(argument, distinct),
+            Statistic::Plain(fold) | Statistic::Logical(fold) => self.fold(fold, argument, false),
+            Statistic::Average => {
+                let copy = self.copy_expr(&argument)?;
+                let (sum, count) = (self.sum(copy, distinct)?, self.count(argument, distinct)?);
+                let exact = sum.ty().as_numeric();
+                Expr::call(Function::Divide, vec![sum.cast(exact)?, count])
+            }
+        }
+    }
+
+    fn check_aggregate_allowed(&mut self) -> Result<()> {
+        let message = match self.frame().clause {
+            Clause::Result => return Ok(()),
+            ARGUMENT => "aggregate function calls cannot be nested".to_owned(),
+            Clause::Row(place) | Clause::Plain(place) => format!("aggregate functions are not allowed in {place}"),
+            Clause::Scenario | Clause::Lateral => "aggregate functions are not allowed here".to_owned(),
+            Clause::Question => {
+                return Err(Error::new(Code::GROUPING, "aggregate functions are not allowed in WHERE")
+                    .with_hint("The condition is over the capture's output: use the name of the aggregate's column."));
+            }
+        };
+        Err(Error::new(Code::GROUPING, message))
+    }
+
+    /// The value to fold: NULL for a row that `FILTER` leaves out.
+    fn aggregate_argument(&mut self, statistic: Statistic, name: &str, call: &ast::Function) -> Result<Expr> {
+        let unknown =
+            |what: &str| Error::new(Code::UNKNOWN_FUNCTION, format!("function {name}({what}) does not exist"));
+        let star = matches!(&call.args, FunctionArguments::List(list)
+            if list.duplicate_treatment.is_none() && list.args == [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
+        let value = match statistic {
+            Statistic::Plain(Fold::Count) if star => true.into(),
+            _ if star => return Err(unknown("")),
+            _ => {
+                let [argument] = arguments(name, call)?[..] else {
+                    return Err(unknown("…").with_hint("It takes one argument."));
+                };
+                let operand = self.operand(argument)?;
+                self.typed(operand, if statistic.takes(Type::Text) { Type::Text } else { Type::Bool })?
+            }
+        };
+        if !statistic.takes(value.ty()) {
+            return Err(unknown(value.ty().name()));
+        }
+        let Some(filter) = &call.filter else { return Ok(value) };
+        let ty = value.ty();
+        Expr::call(Function::Case, vec![self.predicate(filter, "FILTER")?, value, Expr::null(ty)])
+    }
+
+    fn count(&mut self, argument: Expr, distinct: bool) -> Result<Expr> {
+        self.fold(Fold::Count, if distinct { canonical(argument) } else { argument }, distinct)
+    }
+
+    fn sum(&mut self, argument: Expr, distinct: bool) -> Result<Expr> {
+        if !distinct || argument.ty() != Type::Numeric {
+            return self.fold(Fold::Sum, if distinct { canonical(argument) } else { argument }, distinct);
+        }
+        // Canonical values have lost their trailing zeros, on which the digits of a later division depend. Adding
+        // zero times the plain sum brings them back.
+        let copy = self.copy_expr(&argument)?;
+        let zero = Expr::call(Function::Multiply, vec![self.fold(Fold::Sum, copy, false)?, Expr::integer(0)])?;
+        Expr::call(Function::Add, vec![self.fold(Fold::Sum, canonical(argument), true)?, zero])
+    }
+
+    /// The column of an aggregate of the current frame. One that is written twice is computed once.
+    fn fold(&mut self, fold: Fold, argument: Expr, distinct: bool) -> Result<Expr> {
+        let aggregate = Aggregate::new(fold, argument, distinct)?;
+        if let Some((column, _)) = self.frame().aggregates.iter().find(|(_, known)| *known == aggregate) {
+            return Ok((*column).into());
+        }
+        let column = self.fresh.column(aggregate.ty);
+        self.frame().aggregates.push((column, aggregate));
+        Ok(column.into())
+    }
+}

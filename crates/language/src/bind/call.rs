@@ -1,0 +1,121 @@
+//! Calls of functions, by name and in SQL's worded forms.
+
+use exact::{Error, Expr, Function, Result, Type, Value};
+use sqlparser::ast::{
+    self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments, TrimWhereField,
+};
+
+use super::Binder;
+use super::aggregate::Statistic;
+use crate::Name;
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
+        let name = Name::of_relation(&call.name).text;
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+        if call.over.is_some() {
+            let hint = "Join to a grouped subquery instead.";
+            return Err(Error::unsupported(format_args!("window function {name}")).with_hint(hint));
+        } else if let Some(statistic) = Statistic::named(name)? {
+            return self.aggregate(statistic, name, call);
+        }
+        let cast = match name {
+            "date" => Some(Type::Date),
+            "text" => Some(Type::Text),
+            "int2" => Some(Type::Int2),
+            "int4" => Some(Type::Int4),
+            "int8" => Some(Type::Int8),
+            _ => None,
+        };
+        if let Some(ty) = cast
+            && let [argument] = plain_arguments(name, call)?[..]
+        {
+            let operand = self.operand(argument)?;
+            return self.cast(operand, (ty, None));
+        }
+        self.call(Function::named(name)?, plain_arguments(name, call)?)
+    }
+
+    pub(super) fn worded_function(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Ast;
+        const WHOLE: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
+        match expr {
+            Ast::Extract { field, expr, .. } => {
+                let field = match field {
+                    DateTimeField::Custom(name) => name.value.to_lowercase(),
+                    known => known.to_string().to_lowercase(),
+                };
+                let operands = vec![Expr::Literal(Value::Text(field.into()), Type::Text).into(), self.operand(expr)?];
+                self.apply(Function::Extract, operands)
+            }
+            Ast::Ceil { expr, field } if *field == WHOLE => self.call(Function::Ceil, [&**expr]),
+            Ast::Floor { expr, field } if *field == WHOLE => self.call(Function::Floor, [&**expr]),
+            Ast::Position { expr, r#in } => self.call(Function::Position, [&**r#in, &**expr]),
+            Ast::Substring { expr, substring_from, substring_for, .. } => {
+                let mut operands = vec![self.operand(expr)?];
+                operands.push(match substring_from {
+                    Some(from) => self.operand(from)?,
+                    None => Expr::integer(1).into(),
+                });
+                operands.extend(substring_for.as_ref().map(|count| self.operand(count)).transpose()?);
+                self.apply(Function::Substring, operands)
+            }
+            Ast::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let function = match trim_where {
+                    Some(TrimWhereField::Leading) => Function::TrimLeft,
+                    Some(TrimWhereField::Trailing) => Function::TrimRight,
+                    _ => Function::Trim,
+                };
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                self.call(function, std::iter::once(&**expr).chain(characters))
+            }
+            Ast::AtTimeZone { timestamp, time_zone } => self.at_time_zone(timestamp, time_zone),
+            Ast::GroupingSets(_) | Ast::Cube(_) | Ast::Rollup(_) => {
+                Err(Error::unsupported("GROUPING SETS, ROLLUP or CUBE")
+                    .with_hint("Write a UNION ALL of the groupings."))
+            }
+            Ast::SimilarTo { .. } => Err(Error::unsupported("SIMILAR TO").with_hint("Use LIKE.")),
+            Ast::Array(_) => Err(Error::unsupported("an array outside ANY and ALL")),
+            Ast::Tuple(_) => Err(Error::unsupported("a row value outside a comparison")),
+            Ast::Overlay { .. } => Err(Error::unsupported("function overlay")),
+            _ => Err(Error::unsupported("this kind of expression")),
+        }
+    }
+
+    /// In UTC, it changes only the type.
+    fn at_time_zone(&mut self, moment: &ast::Expr, zone: &ast::Expr) -> Result<Expr> {
+        if !matches!(self.expr(zone)?, Expr::Literal(Value::Text(zone), _) if zone.eq_ignore_ascii_case("utc")) {
+            return Err(Error::unsupported("a time zone other than UTC"));
+        }
+        let operand = self.operand(moment)?;
+        match self.typed(operand, Type::Timestamptz)? {
+            moment if moment.ty() == Type::Timestamp => moment.cast(Type::Timestamptz),
+            moment if moment.ty().is_moment() => moment.cast(Type::Timestamp),
+            other => Err(Error::unsupported(format_args!("AT TIME ZONE on type {}", other.ty().name()))),
+        }
+    }
+}
+
+/// The arguments of a call that has none of an aggregate's trimmings.
+pub(super) fn plain_arguments<'c>(name: &str, call: &'c ast::Function) -> Result<Vec<&'c ast::Expr>> {
+    let distinct = matches!(&call.args, FunctionArguments::List(list) if list.duplicate_treatment.is_some());
+    if distinct || call.filter.is_some() {
+        let message = format!("DISTINCT or FILTER specified, but {name} is not an aggregate function");
+        return Err(Error::new(exact::Code::new(b"42809"), message));
+    }
+    arguments(name, call)
+}
+
+pub(super) fn arguments<'c>(name: &str, call: &'c ast::Function) -> Result<Vec<&'c ast::Expr>> {
+    let refusal = || Error::unsupported(format_args!("this way of calling {name}"));
+    let list = match &call.args {
+        FunctionArguments::None => return Ok(Vec::new()),
+        FunctionArguments::List(list) if list.clauses.is_empty() && call.within_group.is_empty() => list,
+        _ => return Err(refusal()),
+    };
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(argument),
+        _ => Err(refusal()),
+    });
+    arguments.collect()
+}

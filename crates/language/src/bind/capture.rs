@@ -1,0 +1,124 @@
+//! `CREATE CAPTURE`: the query with its parameters, and the classes.
+
+use std::cmp::Ordering;
+
+use algebra::Plan;
+use exact::{Code, Error, Expr, Function, Result, Value};
+use sqlparser::ast;
+
+use super::Binder;
+use super::expr::blame;
+use super::scope::{Clause, Scope};
+use super::types::declared;
+use crate::syntax::{ActionLine, ClassLine, DomainLine, ParameterLine};
+use crate::{Action, Class, CreateCapture, Declaration, Definition, Domain, Parameter, Query};
+
+impl Binder<'_> {
+    pub fn capture(&mut self, create: &CreateCapture) -> Result<Definition> {
+        let mut declaration = Declaration::default();
+        for line in &create.allow.parameters {
+            let parameter = self.parameter(line, &declaration).map_err(|error| error.at(line.name.position))?;
+            declaration.parameters.push(parameter);
+        }
+        self.parameters = Some(declaration.parameters.clone());
+        let query = self.query(&create.select)?;
+        self.parameters = None;
+        check_capturable(&query)?;
+
+        for line in &create.allow.classes {
+            declaration.classes.push(self.class(line)?);
+        }
+        for name in create.relations() {
+            let table =
+                self.relations.relation(&name).ok_or_else(|| Error::internal(format!("{name} was not bound")))?;
+            declaration.tables.insert(name, table.clone());
+        }
+        Ok(Definition { query, declaration })
+    }
+
+    fn parameter(&mut self, line: &ParameterLine, so_far: &Declaration) -> Result<Parameter> {
+        let name = line.name.text.clone();
+        if so_far.parameters.iter().any(|parameter| parameter.name == name) {
+            return Err(Error::new(Code::new(b"42710"), format!("parameter ${name} is declared more than once")));
+        }
+        let (ty, max_chars) = declared(&line.ty)?;
+        if ty.is_float() {
+            return Err(float_refusal());
+        }
+        let mut value = |written: &ast::Expr| self.cast_constant(written, (ty, max_chars), Clause::Plain("ALLOW"));
+        let (default, domain) = (value(&line.default)?, domain(&line.domain, &mut value)?);
+        if !domain.contains(&default) && !self.describing {
+            let error =
+                Error::new(Code::BAD_ARGUMENT, format!("the default of ${name} is not among its allowed values"));
+            return Err(blame(&line.default)(error));
+        }
+        Ok(Parameter { name, ty, max_chars, default, domain })
+    }
+
+    fn class(&mut self, line: &ClassLine) -> Result<Class> {
+        let table = self.table(&line.table)?;
+        let action = match &line.action {
+            ActionLine::Update(columns) => {
+                let positions = table.positions(&columns.iter().map(|(name, _)| name.clone()).collect::<Vec<_>>())?;
+                let mut set = Vec::new();
+                for (position, (_, values)) in positions.into_iter().zip(columns) {
+                    let column = &table.columns[position];
+                    set.push((
+                        position,
+                        domain(values, &mut |written| self.stored_constant(written, column, "ALLOW"))?,
+                    ));
+                }
+                Action::Update(set)
+            }
+            ActionLine::Delete => Action::Delete,
+            ActionLine::Insert => Action::Insert,
+        };
+        let by = match &line.by {
+            Some(names) if names.is_empty() => Vec::new(),
+            names => table.positions(names.as_deref().unwrap_or_default())?,
+        };
+        let scope = line.scope.as_ref().map(|scope| {
+            let row = Scope::of_table(&table.name, table);
+            let scope =
+                self.within(row, Clause::Plain("a class's scope"), |binder| binder.predicate(scope, "WHERE"))?;
+            self.simplified(scope)
+        });
+        Ok(Class { text: line.text.clone(), table: line.table.text.clone(), action, by, scope: scope.transpose()? })
+    }
+}
+
+fn domain(line: &DomainLine, value: &mut impl FnMut(&ast::Expr) -> Result<Value>) -> Result<Domain> {
+    Ok(match line {
+        DomainLine::Any => Domain::Any,
+        DomainLine::List(members) => Domain::List(members.iter().map(value).collect::<Result<_>>()?),
+        DomainLine::Between(written, high) => {
+            let (low, high) = (value(written)?, value(high)?);
+            if high == Value::Null || low.compare(&high) == Ordering::Greater {
+                return Err(blame(written)(Error::new(Code::BAD_ARGUMENT, "this range holds no value")));
+            }
+            Domain::Between(low, high)
+        }
+    })
+}
+
+fn check_capturable(query: &Query) -> Result<()> {
+    if query.fields.is_empty() {
+        return Err(Error::new(Code::SYNTAX, "a capture needs a column"));
+    }
+    let computes = |expr: &Expr| match expr {
+        Expr::Call { function, args, ty } if *function != Function::IsNull => {
+            ty.is_float() || args.iter().any(|arg| arg.ty().is_float())
+        }
+        _ => false,
+    };
+    let with_float = query.plan.contains(&|node| {
+        matches!(node, Plan::Aggregate { aggregates, .. } if aggregates.iter().any(|(column, _)| column.ty.is_float()))
+            || node.exprs().into_iter().any(|expr| expr.contains(&computes))
+    });
+    if with_float { Err(float_refusal()) } else { Ok(()) }
+}
+
+fn float_refusal() -> Error {
+    Error::unsupported("a capture that computes with a float")
+        .with_hint("A float's sum depends on the order of its terms. Store the column as numeric(p,s).")
+}

@@ -1,0 +1,168 @@
+//! `INSERT`, and the statements of a scenario.
+
+use std::collections::BTreeMap;
+
+use exact::{Code, Error, Expr, Result, Value};
+use sqlparser::ast;
+
+use super::Binder;
+use super::expr::blame;
+use super::scope::{Clause, Scope};
+use crate::syntax::{Step, Verb};
+use crate::{Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
+
+pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Result<Value> {
+    Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
+}
+
+impl Binder<'_> {
+    /// Whole rows, as they are to be stored.
+    pub fn insert(&mut self, insert: &Insert) -> Result<Vec<Vec<Value>>> {
+        let table = self.table(&insert.table)?;
+        self.within(Scope::default(), Clause::Plain("INSERT"), |binder| binder.inserted_rows(insert, table))
+    }
+
+    /// What the statements mean to one capture. See also [`WhatIf::check_known`].
+    pub fn scenario(&mut self, what_if: &WhatIf, declaration: &Declaration) -> Result<Scenario> {
+        let mut scenario = Scenario::default();
+        for step in what_if.0.iter() {
+            let here = |error: Error| error.at(step.position);
+            if let Verb::Set(value) = &step.verb {
+                scenario.parameters.extend(self.setting(&step.target, value.as_ref(), declaration).map_err(here)?);
+            } else if let Some(table) = declaration.tables.get(&step.target.text) {
+                scenario.changes.push(self.change(step, table).map_err(here)?);
+            }
+        }
+        Ok(scenario)
+    }
+
+    fn setting(&mut self, name: &Name, value: Option<&ast::Expr>, of: &Declaration) -> Result<Option<(usize, Value)>> {
+        let Some(place) = of.parameters.iter().position(|parameter| parameter.name == name.text) else {
+            return Ok(None);
+        };
+        let parameter = &of.parameters[place];
+        let value = match value {
+            Some(value) => self.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)?,
+            None => parameter.default.clone(),
+        };
+        Ok(Some((place, value)))
+    }
+
+    fn change(&mut self, step: &Step, table: &Table) -> Result<Change> {
+        let scope = match step.verb {
+            Verb::Insert(_) => Scope::default(),
+            _ => Scope::of_table(&step.alias.as_ref().unwrap_or(&step.target).text, table),
+        };
+        self.mentions.clear();
+        let edit = self.within(scope, Clause::Scenario, |binder| binder.edit(&step.verb, table))?;
+        let mut reads: Vec<_> = self.mentions.iter().map(|(column, _)| column.id as usize).collect();
+        reads.sort_unstable();
+        reads.dedup();
+        Ok(Change { table: step.target.text.clone(), edit, reads, position: step.position })
+    }
+
+    fn edit(&mut self, verb: &Verb, table: &Table) -> Result<Edit> {
+        Ok(match verb {
+            Verb::Update { set: assignments, condition } => {
+                let mut set = Vec::new();
+                for (name, value) in assignments {
+                    let position = table.position(name)?;
+                    if set.iter().any(|(known, _)| *known == position) {
+                        let message = format!("multiple assignments to same column \"{}\"", name.text);
+                        return Err(Error::new(Code::SYNTAX, message).at(name.position));
+                    }
+                    set.push((position, self.updated(value.as_ref(), &table.columns[position])?));
+                }
+                Edit::Update { set, condition: self.edit_condition(condition.as_ref())? }
+            }
+            Verb::Delete { condition } => Edit::Delete { condition: self.edit_condition(condition.as_ref())? },
+            Verb::Insert(insert) => Edit::Insert { rows: self.inserted_rows(insert, table)? },
+            Verb::Set(_) => unreachable!("a SET changes no table"),
+        })
+    }
+
+    fn edit_condition(&mut self, condition: Option<&ast::Expr>) -> Result<Expr> {
+        let Some(condition) = condition else { return Ok(true.into()) };
+        let condition = self.predicate(condition, "WHERE")?;
+        self.simplified(condition)
+    }
+
+    /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.
+    fn updated(&mut self, written: Option<&ast::Expr>, column: &TableColumn) -> Result<Expr> {
+        let value = match written {
+            Some(written) => {
+                let operand = self.operand(written)?;
+                self.assign(operand, column).and_then(|value| self.simplified(value)).map_err(blame(written))?
+            }
+            None => Expr::Literal(column.default.clone(), column.ty),
+        };
+        Ok(match value {
+            Expr::Literal(ref constant, _) if *constant != Value::Null => value,
+            _ if !column.not_null => value,
+            _ => {
+                let function = exact::Function::NotNull(column.name.as_str().into());
+                Expr::Call { function, args: vec![value], ty: column.ty }
+            }
+        })
+    }
+
+    fn inserted_rows(&mut self, insert: &Insert, table: &Table) -> Result<Vec<Vec<Value>>> {
+        let positions = table.positions(&insert.columns)?;
+        let width = insert.rows[0].len();
+        let mismatch = if insert.rows.iter().any(|row| row.len() != width) {
+            Some("VALUES lists must all be the same length")
+        } else if width > positions.len() {
+            Some("INSERT has more expressions than target columns")
+        } else {
+            (width < insert.columns.len()).then_some("INSERT has more target columns than expressions")
+        };
+        if let Some(message) = mismatch {
+            return Err(Error::new(Code::SYNTAX, message).at(insert.table.position));
+        }
+        let mut rows = Vec::with_capacity(insert.rows.len());
+        for written in insert.rows.iter() {
+            let mut row: Vec<_> = table.columns.iter().map(|column| column.default.clone()).collect();
+            for (position, value) in positions.iter().zip(written) {
+                if let Some(value) = value {
+                    row[*position] = self.assigned_constant(value, &table.columns[*position])?;
+                }
+            }
+            let missing =
+                table.columns.iter().zip(&row).find(|(column, value)| column.not_null && **value == Value::Null);
+            if let (Some((column, _)), false) = (missing, self.describing) {
+                let (column, table) = (&column.name, &table.name);
+                let message =
+                    format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
+                return Err(Error::new(Code::NOT_NULL, message));
+            }
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    fn assigned_constant(&mut self, written: &ast::Expr, column: &TableColumn) -> Result<Value> {
+        let operand = self.operand(written)?;
+        self.assign(operand, column).and_then(|value| self.constant(value)).map_err(blame(written))
+    }
+
+    /// A constant in `place`, as the column would store it.
+    pub(super) fn stored_constant(
+        &mut self,
+        written: &ast::Expr,
+        column: &TableColumn,
+        place: &'static str,
+    ) -> Result<Value> {
+        self.within(Scope::default(), Clause::Plain(place), |binder| binder.assigned_constant(written, column))
+    }
+
+    /// A constant, as a cast to the type would make it.
+    pub(super) fn cast_constant(
+        &mut self,
+        written: &ast::Expr,
+        ty: (exact::Type, Option<u32>),
+        clause: Clause,
+    ) -> Result<Value> {
+        let operand = self.within(Scope::default(), clause, |binder| binder.operand(written))?;
+        self.cast(operand, ty).and_then(|value| self.constant(value.cast(ty.0)?)).map_err(blame(written))
+    }
+}

@@ -1,0 +1,145 @@
+//! Joins whose right side reads the columns of their left, as a correlated subquery does.
+//!
+//! Nearly always the outer columns appear only in conditions, and those can be *pulled* up into the join: through
+//! projections and joins as they are, and through an aggregate if they are equalities, whose inner sides become
+//! further group keys. Anything else is left to [`super::domain`].
+
+use algebra::{JoinKind, Plan, join_keys};
+use exact::{Aggregate, Column, Expr, Function, Result};
+
+use super::{Binder, split, test};
+
+fn reads(expr: &Expr, outer: &[Column]) -> bool {
+    expr.contains(&|part| matches!(part, Expr::Column(column) if outer.contains(column)))
+}
+
+/// Whether any part of the plan reads one of these columns of an outer row.
+pub(super) fn depends(plan: &Plan, outer: &[Column]) -> bool {
+    plan.contains(&|node| node.exprs().into_iter().any(|expr| reads(expr, outer)))
+}
+
+/// Whether the plan computes something that may fail. Freed from its outer row, it would also compute that for rows
+/// that belong to no outer row, and raise errors that PostgreSQL does not.
+fn computes_fallibly(plan: &Plan) -> bool {
+    plan.contains(&|node| matches!(node, Plan::Extend { .. }) && node.exprs().into_iter().any(Expr::can_fail))
+}
+
+impl Binder<'_> {
+    /// A join that is no `FULL` one.
+    pub(super) fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
+        let outer = left.columns();
+        if !depends(&right, &outer) {
+            return Ok(left.join(kind, right, on));
+        }
+        let mut conditions = Vec::new();
+        let pulled = if computes_fallibly(&right) { None } else { self.pull(right.clone(), &outer, &mut conditions) };
+        let (right, mut conditions) = match pulled {
+            Some(right) => (right, conditions),
+            None => {
+                let domain = self.domain(&left, &right, &[]);
+                let (right, keys) = self.push(&domain, right)?;
+                (right, domain.matches(&keys)?)
+            }
+        };
+        conditions.extend(on);
+        Ok(left.join(kind, right, conditions))
+    }
+
+    /// Prepares `rows` to be aggregated for all rows of `left` at once. Gives the group keys, and the conditions that
+    /// match a row of `left` with its one group.
+    pub(super) fn keyed(
+        &mut self,
+        left: &Plan,
+        rows: Plan,
+        aggregates: &mut [(Column, Aggregate)],
+    ) -> Result<(Plan, Vec<Column>, Vec<Expr>)> {
+        let outer = left.columns();
+        let arguments: Vec<_> = aggregates.iter().map(|(_, aggregate)| &aggregate.argument).collect();
+        let plain = !arguments.iter().any(|argument| reads(argument, &outer));
+        if plain && !depends(&rows, &outer) {
+            return Ok((rows, Vec::new(), Vec::new()));
+        }
+        let (mut keys, mut conditions) = (Vec::new(), Vec::new());
+        if plain
+            && !computes_fallibly(&rows)
+            && !arguments.iter().any(|argument| argument.can_fail())
+            && let Some(rows) = self.pull(rows.clone(), &outer, &mut conditions)
+            && let Some(rows) = self.key_by(rows, &outer, &mut conditions, &mut keys)
+        {
+            return Ok((rows, keys, conditions));
+        }
+        let domain = self.domain(left, &rows, &arguments);
+        let (rows, keys) = self.push(&domain, rows)?;
+        aggregates.iter_mut().for_each(|(_, aggregate)| domain.localize(&mut aggregate.argument, &keys));
+        let on = domain.matches(&keys)?;
+        Ok((rows, keys, on))
+    }
+
+    /// The plan without the conditions that read `outer`, which are added to `pulled`. None, if they will not move.
+    fn pull(&mut self, plan: Plan, outer: &[Column], pulled: &mut Vec<Expr>) -> Option<Plan> {
+        if !depends(&plan, outer) {
+            return Some(plan);
+        }
+        let part = |conditions: Vec<Expr>, pulled: &mut Vec<Expr>| {
+            let mut conjuncts = Vec::new();
+            conditions.into_iter().for_each(|condition| split(condition, &mut conjuncts));
+            pulled.extend(conjuncts.extract_if(.., |conjunct| reads(conjunct, outer)));
+            conjuncts
+        };
+        let independent = !plan.exprs().into_iter().any(|expr| reads(expr, outer));
+        let first = pulled.len();
+        Some(match plan {
+            Plan::Filter { input, conditions } => self.pull(*input, outer, pulled)?.filter(part(conditions, pulled)),
+            Plan::Join { kind: JoinKind::Inner, left, right, on } => {
+                let (left, right) = (self.pull(*left, outer, pulled)?, self.pull(*right, outer, pulled)?);
+                left.join(JoinKind::Inner, right, part(on, pulled))
+            }
+            _ if !independent => return None,
+            Plan::Join { kind, left, right, on } if kind != JoinKind::Full && !depends(&right, outer) => {
+                self.pull(*left, outer, pulled)?.join(kind, *right, on)
+            }
+            Plan::Extend { input, column, value } => self.pull(*input, outer, pulled)?.extend(column, value),
+            Plan::Sort { input, .. } => self.pull(*input, outer, pulled)?,
+            Plan::Keep { input, mut columns } => {
+                let input = self.pull(*input, outer, pulled)?;
+                let needed = |column: &Column| pulled[first..].iter().any(|condition| reads(condition, &[*column]));
+                let added: Vec<_> = input.columns().into_iter().filter(|c| needed(c) && !columns.contains(c)).collect();
+                columns.extend(added);
+                input.keep(columns)
+            }
+            Plan::Aggregate { input, mut keys, aggregates, .. }
+                if !keys.is_empty() && !aggregates.iter().any(|(_, aggregate)| aggregate.argument.can_fail()) =>
+            {
+                let mut conditions = Vec::new();
+                let input = self.pull(*input, outer, &mut conditions)?;
+                let input = self.key_by(input, outer, &mut conditions, &mut keys)?;
+                pulled.extend(conditions);
+                input.aggregate(keys, aggregates)
+            }
+            _ => return None,
+        })
+    }
+
+    /// Adds the inner sides of equalities to `keys`, and restates the conditions over those keys.
+    fn key_by(&mut self, mut rows: Plan, outer: &[Column], on: &mut Vec<Expr>, keys: &mut Vec<Column>) -> Option<Plan> {
+        let inner = rows.columns();
+        let (equalities, rest) = join_keys(on, outer);
+        if rest.iter().any(|condition| reads(condition, &inner)) {
+            return None;
+        }
+        *on = rest;
+        for equality in equalities {
+            let key = match equality.right {
+                Expr::Column(column) if inner.contains(&column) => column,
+                other if other.can_fail() => return None,
+                other => self.compute(&mut rows, other),
+            };
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+            let function = if equality.nulls_equal { Function::Same } else { Function::Equal };
+            on.push(test(function, vec![equality.left, key.into()]));
+        }
+        Some(rows)
+    }
+}

@@ -1,0 +1,231 @@
+//! The general way to decorrelate, after Neumann and Kemper's "Unnesting Arbitrary Queries".
+//!
+//! The *domain* is the distinct values of the outer columns that a subquery reads. The subquery is computed for all of
+//! them at once: the domain is joined in at its leaves, and its columns travel up beside the others, as further keys
+//! of every aggregate and join. The result is then joined to the outer rows on those columns.
+
+use std::collections::BTreeMap;
+
+use algebra::{JoinKind, Plan, SortKey};
+use exact::{Aggregate, Column, Error, Expr, Fold, Function, Result, Type, Value};
+
+use super::decorrelate::depends;
+use super::subquery::or_of_no_rows;
+use super::{Binder, bigint, is_null, not, substitute, test};
+
+pub(super) struct Domain {
+    outer: Vec<Column>,
+    /// Has the columns `outer`. Only copies of it are used.
+    values: Plan,
+}
+
+impl Domain {
+    /// Makes an expression read these copies of the outer columns.
+    pub fn localize(&self, expr: &mut Expr, keys: &[Column]) {
+        substitute(expr, &self.outer.iter().zip(keys).map(|(outer, key)| (*outer, Expr::from(*key))).collect());
+    }
+
+    /// The conditions that match an outer row with the rows that were computed for it.
+    pub fn matches(&self, keys: &[Column]) -> Result<Vec<Expr>> {
+        identical(&self.outer, keys)
+    }
+}
+
+fn identical(left: &[Column], right: &[Column]) -> Result<Vec<Expr>> {
+    // 1.0 and 1.00 are equal, but a subquery may tell them apart, and both may be in the domain.
+    let identity = |column: &Column| match column.ty.has_synonyms() {
+        true => Expr::from(*column).cast(Type::Text),
+        false => Ok(Expr::from(*column)),
+    };
+    left.iter()
+        .zip(right)
+        .map(|(left, right)| Ok(test(Function::Same, vec![identity(left)?, identity(right)?])))
+        .collect()
+}
+
+impl Binder<'_> {
+    /// The domain of the columns of `left` that `right` or the expressions `also` read.
+    pub(super) fn domain(&mut self, mut left: &Plan, right: &Plan, also: &[&Expr]) -> Domain {
+        let mut outer = left.columns();
+        outer.retain(|column| depends(right, &[*column]) || also.iter().any(|expr| expr.columns().contains(column)));
+        // The joins of earlier subqueries add no values, and copying them would double the plan each time.
+        while let Plan::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } | Plan::Extend { input, .. } =
+            left
+            && outer.iter().all(|column| input.columns().contains(column))
+        {
+            left = input;
+        }
+        Domain { values: left.clone().aggregate(outer.clone(), Vec::new()), outer }
+    }
+
+    /// The plan's rows for every value of the domain, and the columns that tell for which.
+    pub(super) fn push(&mut self, domain: &Domain, mut plan: Plan) -> Result<(Plan, Vec<Column>)> {
+        if !depends(&plan, &domain.outer) {
+            let (values, keys) = self.domain_values(domain)?;
+            return Ok((if plan == Plan::unit() { values } else { plan.join(JoinKind::Inner, values, vec![]) }, keys));
+        }
+        let keys = match &mut plan {
+            Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Sort { input, .. } => {
+                self.push_in_place(domain, input)?
+            }
+            Plan::Aggregate { keys, .. } if keys.is_empty() => return self.push_summary(domain, plan),
+            Plan::Keep { input, columns } | Plan::Aggregate { input, keys: columns, .. } => {
+                let keys = self.push_in_place(domain, input)?;
+                columns.extend(&keys);
+                keys
+            }
+            Plan::Join { kind, left, right, on } => {
+                return self.push_join(domain, *kind, left.take(), right.take(), std::mem::take(on));
+            }
+            Plan::Union { inputs, columns } => {
+                for input in inputs {
+                    let mut own = input.columns();
+                    own.extend(self.push_in_place(domain, input)?);
+                    *input = input.take().keep(own);
+                }
+                let keys: Vec<_> = domain.outer.iter().map(|column| self.fresh.column(column.ty)).collect();
+                columns.extend(&keys);
+                keys
+            }
+            Plan::Values { columns, rows } => {
+                let mut inputs = Vec::new();
+                for row in rows.drain(..) {
+                    let mut input = Plan::unit();
+                    self.materialize(&mut input, row);
+                    inputs.push(input);
+                }
+                return self.push(domain, Plan::Union { inputs, columns: columns.clone() });
+            }
+            Plan::Limit { input, offset, count } => return self.push_limit(domain, input.take(), offset, count),
+            Plan::Scan { .. } | Plan::Vary { .. } => unreachable!("a scan reads no outer row, and nothing varies yet"),
+        };
+        plan.exprs_mut().into_iter().for_each(|expr| domain.localize(expr, &keys));
+        Ok((plan, keys))
+    }
+
+    fn push_in_place(&mut self, domain: &Domain, plan: &mut Plan) -> Result<Vec<Column>> {
+        let (pushed, keys) = self.push(domain, plan.take())?;
+        *plan = pushed;
+        Ok(keys)
+    }
+
+    fn domain_values(&mut self, domain: &Domain) -> Result<(Plan, Vec<Column>)> {
+        let values = self.copy_plan(&domain.values)?;
+        let keys = values.columns();
+        Ok((values, keys))
+    }
+
+    /// An aggregate without keys has a row even for a value that has none.
+    fn push_summary(&mut self, domain: &Domain, plan: Plan) -> Result<(Plan, Vec<Column>)> {
+        let Plan::Aggregate { input, aggregates, .. } = plan else { unreachable!("the caller has matched it") };
+        let (input, found) = self.push(domain, *input)?;
+        let (mut grouped, mut results) = (Vec::new(), Vec::new());
+        for (column, mut aggregate) in aggregates {
+            domain.localize(&mut aggregate.argument, &found);
+            let partial = self.fresh.column(column.ty);
+            results.push((column, or_of_no_rows(partial, &aggregate)));
+            grouped.push((partial, aggregate));
+        }
+        let (values, keys) = self.domain_values(domain)?;
+        let on = identical(&keys, &found)?;
+        let joined = values.join(JoinKind::Left, input.aggregate(found, grouped), on);
+        Ok((results.into_iter().fold(joined, |plan, (column, value)| plan.extend(column, value)), keys))
+    }
+
+    fn push_join(
+        &mut self,
+        domain: &Domain,
+        kind: JoinKind,
+        mut left: Plan,
+        mut right: Plan,
+        mut on: Vec<Expr>,
+    ) -> Result<(Plan, Vec<Column>)> {
+        let both = kind == JoinKind::Full || depends(&right, &domain.outer);
+        if both && kind == JoinKind::Inner && !depends(&left, &domain.outer) {
+            return self.push_join(domain, kind, right, left, on);
+        }
+        let mut keys = self.push_in_place(domain, &mut left)?;
+        on.iter_mut().for_each(|condition| domain.localize(condition, &keys));
+        if !both {
+            return Ok((left.join(kind, right, on), keys));
+        }
+        let right_keys = self.push_in_place(domain, &mut right)?;
+        on.splice(..0, identical(&keys, &right_keys)?);
+        let mut plan = left.join(kind, right, on);
+        if kind == JoinKind::Full {
+            for (key, right_key) in keys.iter_mut().zip(right_keys) {
+                let args = vec![(*key).into(), right_key.into()];
+                *key = self.compute(&mut plan, Expr::Call { function: Function::Coalesce, args, ty: key.ty });
+            }
+        }
+        Ok((plan, keys))
+    }
+
+    /// A limit for each value of the domain. A row's rank is the number of rows that sort before it.
+    fn push_limit(&mut self, domain: &Domain, input: Plan, offset: &Expr, count: &Expr) -> Result<(Plan, Vec<Column>)> {
+        let order = if let Plan::Sort { keys, .. } = &input { keys.clone() } else { Vec::new() };
+        let (input, keys) = self.push(domain, input)?;
+        let (rows, times) = self.counted(input, &keys, &order)?;
+
+        let others = self.copy_plan(&rows)?;
+        let other: BTreeMap<_, _> = rows.columns().into_iter().zip(others.columns()).collect();
+        let mut on = identical(&keys, &keys.iter().map(|key| other[key]).collect::<Vec<_>>())?;
+        on.push(sorts_before(&order, &other));
+        let (columns, before) = (rows.columns(), self.fresh.column(Type::Int8));
+        let total = Aggregate { fold: Fold::Sum, argument: other[&times].into(), distinct: false, ty: Type::Int8 };
+        let ranked = rows.join(JoinKind::Left, others, on).aggregate(columns, vec![(before, total)]);
+
+        // The row's copies take the places from `first` up to `end`; those from `offset` up to `last` are wanted.
+        let first = Expr::call(Function::Coalesce, vec![before.into(), bigint(0)])?;
+        let end = Expr::call(Function::Add, vec![first.clone(), times.into()])?;
+        let offset = Expr::call(Function::Coalesce, vec![offset.clone(), bigint(0)])?;
+        let last = Expr::call(Function::Add, vec![offset.clone(), count.clone()])?;
+        let bounds =
+            vec![Expr::call(Function::Least, vec![end, last])?, Expr::call(Function::Greatest, vec![first, offset])?];
+        let at_most = if let Expr::Literal(Value::Int(count), _) = count { *count } else { i64::MAX };
+        Ok((self.repeat(ranked, Expr::call(Function::Subtract, bounds)?, at_most)?, keys))
+    }
+
+    /// One row for each value of the domain and the sort keys, and the column that says how many it stands for.
+    ///
+    /// Every column that is read above a limit is a sort key, or has one as its canonical form.
+    fn counted(&mut self, input: Plan, keys: &[Column], order: &[SortKey]) -> Result<(Plan, Column)> {
+        let Plan::Sort { input, .. } = input else {
+            return Err(Error::unsupported("LIMIT in a correlated subquery without columns"));
+        };
+        let times = self.fresh.column(Type::Int8);
+        let mut aggregates = vec![(times, Aggregate::count_rows())];
+        let mut groups = keys.to_vec();
+        groups.extend(order.iter().map(|key| key.column));
+        let mut input = *input;
+        let mut synonyms = Vec::new();
+        input.walk(&mut |node| {
+            if let Plan::Extend { column, value: Expr::Call { function: Function::Canonical, args, .. }, .. } = node
+                && let (true, [Expr::Column(shown)]) = (groups.contains(column), &args[..])
+            {
+                synonyms.push(*shown);
+            }
+        });
+        // Each is defined anew by the aggregate, so below it goes by another number.
+        for shown in synonyms {
+            let below = self.fresh.column(shown.ty);
+            input.rename(&[(shown, below)].into());
+            aggregates.push((shown, super::group::any_value(below.into())));
+        }
+        Ok((input.aggregate(groups, aggregates), times))
+    }
+}
+
+/// Whether the row whose columns are `other` comes before this one.
+fn sorts_before(order: &[SortKey], other: &BTreeMap<Column, Column>) -> Expr {
+    let mut branches = Vec::new();
+    for key in order {
+        let (theirs, ours) = (Expr::from(other[&key.column]), Expr::from(key.column));
+        let ahead =
+            test(if key.descending { Function::Greater } else { Function::Less }, vec![theirs.clone(), ours.clone()]);
+        let by_null = is_null(if key.nulls_first { theirs.clone() } else { ours.clone() });
+        branches.extend([not(test(Function::Same, vec![theirs, ours])), Expr::any([by_null, ahead])]);
+    }
+    branches.push(false.into());
+    test(Function::Case, branches)
+}

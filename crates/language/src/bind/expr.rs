@@ -1,0 +1,233 @@
+//! Expressions: operators and the forms that SQL spells with keywords.
+
+use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
+
+use super::naming::{position, run, unparenthesized};
+use super::operand::Operand;
+use super::types::declared;
+use super::{Binder, is_null, not, test};
+use crate::limits::{MAX_EXPRESSION_DEPTH, too_complex};
+
+/// Points an error at the expression, unless it already points somewhere.
+pub(super) fn blame(expr: &ast::Expr) -> impl FnOnce(Error) -> Error {
+    move |error| Error { position: error.position.or_else(|| position(expr)), ..error }
+}
+
+pub(super) fn not_if(negated: bool, condition: Expr) -> Expr {
+    if negated { not(condition) } else { condition }
+}
+
+pub(super) fn comparison(op: &BinaryOperator) -> Option<Function> {
+    Some(match op {
+        BinaryOperator::Eq => Function::Equal,
+        BinaryOperator::NotEq => Function::NotEqual,
+        BinaryOperator::Lt => Function::Less,
+        BinaryOperator::LtEq => Function::LessOrEqual,
+        BinaryOperator::Gt => Function::Greater,
+        BinaryOperator::GtEq => Function::GreaterOrEqual,
+        _ => return None,
+    })
+}
+
+impl Binder<'_> {
+    /// An expression that stands alone, where a quoted literal is text.
+    pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let operand = self.operand(expr)?;
+        self.typed(operand, Type::Text)
+    }
+
+    /// A boolean expression, as the argument of `construct`.
+    pub(super) fn predicate(&mut self, expr: &ast::Expr, construct: &str) -> Result<Expr> {
+        let operand = self.operand(expr)?;
+        let condition = self.typed(operand, Type::Bool)?;
+        if condition.ty() != Type::Bool {
+            let message = format!("argument of {construct} must be type boolean, not type {}", condition.ty().name());
+            return Err(blame(expr)(Error::new(Code::TYPE_MISMATCH, message)));
+        }
+        Ok(condition)
+    }
+
+    pub(super) fn operand(&mut self, expr: &ast::Expr) -> Result<Operand> {
+        self.spent.expression_depth += 1;
+        let operand = match unparenthesized(expr) {
+            _ if self.spent.expression_depth > MAX_EXPRESSION_DEPTH => {
+                Err(too_complex("operators inside one another", MAX_EXPRESSION_DEPTH))
+            }
+            ast::Expr::Value(literal) => self.literal(literal),
+            ast::Expr::Collate { expr, collation } => match crate::Name::of_relation(collation).text.as_str() {
+                "C" | "POSIX" | "default" | "pg_catalog.default" => self.operand(expr),
+                other => {
+                    Err(Error::unsupported(format_args!("collation \"{other}\"")).with_hint("Text sorts as in C."))
+                }
+            },
+            other => self.compound(other).map(Operand::Typed),
+        };
+        self.spent.expression_depth -= 1;
+        operand.map_err(blame(expr))
+    }
+
+    pub(super) fn call<'e>(
+        &mut self,
+        function: Function,
+        args: impl IntoIterator<Item = &'e ast::Expr>,
+    ) -> Result<Expr> {
+        let operands = args.into_iter().map(|arg| self.operand(arg)).collect::<Result<_>>()?;
+        self.apply(function, operands)
+    }
+
+    fn compound(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Ast;
+        match expr {
+            Ast::Identifier(name) => self.column(std::slice::from_ref(name)),
+            Ast::CompoundIdentifier(path) => self.column(path),
+            Ast::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(expr, op),
+            Ast::BinaryOp { left, op, right } => self.binary(left, op, right),
+            Ast::UnaryOp { op, expr } => self.unary(op, expr),
+            Ast::IsNull(value) => Ok(Expr::all(self.typed_row(value)?.into_iter().map(is_null))),
+            Ast::IsNotNull(value) => Ok(Expr::all(self.typed_row(value)?.into_iter().map(is_null).map(not))),
+            Ast::IsTrue(value) => self.has_truth(value, true),
+            Ast::IsNotTrue(value) => self.has_truth(value, true).map(not),
+            Ast::IsFalse(value) => self.has_truth(value, false),
+            Ast::IsNotFalse(value) => self.has_truth(value, false).map(not),
+            Ast::IsUnknown(value) => self.predicate(value, "IS UNKNOWN").map(is_null),
+            Ast::IsNotUnknown(value) => self.predicate(value, "IS NOT UNKNOWN").map(is_null).map(not),
+            Ast::IsNotDistinctFrom(left, right) => self.compare(left, Function::Same, right),
+            Ast::IsDistinctFrom(left, right) => self.compare(left, Function::Same, right).map(not),
+            Ast::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
+            Ast::InList { expr, list, negated } => Ok(not_if(*negated, self.in_list(expr, list)?)),
+            Ast::InSubquery { expr, subquery, negated } => {
+                Ok(not_if(*negated, self.any_row(expr, Function::Equal, subquery)?))
+            }
+            Ast::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false),
+            Ast::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
+            Ast::Exists { subquery, negated } => Ok(not_if(*negated, self.exists(subquery)?)),
+            Ast::Subquery(subquery) => self.scalar(subquery),
+            Ast::Like { negated, any: false, expr, pattern, escape_char } => {
+                Ok(not_if(*negated, self.like(Function::Like, expr, pattern, escape_char.as_ref())?))
+            }
+            Ast::ILike { negated, any: false, expr, pattern, escape_char } => {
+                Ok(not_if(*negated, self.like(Function::ILike, expr, pattern, escape_char.as_ref())?))
+            }
+            Ast::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Ast::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None, ..
+            } => {
+                let operand = self.operand(expr)?;
+                self.cast(operand, declared(data_type)?)
+            }
+            Ast::TypedString(typed) => {
+                let operand = self.literal(&typed.value)?;
+                self.cast(operand, declared(&typed.data_type)?)
+            }
+            Ast::Interval(interval) => self.interval(interval),
+            Ast::Function(function) => self.function(function),
+            other => self.worded_function(other),
+        }
+    }
+
+    fn connective(&mut self, expr: &ast::Expr, op: &BinaryOperator) -> Result<Expr> {
+        let (function, name) = if *op == BinaryOperator::And { (Function::And, "AND") } else { (Function::Or, "OR") };
+        let operands = run(expr, op).into_iter().map(|operand| self.predicate(operand, name));
+        Ok(test(function, operands.collect::<Result<_>>()?))
+    }
+
+    fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
+        if let Some(comparison) = comparison(op) {
+            return self.compare(left, comparison, right);
+        }
+        let function = match op {
+            BinaryOperator::Plus => Function::Add,
+            BinaryOperator::Minus => Function::Subtract,
+            BinaryOperator::Multiply => Function::Multiply,
+            BinaryOperator::Divide => Function::Divide,
+            BinaryOperator::Modulo => Function::Modulo,
+            BinaryOperator::StringConcat => Function::Append,
+            BinaryOperator::PGExp => Function::Power,
+            BinaryOperator::PGStartsWith => Function::StartsWith,
+            BinaryOperator::PGLikeMatch | BinaryOperator::PGNotLikeMatch => Function::Like,
+            BinaryOperator::PGILikeMatch | BinaryOperator::PGNotILikeMatch => Function::ILike,
+            other => return Err(Error::unsupported(format_args!("operator {other}"))),
+        };
+        let negated = matches!(op, BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch);
+        Ok(not_if(negated, self.call(function, [left, right])?))
+    }
+
+    fn unary(&mut self, op: &UnaryOperator, operand: &ast::Expr) -> Result<Expr> {
+        match (op, unparenthesized(operand)) {
+            // The sign is part of the literal, so that -2147483648 is an integer.
+            (
+                UnaryOperator::Minus,
+                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
+            ) => Expr::number(&format!("-{digits}")),
+            (UnaryOperator::Minus, _) => self.call(Function::Negate, [operand]),
+            (UnaryOperator::Plus, _) => match self.expr(operand)? {
+                value if value.ty().is_number() => Ok(value),
+                value => Err(Error::new(Code::UNKNOWN_FUNCTION, format!("operator does not exist: + {}", value.ty()))),
+            },
+            (UnaryOperator::Not, _) => self.predicate(operand, "NOT").map(not),
+            (UnaryOperator::PGAbs, _) => self.call(Function::Abs, [operand]),
+            (other, _) => Err(Error::unsupported(format_args!("operator {other}"))),
+        }
+    }
+
+    fn has_truth(&mut self, condition: &ast::Expr, truth: bool) -> Result<Expr> {
+        Ok(test(Function::Same, vec![self.predicate(condition, "IS")?, truth.into()]))
+    }
+
+    fn between(&mut self, value: &ast::Expr, negated: bool, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
+        let value = self.operand(value)?;
+        let with_low = vec![self.copy_operand(&value)?, self.operand(low)?];
+        let with_high = vec![value, self.operand(high)?];
+        Ok(if negated {
+            Expr::any([self.apply(Function::Less, with_low)?, self.apply(Function::Greater, with_high)?])
+        } else {
+            Expr::all([self.apply(Function::GreaterOrEqual, with_low)?, self.apply(Function::LessOrEqual, with_high)?])
+        })
+    }
+
+    fn like(
+        &mut self,
+        function: Function,
+        text: &ast::Expr,
+        pattern: &ast::Expr,
+        escape: Option<&ast::ValueWithSpan>,
+    ) -> Result<Expr> {
+        if let ast::Expr::Function(call) = pattern
+            && matches!(call.name.to_string().as_str(), "any" | "all")
+        {
+            return Err(Error::unsupported("LIKE with ANY or ALL").with_hint("Write a LIKE for each pattern."));
+        }
+        let mut operands = vec![self.operand(text)?, self.operand(pattern)?];
+        operands.extend(escape.map(|escape| self.literal(escape)).transpose()?);
+        self.apply(function, operands)
+    }
+
+    fn case(
+        &mut self,
+        subject: Option<&ast::Expr>,
+        branches: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let subject = subject.map(|subject| self.expr(subject)).transpose()?;
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for branch in branches {
+            conditions.push(match &subject {
+                Some(subject) => {
+                    let operands = vec![self.copy_expr(subject)?.into(), self.operand(&branch.condition)?];
+                    self.apply(Function::Equal, operands)?
+                }
+                None => self.predicate(&branch.condition, "CASE/WHEN")?,
+            });
+            results.push(self.operand(&branch.result)?);
+        }
+        results.extend(otherwise.map(|otherwise| self.operand(otherwise)).transpose()?);
+        let mut results = self.unify(results, "CASE")?;
+        let ty = results[0].ty();
+        let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
+        let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);
+        Expr::call(Function::Case, pairs.chain(otherwise).collect())
+    }
+}

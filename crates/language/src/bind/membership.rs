@@ -1,0 +1,200 @@
+//! Comparisons of rows, and of a value with a list: `IN`, `ANY` and `ALL`.
+
+use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
+
+use super::expr::{comparison, not_if};
+use super::naming::unparenthesized;
+use super::operand::{Operand, Untyped, common_type};
+use super::types::declared;
+use super::{Binder, not, test};
+
+impl Binder<'_> {
+    /// The members of `(a, b)`. Anything else is a row of one.
+    pub(super) fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Operand>> {
+        match unparenthesized(expr) {
+            ast::Expr::Tuple(members) => members.iter().map(|member| self.operand(member)).collect(),
+            _ => Ok(vec![self.operand(expr)?]),
+        }
+    }
+
+    pub(super) fn typed_row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
+        self.row(expr)?.into_iter().map(|member| self.typed(member, Type::Text)).collect()
+    }
+
+    pub(super) fn compare(&mut self, left: &ast::Expr, comparison: Function, right: &ast::Expr) -> Result<Expr> {
+        let (left, right) = (self.row(left)?, self.row(right)?);
+        self.compare_rows(left, comparison, right)
+    }
+
+    pub(super) fn compare_rows(
+        &mut self,
+        left: Vec<Operand>,
+        comparison: Function,
+        right: Vec<Operand>,
+    ) -> Result<Expr> {
+        if left.len() != right.len() {
+            return Err(Error::new(Code::SYNTAX, "unequal number of entries in row expressions"));
+        }
+        let pairs = left.into_iter().zip(right).map(|(left, right)| self.apply(comparison.clone(), vec![left, right]));
+        let pairs = pairs.collect::<Result<Vec<_>>>()?;
+        let strictly = match comparison {
+            Function::Equal | Function::Same => return Ok(Expr::all(pairs)),
+            Function::NotEqual => return Ok(Expr::any(pairs)),
+            Function::Less | Function::LessOrEqual => Function::Less,
+            _ => Function::Greater,
+        };
+        // The first pair that is unequal or NULL decides.
+        let mut branches = Vec::new();
+        let (last, leading) = pairs.split_last().expect("a row has a member");
+        for pair in leading {
+            let args = self.copy_expr(pair)?.args().to_vec();
+            let equal = test(Function::Same, vec![test(Function::Equal, args.clone()), true.into()]);
+            branches.extend([not(equal), test(strictly.clone(), args)]);
+        }
+        if branches.is_empty() {
+            return Ok(last.clone());
+        }
+        branches.push(last.clone());
+        Ok(test(Function::Case, branches))
+    }
+
+    pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
+        let mut row = self.row(value)?;
+        if row.len() == 1 {
+            let members = list.iter().map(|member| self.operand(member)).collect::<Result<_>>()?;
+            return self.any_member(row.remove(0), Function::Equal, members);
+        }
+        let mut matches = Vec::new();
+        for member in list {
+            let copy = row.iter().map(|operand| self.copy_operand(operand)).collect::<Result<_>>()?;
+            let member = self.row(member)?;
+            matches.push(self.compare_rows(copy, Function::Equal, member)?);
+        }
+        Ok(Expr::any(matches))
+    }
+
+    /// `value op ANY (…)`. `ALL` holds unless the opposite comparison holds for any.
+    pub(super) fn quantified(
+        &mut self,
+        value: &ast::Expr,
+        op: &BinaryOperator,
+        set: &ast::Expr,
+        all: bool,
+    ) -> Result<Expr> {
+        let comparison = comparison(op).ok_or_else(|| Error::unsupported(format_args!("{op} with ANY or ALL")))?;
+        let comparison = if all { opposite(comparison) } else { comparison };
+        let any = match unparenthesized(set) {
+            ast::Expr::Subquery(query) => self.any_row(value, comparison, query)?,
+            array => {
+                let value = self.operand(value)?;
+                match self.array(array)? {
+                    Some(members) => self.any_member(value, comparison, members)?,
+                    None => Expr::null(Type::Bool),
+                }
+            }
+        };
+        Ok(not_if(all, any))
+    }
+
+    /// The members of `ARRAY[…]` or `'{…}'`, perhaps under a cast. None for a NULL array.
+    fn array(&mut self, array: &ast::Expr) -> Result<Option<Vec<Operand>>> {
+        match unparenthesized(array) {
+            ast::Expr::Array(array) => array.elem.iter().map(|member| self.operand(member).map(Some)).collect(),
+            ast::Expr::Cast {
+                expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(member, _)), ..
+            } if !matches!(unparenthesized(expr), ast::Expr::Cast { .. }) => {
+                let ty = declared(member)?;
+                let Some(members) = self.array(expr)? else { return Ok(None) };
+                members.into_iter().map(|member| self.cast(member, ty).map(|member| Some(member.into()))).collect()
+            }
+            other => match self.operand(other)? {
+                Operand::Untyped(Untyped { text: None, .. }) => Ok(None),
+                Operand::Untyped(Untyped { text: Some(text), position, .. }) => {
+                    let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\""));
+                    let members = array_members(&text).ok_or_else(|| malformed().at(position))?.into_iter();
+                    Ok(Some(members.map(|text| Operand::Untyped(Untyped { text, argument: None, position })).collect()))
+                }
+                Operand::Typed(_) => {
+                    Err(Error::new(Code::new(b"42809"), "op ANY/ALL (array) requires array on right side"))
+                }
+            },
+        }
+    }
+
+    fn any_member(&mut self, value: Operand, comparison: Function, members: Vec<Operand>) -> Result<Expr> {
+        let known = std::iter::once(&value).chain(&members).filter_map(Operand::ty);
+        // Where the types do not agree, the comparison with the odd one says so.
+        let common = common_type(known, "IN").ok();
+        let suggested = common.or(value.ty()).unwrap_or(Type::Text);
+        let mut value = self.typed(value, suggested)?;
+        let (mut constants, mut others) = (Vec::with_capacity(members.len()), Vec::new());
+        let listable = comparison == Function::Equal && common.is_some() && members.len() > 1 && !suggested.is_float();
+        for member in members {
+            let member = self.typed(member, suggested)?;
+            let fixed = listable && !member.contains(&|part| matches!(part, Expr::Column(_) | Expr::Parameter(..)));
+            match if fixed && !matches!(member, Expr::Literal(..)) { self.simplified(member)? } else { member } {
+                Expr::Literal(constant, ty) if listable && constant != Value::Null => {
+                    constants.push(listed(constant, ty, suggested)?);
+                }
+                other => others.push(other),
+            }
+        }
+        let mut matches = Vec::new();
+        for other in others {
+            matches.push(Expr::call(comparison.clone(), vec![self.copy_expr(&value)?, other])?);
+        }
+        if !constants.is_empty() {
+            let ty = if suggested.is_numeric() { value.ty().as_numeric() } else { suggested };
+            value = value.cast(ty)?;
+            matches.insert(0, test(Function::In(constants.into()), vec![value]));
+        }
+        Ok(Expr::any(matches))
+    }
+}
+
+/// A constant as a member of a list of `ty`. A number keeps its scale.
+fn listed(constant: Value, from: Type, ty: Type) -> Result<Value> {
+    if from == ty || (from.is_integer() && ty.is_integer()) || from.is_numeric() {
+        return Ok(constant);
+    }
+    constant.cast(from, if ty.is_numeric() { from.as_numeric() } else { ty })
+}
+
+fn opposite(comparison: Function) -> Function {
+    match comparison {
+        Function::Equal => Function::NotEqual,
+        Function::NotEqual => Function::Equal,
+        Function::Less => Function::GreaterOrEqual,
+        Function::LessOrEqual => Function::Greater,
+        Function::Greater => Function::LessOrEqual,
+        _ => Function::Less,
+    }
+}
+
+/// The members of an array of one dimension in PostgreSQL's text form.
+fn array_members(text: &str) -> Option<Vec<Option<String>>> {
+    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let mut members = Vec::new();
+    let mut chars = inside.chars().peekable();
+    while chars.peek().is_some() {
+        while chars.next_if(|c| c.is_whitespace()).is_some() {}
+        let quoted = chars.next_if_eq(&'"').is_some();
+        let mut member = String::new();
+        while let Some(c) = chars.next_if(|c| if quoted { *c != '"' } else { !matches!(c, ',' | '"' | '{' | '}') }) {
+            member.push(if c == '\\' { chars.next()? } else { c });
+        }
+        if quoted {
+            chars.next()?;
+            while chars.next_if(|c| c.is_whitespace()).is_some() {}
+            members.push(Some(member));
+        } else {
+            let member = Some(member.trim_end()).filter(|member| !member.is_empty())?;
+            members.push((!member.eq_ignore_ascii_case("null")).then(|| member.to_owned()));
+        }
+        if chars.next().is_some_and(|c| c != ',' || chars.peek().is_none()) {
+            return None;
+        }
+    }
+    Some(members)
+}

@@ -1,0 +1,158 @@
+//! Where a piece of syntax stands, how it parts into conjuncts, and what PostgreSQL calls a column made from it.
+
+use sqlparser::ast::{self, DataType, Expr, SetExpr, TrimWhereField};
+
+use super::types::declared;
+use crate::Name;
+use crate::syntax::start;
+
+/// The position of the first name or literal in an expression.
+pub(crate) fn position(mut expr: &Expr) -> Option<u32> {
+    loop {
+        expr = match expr {
+            Expr::Identifier(name) => return Some(start(name.span)),
+            Expr::CompoundIdentifier(path) => return Some(start(path.first()?.span)),
+            Expr::Value(value) | Expr::TypedString(ast::TypedString { value, .. }) => return Some(start(value.span)),
+            Expr::Function(function) => return Some(Name::of_relation(&function.name).position),
+            Expr::Case { case_token, .. } => return Some(start(case_token.0.span)),
+            Expr::Exists { subquery, .. } | Expr::Subquery(subquery) => return query_position(subquery),
+            Expr::Tuple(items) | Expr::Array(ast::Array { elem: items, .. }) => items.first()?,
+            Expr::IsFalse(first)
+            | Expr::IsNotFalse(first)
+            | Expr::IsTrue(first)
+            | Expr::IsNotTrue(first)
+            | Expr::IsNull(first)
+            | Expr::IsNotNull(first)
+            | Expr::IsUnknown(first)
+            | Expr::IsNotUnknown(first)
+            | Expr::IsDistinctFrom(first, _)
+            | Expr::IsNotDistinctFrom(first, _)
+            | Expr::Nested(first)
+            | Expr::InList { expr: first, .. }
+            | Expr::InSubquery { expr: first, .. }
+            | Expr::Between { expr: first, .. }
+            | Expr::BinaryOp { left: first, .. }
+            | Expr::Like { expr: first, .. }
+            | Expr::ILike { expr: first, .. }
+            | Expr::SimilarTo { expr: first, .. }
+            | Expr::AnyOp { left: first, .. }
+            | Expr::AllOp { left: first, .. }
+            | Expr::UnaryOp { expr: first, .. }
+            | Expr::Cast { expr: first, .. }
+            | Expr::AtTimeZone { timestamp: first, .. }
+            | Expr::Extract { expr: first, .. }
+            | Expr::Ceil { expr: first, .. }
+            | Expr::Floor { expr: first, .. }
+            | Expr::Position { expr: first, .. }
+            | Expr::Substring { expr: first, .. }
+            | Expr::Trim { expr: first, .. }
+            | Expr::Collate { expr: first, .. }
+            | Expr::Interval(ast::Interval { value: first, .. }) => first,
+            _ => return None,
+        }
+    }
+}
+
+pub(crate) fn query_position(query: &ast::Query) -> Option<u32> {
+    match first_body(query) {
+        SetExpr::Select(select) => Some(start(select.select_token.0.span)),
+        SetExpr::Values(values) => Some(start(values.rows.first()?.opening_token.0.span)),
+        _ => None,
+    }
+}
+
+/// The leftmost `SELECT` or `VALUES`, which names the columns.
+fn first_body(query: &ast::Query) -> &SetExpr {
+    let mut body = &*query.body;
+    loop {
+        body = match body {
+            SetExpr::Query(query) => &query.body,
+            SetExpr::SetOperation { left, .. } => left,
+            _ => return body,
+        }
+    }
+}
+
+pub(crate) fn unparenthesized(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+/// The operands of a run of `AND`s or of `OR`s, in the order written.
+pub(crate) fn run<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
+    let (mut operands, mut pending) = (Vec::new(), vec![expr]);
+    while let Some(expr) = pending.pop() {
+        match unparenthesized(expr) {
+            Expr::BinaryOp { left, op, right } if op == connective => pending.extend([&**right, &**left]),
+            _ => operands.push(expr),
+        }
+    }
+    operands
+}
+
+pub(super) fn column_name(expr: &Expr) -> String {
+    own_name(expr).unwrap_or_else(|| fallback_name(expr).to_owned())
+}
+
+/// A name that survives a cast, and the `ELSE` of a `CASE`.
+fn own_name(expr: &Expr) -> Option<String> {
+    let name = match expr {
+        Expr::Identifier(name) => &name.value,
+        Expr::CompoundIdentifier(path) => &path.last()?.value,
+        Expr::Function(function) => &function.name.0.last()?.as_ident()?.value,
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, .. }
+        | Expr::Collate { expr: inner, .. }
+        | Expr::Case { else_result: Some(inner), .. } => return own_name(inner),
+        Expr::Subquery(query) => match first_body(query) {
+            SetExpr::Select(select) => match select.projection.first()? {
+                ast::SelectItem::ExprWithAlias { alias, .. } => &alias.value,
+                ast::SelectItem::UnnamedExpr(inner) => return Some(column_name(inner)),
+                _ => return None,
+            },
+            _ => "column1",
+        },
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::Extract { .. } => "extract",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::Position { .. } => "position",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "btrim",
+        Expr::AtTimeZone { .. } => "timezone",
+        _ => return None,
+    };
+    Some(name.to_owned())
+}
+
+fn fallback_name(expr: &Expr) -> &'static str {
+    match unparenthesized(expr) {
+        Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => type_name(data_type),
+        Expr::Interval(_) => "interval",
+        Expr::Case { .. } => "case",
+        _ => "?column?",
+    }
+}
+
+/// The name in PostgreSQL's catalog.
+fn type_name(name: &DataType) -> &'static str {
+    use exact::Type;
+    match declared(name).map(|(ty, _)| ty) {
+        Ok(Type::Bool) => "bool",
+        Ok(Type::Int2) => "int2",
+        Ok(Type::Int4) => "int4",
+        Ok(Type::Int8) => "int8",
+        Ok(Type::Text) if *name != DataType::Text => "varchar",
+        Ok(Type::Timestamp) => "timestamp",
+        Ok(Type::Timestamptz) => "timestamptz",
+        Ok(Type::Float4) => "float4",
+        Ok(Type::Float8) => "float8",
+        Ok(other) => other.name(),
+        Err(_) => "?column?",
+    }
+}

@@ -1,0 +1,144 @@
+//! Literals, and those that have no type until their place gives them one.
+
+use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use sqlparser::ast;
+
+use super::scope::Clause;
+use super::{Argument, Binder};
+use crate::syntax::start;
+
+#[derive(Clone)]
+pub(super) enum Operand {
+    Typed(Expr),
+    Untyped(Untyped),
+}
+
+/// A quoted literal, NULL, or a placeholder without a type.
+#[derive(Clone)]
+pub(super) struct Untyped {
+    pub text: Option<String>,
+    /// Which argument it is, if any.
+    pub argument: Option<usize>,
+    pub position: u32,
+}
+
+impl Operand {
+    pub fn ty(&self) -> Option<Type> {
+        match self {
+            Operand::Typed(expr) => Some(expr.ty()),
+            Operand::Untyped(_) => None,
+        }
+    }
+}
+
+impl From<Expr> for Operand {
+    fn from(expr: Expr) -> Operand {
+        Operand::Typed(expr)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn literal(&mut self, literal: &ast::ValueWithSpan) -> Result<Operand> {
+        let position = start(literal.span);
+        let text = match &literal.value {
+            ast::Value::Number(digits, _) => return Expr::number(digits).map(Operand::Typed),
+            ast::Value::Boolean(value) => return Ok(Expr::from(*value).into()),
+            ast::Value::Placeholder(name) => return self.placeholder(name, position),
+            ast::Value::Null => None,
+            ast::Value::SingleQuotedString(text)
+            | ast::Value::EscapedStringLiteral(text)
+            | ast::Value::UnicodeStringLiteral(text)
+            | ast::Value::NationalStringLiteral(text)
+            | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => Some(text.clone()),
+            other => return Err(Error::unsupported(format_args!("the literal {other}"))),
+        };
+        Ok(Operand::Untyped(Untyped { text, argument: None, position }))
+    }
+
+    fn placeholder(&mut self, name: &str, position: u32) -> Result<Operand> {
+        let unknown = || Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"));
+        let bare = name.strip_prefix('$').ok_or_else(unknown)?;
+        let Ok(number) = bare.parse::<usize>() else {
+            let Some(parameters) = &self.parameters else {
+                return Err(match self.frame().clause {
+                    Clause::Scenario => {
+                        Error::new(Code::UNDECLARED, format!("a scenario's statement cannot read {name}"))
+                            .with_hint("No line of ALLOW admits it. Write the value itself.")
+                    }
+                    _ => unknown().with_hint("A named parameter can stand only in the query of a capture."),
+                });
+            };
+            let at = parameters.iter().position(|parameter| parameter.name.eq_ignore_ascii_case(bare));
+            let hint = || format!("Declare it: ALLOW (SET {name} <type> DEFAULT <value>).");
+            let at = at.ok_or_else(|| unknown().with_hint(hint()))?;
+            return Ok(Expr::Parameter(at, parameters[at].ty).into());
+        };
+        let argument = number.checked_sub(1);
+        Ok(match argument.and_then(|at| self.arguments.get(at)).ok_or_else(unknown)? {
+            Argument::Typed(Value::Numeric(number), _) => {
+                let text = Value::Numeric(number.clone()).to_text(Type::Numeric).expect("it is not NULL");
+                Expr::quoted(&text, Type::Numeric)?.into()
+            }
+            Argument::Typed(value, ty) => Expr::Literal(value.clone(), *ty).into(),
+            Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
+            Argument::Untyped(text) => Operand::Untyped(Untyped { text: text.clone(), argument, position }),
+            Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position }),
+        })
+    }
+
+    /// Reads an untyped operand as `ty`, and leaves any other as it is. A number keeps the digits that it is written
+    /// with: `1.00 = '1.004'` is false.
+    pub(super) fn typed(&mut self, operand: Operand, ty: Type) -> Result<Expr> {
+        let untyped = match operand {
+            Operand::Typed(expr) => return Ok(expr),
+            Operand::Untyped(untyped) => untyped,
+        };
+        let read_as = if ty.is_numeric() { Type::Numeric } else { ty };
+        if let Some(argument) = untyped.argument {
+            self.inferred[argument].get_or_insert(read_as);
+        }
+        match &untyped.text {
+            Some(text) => Expr::quoted(text, read_as).map_err(|error| error.at(untyped.position)),
+            None => Ok(Expr::null(ty)),
+        }
+    }
+
+    /// A call whose untyped arguments take the types that the others suggest.
+    pub(super) fn apply(&mut self, function: Function, operands: Vec<Operand>) -> Result<Expr> {
+        let types: Vec<_> = operands.iter().map(Operand::ty).collect();
+        let mut args = Vec::with_capacity(operands.len());
+        for (index, operand) in operands.into_iter().enumerate() {
+            args.push(match operand {
+                Operand::Typed(expr) => expr,
+                untyped => self.typed(untyped, function.untyped_argument(index, &types))?,
+            });
+        }
+        Expr::call(function, args)
+    }
+
+    pub(super) fn copy_operand(&mut self, operand: &Operand) -> Result<Operand> {
+        match operand {
+            Operand::Typed(expr) => self.copy_expr(expr).map(Operand::Typed),
+            untyped => Ok(untyped.clone()),
+        }
+    }
+
+    /// The operands as values of the one type that `construct`, such as `VALUES`, gives them.
+    pub(super) fn unify(&mut self, operands: Vec<Operand>, construct: &str) -> Result<Vec<Expr>> {
+        let suggested = common_type(operands.iter().filter_map(Operand::ty), construct)?;
+        let values = operands.into_iter().map(|operand| self.typed(operand, suggested)).collect::<Result<Vec<_>>>()?;
+        let ty = common_type(values.iter().map(Expr::ty), construct)?;
+        values.into_iter().map(|value| value.cast(ty)).collect()
+    }
+}
+
+/// Text, if there are no types to go by.
+pub(super) fn common_type(mut types: impl Iterator<Item = Type>, construct: &str) -> Result<Type> {
+    let first = types.next().unwrap_or(Type::Text);
+    types.try_fold(first, |so_far, ty| {
+        so_far.common(ty).ok_or_else(|| {
+            let message = format!("{construct} types {} and {} cannot be matched", so_far.name(), ty.name());
+            Error::new(Code::TYPE_MISMATCH, message)
+        })
+    })
+}

@@ -1,0 +1,149 @@
+//! `ORDER BY`, `LIMIT` and `OFFSET`.
+
+use algebra::{Plan, SortKey};
+use exact::{Code, Column, Error, Expr, Result, Type};
+use sqlparser::ast::{self, LimitClause, OrderByKind};
+
+use super::expr::blame;
+use super::query::Rows;
+use super::scope::{Clause, Scope};
+use super::select::Target;
+use super::{Binder, bigint, canonical};
+use crate::limits::{MAX_COLUMNS, too_complex};
+
+/// What follows a query's body.
+#[derive(Default)]
+pub(super) struct Tail<'q> {
+    pub order: &'q [ast::OrderByExpr],
+    offset: Option<&'q ast::Expr>,
+    /// `FETCH FIRST ROW ONLY` has no expression.
+    count: Option<Option<&'q ast::Expr>>,
+    /// Whether the rows are to be ordered even if no order is written.
+    sorted: bool,
+}
+
+impl<'q> Tail<'q> {
+    pub fn of(query: &'q ast::Query, repeatable: bool) -> Result<Tail<'q>> {
+        let order = match query.order_by.as_ref().map(|order| &order.kind) {
+            Some(OrderByKind::Expressions(keys)) if keys.len() > MAX_COLUMNS => {
+                return Err(too_complex("sort keys", MAX_COLUMNS));
+            }
+            Some(OrderByKind::Expressions(keys)) => keys.as_slice(),
+            Some(OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
+            None => &[],
+        };
+        let (mut count, offset) = match &query.limit_clause {
+            Some(LimitClause::LimitOffset { limit, offset, .. }) => {
+                (limit.as_ref().map(Some), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(LimitClause::OffsetCommaLimit { .. }) => return Err(Error::unsupported("LIMIT #,#")),
+            None => (None, None),
+        };
+        if let Some(fetch) = &query.fetch {
+            if fetch.with_ties || fetch.percent {
+                return Err(Error::unsupported("FETCH with TIES or PERCENT"));
+            } else if count.replace(fetch.quantity.as_ref()).is_some() {
+                return Err(Error::new(Code::SYNTAX, "multiple LIMIT clauses not allowed"));
+            }
+        }
+        let sorted = !order.is_empty() || (repeatable && (count.is_some() || offset.is_some()));
+        Ok(Tail { order, offset, count, sorted })
+    }
+}
+
+impl Binder<'_> {
+    /// Applies the tail to `VALUES`, a set operation or a query in parentheses.
+    pub(super) fn order_result(&mut self, rows: Rows, tail: &Tail) -> Result<Rows> {
+        if tail.order.is_empty() && tail.count.is_none() && tail.offset.is_none() {
+            return Ok(rows);
+        }
+        let columns = rows.columns();
+        let shown = columns.len();
+        let mut targets: Vec<_> =
+            columns.iter().map(|(name, value)| Target::new(name.clone(), value.clone())).collect();
+        let keys = self.within(Scope::of(None, columns), Clause::Plain("ORDER BY"), |binder| {
+            binder.sort_targets(tail.order, &mut targets)
+        })?;
+        let mut plan = rows.plan;
+        let names: Vec<_> = targets[..shown].iter().map(|target| target.name.clone()).collect();
+        let columns = self.materialize(&mut plan, targets.into_iter().map(|target| target.value).collect());
+        Ok(Rows::named(self.finish(plan, &columns, shown, &keys, tail)?, names))
+    }
+
+    /// The target that each item of `ORDER BY` names. One that is not in the select list is added after it.
+    pub(super) fn sort_targets(&mut self, order: &[ast::OrderByExpr], targets: &mut Vec<Target>) -> Result<Vec<usize>> {
+        let shown = targets.len();
+        let mut places = Vec::new();
+        for item in order {
+            places.push(match Target::find(&targets[..shown], &item.expr, "ORDER BY")? {
+                Some(place) => place,
+                None => {
+                    let value = self.expr(&item.expr)?;
+                    targets.iter().position(|target| target.value == value).unwrap_or_else(|| {
+                        targets.push(Target::new(String::new(), value));
+                        targets.len() - 1
+                    })
+                }
+            });
+        }
+        Ok(places)
+    }
+
+    /// Sorts by the columns at `places` and then by the others that are `shown`, limits, and keeps only those.
+    pub(super) fn finish(
+        &mut self,
+        mut plan: Plan,
+        columns: &[Column],
+        shown: usize,
+        places: &[usize],
+        tail: &Tail,
+    ) -> Result<Plan> {
+        if tail.sorted && !columns.is_empty() {
+            let written = places.iter().zip(tail.order).map(|(place, item)| {
+                let descending = item.options.asc == Some(false);
+                (*place, descending, item.options.nulls_first.unwrap_or(descending))
+            });
+            let (mut keys, mut used) = (Vec::new(), vec![false; columns.len()]);
+            for (place, descending, nulls_first) in written.chain((0..shown).map(|place| (place, false, false))) {
+                if !std::mem::replace(&mut used[place], true) {
+                    let column = match canonical(columns[place].into()) {
+                        Expr::Column(column) => column,
+                        other => self.compute(&mut plan, other),
+                    };
+                    keys.push(SortKey { column, descending, nulls_first });
+                }
+            }
+            plan = Plan::Sort { input: Box::new(plan), keys };
+        }
+        if tail.count.is_some() || tail.offset.is_some() {
+            let offset = self.row_count(tail.offset, "OFFSET")?;
+            let count = match tail.count {
+                Some(None) => bigint(1),
+                count => self.row_count(count.flatten(), "LIMIT")?,
+            };
+            plan = Plan::Limit { input: Box::new(plan), offset, count };
+        }
+        Ok(plan.keep(columns[..shown].to_vec()))
+    }
+
+    fn row_count(&mut self, written: Option<&ast::Expr>, clause: &'static str) -> Result<Expr> {
+        let Some(written) = written else { return Ok(Expr::null(Type::Int8)) };
+        let operand = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.operand(written))?;
+        let count = self.typed(operand, Type::Int8)?;
+        let error = if !count.columns().is_empty() {
+            Error::unsupported(format_args!("a column in {clause}"))
+        } else if !count.ty().is_number() {
+            let message = format!("argument of {clause} must be type bigint, not type {}", count.ty().name());
+            Error::new(Code::TYPE_MISMATCH, message)
+        } else {
+            match self.simplified(count.cast(Type::Int8)?)? {
+                Expr::Literal(exact::Value::Int(..0), _) => {
+                    let code = if clause == "LIMIT" { b"2201W" } else { b"2201X" };
+                    Error::new(Code::new(code), format!("{clause} must not be negative"))
+                }
+                count => return Ok(count),
+            }
+        };
+        Err(blame(written)(error))
+    }
+}

@@ -1,0 +1,213 @@
+//! What names mean at one place in a statement.
+
+use exact::{Aggregate, Code, Column, Error, Expr, Result};
+use sqlparser::ast;
+
+use super::Binder;
+use crate::syntax::{is_reserved, start};
+use crate::{Name, Table};
+
+/// Named values, in the order that `*` lists them. Only a column of `USING` is more than a plain column.
+pub(super) type Columns = Vec<(String, Expr)>;
+
+/// The names that a `FROM`, or a part of one, brings.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    /// What a qualified name can refer to.
+    pub relations: Vec<(Name, Columns)>,
+    /// What a bare name can refer to.
+    pub columns: Columns,
+}
+
+/// One level of a statement, such as a `SELECT`, while its expressions are bound.
+pub(super) struct Frame {
+    pub scope: Scope,
+    pub clause: Clause,
+    /// Those found so far.
+    pub aggregates: Vec<(Column, Aggregate)>,
+}
+
+/// The kind of place that an expression stands in, which decides what it may hold.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Clause {
+    /// The select list, `HAVING` and `ORDER BY`: the only places for aggregates.
+    Result,
+    /// Any other part of a query, by its name in messages.
+    Row(&'static str),
+    /// No place at all. The frame holds the items to the left in a `FROM`, which only `LATERAL` sees.
+    Lateral,
+    /// The condition of `WHY NOT` or `SHOW POLYNOMIAL`.
+    Question,
+    Scenario,
+    /// A default, a domain, a scope or a row to store, by its name in messages.
+    Plain(&'static str),
+}
+
+impl Scope {
+    pub fn of(name: Option<Name>, columns: Columns) -> Scope {
+        Scope { relations: name.map(|name| (name, columns.clone())).into_iter().collect(), columns }
+    }
+
+    /// A single row of a table, as [`Table::column`] numbers it.
+    pub fn of_table(name: &str, table: &Table) -> Scope {
+        let columns =
+            table.columns.iter().enumerate().map(|(at, column)| (column.name.clone(), table.column(at).into()));
+        Scope::of(Some(Name { text: name.to_owned(), position: 1 }), columns.collect())
+    }
+
+    pub fn append(&mut self, other: Scope) -> Result<()> {
+        if let Some((name, _)) = other.relations.iter().find(|(name, _)| self.relation(&name.text).is_some()) {
+            let message = format!("table name \"{}\" specified more than once", name.text);
+            return Err(Error::new(Code::new(b"42712"), message).with_hint("Give it an alias.").at(name.position));
+        }
+        self.relations.extend(other.relations);
+        self.columns.extend(other.columns);
+        Ok(())
+    }
+
+    pub fn relation(&self, name: &str) -> Option<&Columns> {
+        self.relations.iter().find(|(known, _)| known.text == name).map(|(_, columns)| columns)
+    }
+
+    /// A column's qualified name, if it is one of these.
+    pub fn name_of(&self, column: Column) -> Option<String> {
+        let is_it = |(_, value): &&(String, Expr)| *value == Expr::Column(column);
+        let qualified = self.relations.iter().find_map(|(relation, columns)| {
+            columns.iter().find(is_it).map(|(name, _)| format!("{}.{name}", relation.text))
+        });
+        qualified.or_else(|| self.columns.iter().find(is_it).map(|(name, _)| name.clone()))
+    }
+}
+
+/// The one column of this name, if there is any.
+pub(super) fn find<'c>(columns: &'c Columns, name: &str) -> Result<Option<&'c Expr>> {
+    let mut found = columns.iter().filter(|(known, _)| known == name).map(|(_, value)| value);
+    match (found.next(), found.next()) {
+        (first, None) => Ok(first),
+        _ => Err(Error::new(Code::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn frame(&mut self) -> &mut Frame {
+        self.frames.last_mut().expect("every expression is bound in a frame")
+    }
+
+    pub(super) fn enter(&mut self, scope: Scope, clause: Clause) {
+        self.frames.push(Frame { scope, clause, aggregates: Vec::new() });
+    }
+
+    pub(super) fn leave(&mut self) -> Frame {
+        self.frames.pop().expect("a frame was entered")
+    }
+
+    pub(super) fn within<T>(
+        &mut self,
+        scope: Scope,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.enter(scope, clause);
+        let bound = bind(self)?;
+        self.leave();
+        Ok(bound)
+    }
+
+    /// Binds a part of the current frame that is another kind of place.
+    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let before = std::mem::replace(&mut self.frame().clause, clause);
+        let bound = bind(self)?;
+        self.frame().clause = before;
+        Ok(bound)
+    }
+
+    /// Binds something in a `FROM` that cannot see the items to its left.
+    pub(super) fn without_lateral<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let seen = self.frames.iter().rposition(|frame| frame.clause != Clause::Lateral).map_or(0, |at| at + 1);
+        let hidden = self.frames.split_off(seen);
+        let bound = bind(self)?;
+        self.frames.extend(hidden);
+        Ok(bound)
+    }
+
+    /// The columns of the nearest relation of this name. A schema before it adds nothing.
+    pub(super) fn qualified(&self, name: &ast::Ident) -> Result<&Columns> {
+        self.frames.iter().rev().find_map(|frame| frame.scope.relation(&name.value)).ok_or_else(|| {
+            let message = format!("missing FROM-clause entry for table \"{}\"", name.value);
+            Error::new(Code::UNKNOWN_RELATION, message).at(start(name.span))
+        })
+    }
+
+    /// The value that `name`, `relation.name` or `schema.relation.name` refers to.
+    pub(super) fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
+        let position = start(path[0].span);
+        let found = match path {
+            [.., relation, name] => find(self.qualified(relation)?, &name.value),
+            _ => {
+                let mut levels = self.frames.iter().rev();
+                levels.find_map(|frame| find(&frame.scope.columns, &path[0].value).transpose()).transpose()
+            }
+        };
+        let Some(value) = found.map_err(|error| error.at(position))?.cloned() else {
+            return Err(self.unknown_column(path).at(position));
+        };
+        self.mention(&value, position);
+        Ok(value)
+    }
+
+    pub(super) fn mention(&mut self, value: &Expr, position: u32) {
+        value.walk(&mut |part| {
+            if let Expr::Column(column) = part {
+                self.mentions.push((*column, position));
+            }
+        });
+    }
+
+    fn unknown_column(&self, path: &[ast::Ident]) -> Error {
+        let last = &path[path.len() - 1];
+        let message = match path {
+            [.., relation, _] => format!("column {}.{} does not exist", relation.value, last.value),
+            _ if last.quote_style.is_none() && is_reserved(&last.value) => {
+                return match Self::is_session_word(&last.value) {
+                    true => Error::new(Code::UNKNOWN_FUNCTION, format!("function {} does not exist", last.value)),
+                    false => Error::new(Code::SYNTAX, format!("syntax error at or near \"{}\"", last.value)),
+                };
+            }
+            _ => format!("column \"{}\" does not exist", last.value),
+        };
+        let relations = self.frames.iter().rev().flat_map(|frame| &frame.scope.relations);
+        let candidates =
+            relations.flat_map(|(relation, columns)| columns.iter().map(move |(name, _)| (relation, name)));
+        let nearest = candidates
+            .map(|(relation, name)| (edit_distance(name, &last.value), relation, name))
+            .filter(|(distance, ..)| *distance <= MAX_MISSPELLING.min(last.value.len() / 2))
+            .min_by_key(|(distance, ..)| *distance);
+        let hint = nearest.map(|(_, relation, name)| {
+            format!("Perhaps you meant to reference the column \"{}.{name}\".", relation.text)
+        });
+        Error { hint, ..Error::new(Code::UNKNOWN_COLUMN, message) }
+    }
+
+    /// Whether a reserved word is a function about the session that is written without parentheses.
+    fn is_session_word(word: &str) -> bool {
+        word.starts_with("current_") || word.ends_with("user")
+    }
+}
+
+/// The most edits by which a name that is suggested differs from the one written.
+const MAX_MISSPELLING: usize = 3;
+
+/// Levenshtein's, over as much of each name as PostgreSQL keeps.
+fn edit_distance(a: &str, b: &str) -> usize {
+    const NAME_BYTES: usize = 63;
+    let b = &b.as_bytes()[..b.len().min(NAME_BYTES)];
+    let mut row: Vec<usize> = (0..=b.len()).collect();
+    for (i, from) in a.bytes().take(NAME_BYTES).enumerate() {
+        let mut diagonal = std::mem::replace(&mut row[0], i + 1);
+        for (j, to) in b.iter().enumerate() {
+            let best = (diagonal + usize::from(from != *to)).min(row[j] + 1).min(row[j + 1] + 1);
+            diagonal = std::mem::replace(&mut row[j + 1], best);
+        }
+    }
+    row[b.len()]
+}

@@ -1,0 +1,117 @@
+//! `UNION`, `INTERSECT` and `EXCEPT`. The last two count how often each row is on either side.
+
+use algebra::{JoinKind, Plan};
+use exact::{Aggregate, Code, Column, Error, Expr, Fold, Function, Result, Type};
+use sqlparser::ast::{SetOperator, SetQuantifier};
+
+use super::operand::Operand;
+use super::query::Rows;
+use super::{Binder, bigint, test};
+
+/// The base in which [`Binder::repeat`] numbers the copies of a row.
+const RADIX: i64 = 16;
+/// More rows than any result can have.
+const MAX_COPIES: i64 = 1 << 40;
+
+impl Binder<'_> {
+    pub(super) fn set_operation(
+        &mut self,
+        left: Rows,
+        op: SetOperator,
+        kind: SetQuantifier,
+        right: Rows,
+    ) -> Result<Rows> {
+        let all = match kind {
+            SetQuantifier::All => true,
+            SetQuantifier::None | SetQuantifier::Distinct => false,
+            other => return Err(Error::unsupported(format_args!("{op} {other}"))),
+        };
+        let names: Vec<_> = left.outputs.iter().map(|output| output.name.clone()).collect();
+        let [mut left, mut right] = self.align([left, right], &op.to_string())?;
+        if op == SetOperator::Union {
+            let union = self.union(vec![left, right]);
+            return Ok(Rows::named(if all { union } else { self.distinct(union) }, names));
+        }
+
+        self.compute(&mut left, true.into());
+        self.compute(&mut right, false.into());
+        let both = self.union(vec![left, right]);
+        let mut columns = both.columns();
+        let is_left = Expr::from(columns.pop().expect("it was just added"));
+        let counts = [self.fresh.column(Type::Int8), self.fresh.column(Type::Int8)];
+        let count = |side: Expr| Aggregate {
+            argument: test(Function::Case, vec![side, true.into(), Expr::null(Type::Bool)]),
+            fold: Fold::Count,
+            ..Aggregate::count_rows()
+        };
+        let aggregates = vec![(counts[0], count(is_left.clone())), (counts[1], count(super::not(is_left)))];
+        let (groups, columns) = self.group_by_value(both, &columns, aggregates);
+        let [in_left, in_right] = counts.map(Expr::from);
+        let present = |count: &Expr| test(Function::Greater, vec![count.clone(), bigint(0)]);
+        let plan = match (op, all) {
+            (SetOperator::Intersect, false) => groups.filter(vec![present(&in_left), present(&in_right)]),
+            (_, false) => groups.filter(vec![present(&in_left), super::not(present(&in_right))]),
+            (_, true) => {
+                let copies = if op == SetOperator::Intersect { Function::Least } else { Function::Subtract };
+                self.repeat(groups, Expr::call(copies, vec![in_left, in_right])?, MAX_COPIES)?
+            }
+        };
+        Ok(Rows::named(plan.keep(columns), names))
+    }
+
+    /// Both sides, with the same types.
+    fn align(&mut self, sides: [Rows; 2], construct: &str) -> Result<[Plan; 2]> {
+        let [Rows { plan: left, outputs: of_left }, Rows { plan: right, outputs: of_right }] = sides;
+        if of_left.len() != of_right.len() {
+            return Err(Error::new(
+                Code::SYNTAX,
+                format!("each {construct} query must have the same number of columns"),
+            ));
+        }
+        let mut sides = [(left, Vec::new()), (right, Vec::new())];
+        for outputs in of_left.into_iter().zip(of_right) {
+            let operands = <[_; 2]>::from(outputs)
+                .map(|output| output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped));
+            for ((plan, columns), value) in sides.iter_mut().zip(self.unify(operands.into(), construct)?) {
+                columns.push(if let Expr::Column(column) = value { column } else { self.compute(plan, value) });
+            }
+        }
+        Ok(sides.map(|(plan, columns)| plan.keep(columns)))
+    }
+
+    /// `UNION ALL` of plans with the same types.
+    pub(super) fn union(&mut self, sides: Vec<Plan>) -> Plan {
+        let columns = sides[0].columns().iter().map(|column| self.fresh.column(column.ty)).collect();
+        let flat = sides.into_iter().flat_map(|side| match side {
+            Plan::Union { inputs, .. } => inputs,
+            other => vec![other],
+        });
+        Plan::Union { inputs: flat.collect(), columns }
+    }
+
+    fn distinct(&mut self, plan: Plan) -> Plan {
+        let columns = plan.columns();
+        let (groups, columns) = self.group_by_value(plan, &columns, Vec::new());
+        groups.keep(columns)
+    }
+
+    /// Each row as many times as `copies` says, which is `at_most` or fewer.
+    ///
+    /// The algebra has no series, so the copies are numbered digit by digit: each join adds the digits that keep the
+    /// number below `copies`. Zero always matches; the joins are outer ones only so that they stay in this order.
+    pub(super) fn repeat(&mut self, mut plan: Plan, copies: Expr, at_most: i64) -> Result<Plan> {
+        let copies: Column = self.compute(&mut plan, copies);
+        plan = plan.filter(vec![test(Function::Greater, vec![copies.into(), bigint(0)])]);
+        let weights = std::iter::successors(Some(1), |weight: &i64| weight.checked_mul(RADIX));
+        let weights: Vec<_> = weights.take_while(|weight| *weight < at_most.min(MAX_COPIES)).collect();
+        let mut remaining = copies;
+        for weight in weights.into_iter().rev() {
+            let digit = self.fresh.column(Type::Int8);
+            let digits =
+                Plan::Values { columns: vec![digit], rows: (0..RADIX).map(|n| vec![bigint(n * weight)]).collect() };
+            plan = plan.join(JoinKind::Left, digits, vec![test(Function::Less, vec![digit.into(), remaining.into()])]);
+            remaining = self.compute(&mut plan, Expr::call(Function::Subtract, vec![remaining.into(), digit.into()])?);
+        }
+        Ok(plan)
+    }
+}

@@ -1,0 +1,111 @@
+//! The names of types, and casts to them.
+
+use exact::{Code, Error, Expr, Function, Result, Type};
+use sqlparser::ast::{self, DataType, ExactNumberInfo, TimezoneInfo};
+
+use super::Binder;
+use super::operand::{Operand, Untyped};
+use crate::TableColumn;
+
+/// The digits after the point that a timestamp always has.
+const TIMESTAMP_PLACES: u64 = 6;
+/// The bits of a `real`'s mantissa: `float(p)` is a `real` up to here.
+const REAL_BITS: u64 = 24;
+
+/// A type, and the `n` of `varchar(n)`.
+pub(super) fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
+    let ty = match name {
+        DataType::Bool | DataType::Boolean => Type::Bool,
+        DataType::SmallInt(None) | DataType::Int2(None) => Type::Int2,
+        DataType::Int(None) | DataType::Integer(None) | DataType::Int4(None) => Type::Int4,
+        DataType::BigInt(None) | DataType::Int8(None) => Type::Int8,
+        DataType::Numeric(digits) | DataType::Decimal(digits) | DataType::Dec(digits) => match *digits {
+            ExactNumberInfo::None => Type::Numeric,
+            ExactNumberInfo::Precision(precision) => Type::declared_numeric(precision as i64, 0)?,
+            ExactNumberInfo::PrecisionAndScale(precision, scale) => Type::declared_numeric(precision as i64, scale)?,
+        },
+        DataType::Text => Type::Text,
+        DataType::Varchar(length) | DataType::CharacterVarying(length) | DataType::CharVarying(length) => {
+            return Ok((Type::Text, length.as_ref().map(max_chars).transpose()?));
+        }
+        DataType::Date => Type::Date,
+        DataType::Timestamp(None | Some(TIMESTAMP_PLACES), zone) => match zone {
+            TimezoneInfo::None | TimezoneInfo::WithoutTimeZone => Type::Timestamp,
+            TimezoneInfo::WithTimeZone | TimezoneInfo::Tz => Type::Timestamptz,
+        },
+        DataType::Interval { fields: None, precision: None } => Type::Interval,
+        DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(..=REAL_BITS)) => Type::Float4,
+        DataType::DoublePrecision | DataType::Float8 | DataType::Float(_) => Type::Float8,
+        DataType::Char(_) | DataType::Character(_) => {
+            return Err(Error::unsupported("type character").with_hint("Use text or varchar, which pad nothing."));
+        }
+        other => {
+            let known = !matches!(other, DataType::Custom(..));
+            let name = other.to_string().to_lowercase();
+            let error = match known {
+                true => Error::unsupported(format_args!("type {name}")),
+                false => Error::new(Code::UNKNOWN_OBJECT, format!("type \"{name}\" does not exist")),
+            };
+            return Err(error.with_hint(
+                "The types are smallint, integer, bigint, numeric, text, varchar, boolean, date and timestamp.",
+            ));
+        }
+    };
+    Ok((ty, None))
+}
+
+fn max_chars(length: &ast::CharacterLength) -> Result<u32> {
+    /// As in PostgreSQL.
+    const MAX_VARCHAR_CHARS: u64 = 10 << 20;
+    match *length {
+        ast::CharacterLength::IntegerLength { length: length @ 1..=MAX_VARCHAR_CHARS, .. } => Ok(length as u32),
+        _ => Err(Error::new(
+            Code::BAD_ARGUMENT,
+            format!("length for type varchar must be from 1 to {MAX_VARCHAR_CHARS}"),
+        )),
+    }
+}
+
+pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> {
+    let (ty, max_chars) = declared(ty)?;
+    Ok(TableColumn { max_chars, ..TableColumn::new(name, ty) })
+}
+
+impl Binder<'_> {
+    pub(super) fn cast(&mut self, operand: Operand, (ty, max_chars): (Type, Option<u32>)) -> Result<Expr> {
+        let value = self.typed(operand, ty)?;
+        // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
+        let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
+        let value = value.cast(ty)?;
+        match max_chars {
+            Some(chars) => Expr::call(Function::Varchar { chars, cut: true }, vec![value]),
+            None => Ok(value),
+        }
+    }
+
+    /// The operand as a value of the column's type, with the checks of an assignment but for `NOT NULL`.
+    pub(super) fn assign(&mut self, operand: Operand, column: &TableColumn) -> Result<Expr> {
+        let mut value = self.typed(operand, column.ty)?.assign(column.ty, &column.name)?;
+        if let Some(chars) = column.max_chars {
+            value = Expr::call(Function::Varchar { chars, cut: false }, vec![value])?;
+        }
+        Ok(value)
+    }
+
+    /// `INTERVAL '1 day'`, or `INTERVAL '3' MONTH`.
+    pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
+        let Operand::Untyped(mut literal) = self.operand(&interval.value)? else {
+            return Err(Error::new(Code::SYNTAX, "INTERVAL takes a quoted literal")
+                .with_hint("To compute one, multiply: n * INTERVAL '1 day'."));
+        };
+        if let (Some(unit), Untyped { text: Some(text), .. }) = (&interval.leading_field, &mut literal) {
+            // With anything but a whole number, the unit would also cut off the smaller fields.
+            if interval.last_field.is_some() || text.trim().parse::<i64>().is_err() {
+                let hint = "Put the units inside the quotes, as in INTERVAL '1 day 2 hours'.";
+                return Err(Error::unsupported("this form of INTERVAL").with_hint(hint));
+            }
+            *text = format!("{text} {}", unit.to_string().to_lowercase());
+        }
+        self.typed(Operand::Untyped(literal), Type::Interval)
+    }
+}
