@@ -42,3 +42,9 @@ pub struct Batch {
     pub rows: usize,
     pub columns: Vec<exact::Vector>,
 }
+
+impl Batch {
+    pub fn size_bytes(&self) -> usize {
+        self.columns.iter().map(exact::Vector::size_bytes).sum()
+    }
+}

@@ -1,0 +1,74 @@
+//! Rows in memory, counted against a node's limit for them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use exact::{Code, Error, Result};
+
+use crate::Batch;
+
+pub(crate) struct Budget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl Budget {
+    pub fn new(limit_bytes: usize) -> Arc<Budget> {
+        Arc::new(Budget { limit_bytes, used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn hold(self: &Arc<Budget>) -> Held {
+        Held { batches: vec![], bytes: 0, budget: Some(self.clone()) }
+    }
+}
+
+pub(crate) struct Held {
+    pub batches: Vec<Batch>,
+    bytes: usize,
+    /// Absent for rows that something else bounds, such as the size of a statement.
+    budget: Option<Arc<Budget>>,
+}
+
+impl Held {
+    pub fn uncounted(batches: Vec<Batch>) -> Held {
+        Held { batches, bytes: 0, budget: None }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.rows as u64).sum()
+    }
+
+    /// Fails rather than waits: statements that each hold a part and wait for more would wait for ever.
+    pub fn push(&mut self, batch: Batch) -> Result<()> {
+        if let Some(budget) = &self.budget {
+            let bytes = batch.size_bytes();
+            self.bytes += bytes;
+            if budget.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > budget.limit_bytes {
+                let message = format!("out of memory: intermediate results pass {} MiB", budget.limit_bytes >> 20);
+                return Err(Error::new(Code::OUT_OF_MEMORY, message).with_hint(
+                    "Try again when less is running, or join and group large tables on their distribution key.",
+                ));
+            }
+        }
+        self.batches.extend((batch.rows > 0).then_some(batch));
+        Ok(())
+    }
+
+    /// Takes over the rows of another that counts against the same budget.
+    pub fn append(&mut self, mut other: Held) {
+        self.batches.append(&mut other.batches);
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if let Some(budget) = &self.budget {
+            budget.used_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}

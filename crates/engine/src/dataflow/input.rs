@@ -1,0 +1,75 @@
+//! What a plan's sources stand for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use algebra::{ColumnFacts, Distribution, Facts, Source, Sources};
+use exact::{Type, Value, Vector};
+
+use super::budget::Held;
+use super::shards::ShardTask;
+use crate::Batch;
+use crate::catalog::Found;
+use crate::relation::Relation;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) enum Input {
+    /// The relation at this place in an entry. Other nodes are sent only the manifest's name.
+    Committed(Found, usize),
+    /// A relation of a write that is still running.
+    Staged(Arc<Relation>),
+    Rows(Arc<Held>),
+    /// An earlier stage that is run as it is read, a few shards at a time.
+    Waves(Arc<ShardTask>),
+}
+
+pub(crate) type Inputs = BTreeMap<Source, Input>;
+
+impl Input {
+    /// A few rows, such as those that a scenario inserts.
+    pub fn of_values(types: &[Type], rows: &[Vec<Value>]) -> Input {
+        Input::Rows(Arc::new(Held::uncounted(vec![batch_of(types, rows)])))
+    }
+
+    pub fn relation(&self) -> Option<&Arc<Relation>> {
+        match self {
+            Input::Committed(found, place) => Some(&found.entry.relations[*place]),
+            Input::Staged(relation) => Some(relation),
+            Input::Rows(_) | Input::Waves(_) => None,
+        }
+    }
+
+    /// An estimate, if the rows are yet to be made.
+    pub fn rows(&self) -> u64 {
+        match self {
+            Input::Rows(held) => held.rows(),
+            Input::Waves(task) => task.estimate_rows(),
+            _ => self.relation().map_or(0, |relation| relation.facts.rows),
+        }
+    }
+
+    fn facts(&self) -> Facts {
+        let width = match self {
+            Input::Rows(held) => held.batches.first().map_or(0, |batch| batch.columns.len()),
+            Input::Waves(task) => task.types().len(),
+            _ => return self.relation().expect("it is stored").facts.clone(),
+        };
+        let rows = self.rows();
+        let columns = vec![ColumnFacts { distinct: rows, nullable: true, range: None }; width];
+        Facts { rows, distribution: Distribution::Whole, columns }
+    }
+}
+
+/// What the optimiser should know of these inputs.
+pub(crate) fn facts(inputs: &Inputs) -> Sources {
+    let known = inputs.iter().filter(|(_, input)| input.relation().is_some() || input.rows() > 0);
+    known.map(|(source, input)| (source.clone(), input.facts())).collect()
+}
+
+pub(crate) fn batch_of(types: &[Type], rows: &[Vec<Value>]) -> Batch {
+    let column = |(position, ty): (usize, &Type)| {
+        Vector::from_values(&rows.iter().map(|row| row[position].clone()).collect::<Vec<_>>(), *ty)
+    };
+    Batch { rows: rows.len(), columns: types.iter().enumerate().map(column).collect() }
+}

@@ -1,0 +1,148 @@
+//! A stage that runs for each shard, and whose rows come to the coordinator.
+
+use std::sync::Arc;
+
+use algebra::{Plan, Source};
+use async_trait::async_trait;
+use bytes::Bytes;
+use cluster::{Pace, Shard};
+use evaluate::{Part, Trace};
+use exact::{Result, Type};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::budget::Held;
+use super::step::{Step, StepRequest, scan_part};
+use super::wire::Packed;
+use super::{Input, Inputs, facts};
+use crate::Engine;
+use crate::errors::{decode, encode, from_cluster, to_cluster};
+use crate::lanes::{Priority, spawn_on};
+use crate::tasks::Request;
+
+/// A wave should fill one in this many parts of the node's memory for results in transit.
+const WAVE_ONE_IN: usize = 8;
+/// For estimates: between a number and a short text.
+const VALUE_BYTES: usize = 12;
+
+pub(crate) struct ShardTask {
+    step: Step,
+    combine: Option<Plan>,
+    /// What `combine` calls this stage's rows.
+    source: Source,
+}
+
+pub(crate) struct Output {
+    pub rows: Held,
+    /// Of one of the shards. Absent if the general executor ran on any.
+    pub trace: Option<Trace>,
+}
+
+impl ShardTask {
+    pub(super) fn new(step: Step, combine: Option<Plan>, source: Source) -> ShardTask {
+        ShardTask { step, combine, source }
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.step.types()
+    }
+
+    pub fn estimate_rows(&self) -> u64 {
+        algebra::estimate_rows(&self.step.plan, &facts(&self.step.inputs)) as u64
+    }
+
+    fn waves(&self) -> usize {
+        let bytes = (self.estimate_rows() as usize).saturating_mul(self.types().len() * VALUE_BYTES);
+        bytes.div_ceil(self.step.engine.node.transit.limit_bytes() / WAVE_ONE_IN).max(1)
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.waves() > 1
+    }
+
+    /// The rows of all these shards, and how many nodes made them.
+    pub async fn gather(self: Arc<Self>, shards: &[Shard]) -> Result<(Output, usize)> {
+        let pace = if self.step.priority == Priority::Bulk { Pace::Long } else { Pace::Interactive };
+        let complete = self.step.engine.cluster.gather(self.clone(), shards, pace).await.map_err(from_cluster)?;
+        let nodes = complete.node_count();
+        Ok((self.concat(complete.into_outputs()), nodes))
+    }
+
+    /// Gathers each wave when the one before it has been read. The scan ends only once every wave has its receipts.
+    pub fn scan(self: Arc<Self>) -> execute::Scan {
+        Arc::new(move |positions| {
+            let shards = self.step.engine.shards();
+            let waves: Vec<_> = shards.chunks((shards.len() / self.waves()).max(1)).map(<[_]>::to_vec).collect();
+            let (task, positions) = (self.clone(), positions.to_vec());
+            let outputs = stream::iter(waves).then(move |wave| {
+                let gathering = task.clone();
+                spawn_on(&task.step.engine.node.network, async move { gathering.gather(&wave).await })
+            });
+            let batches = outputs.map_ok(move |(Output { mut rows, .. }, _)| {
+                let positions = positions.clone();
+                let batches = stream::iter(std::mem::take(&mut rows.batches));
+                // The rows count against the budget until the last of them is read.
+                batches.flat_map(move |batch| scan_part(&Part::Rows(batch), &positions)).inspect(move |_| _ = &rows)
+            });
+            Ok(batches.try_flatten().boxed())
+        })
+    }
+
+    fn concat(&self, outputs: Vec<Output>) -> Output {
+        let all_fast = outputs.iter().all(|output| output.trace.is_some());
+        let mut whole = Output { rows: self.step.engine.node.transit.hold(), trace: None };
+        for output in outputs {
+            whole.rows.append(output.rows);
+            whole.trace = output.trace.filter(|_| all_fast);
+        }
+        whole
+    }
+}
+
+#[async_trait]
+impl cluster::Task for ShardTask {
+    type Output = Output;
+
+    fn encode(&self) -> cluster::Result<Bytes> {
+        let step = self.step.request().map_err(to_cluster)?;
+        Ok(encode(&Request::Stage(StageRequest { step, combine: self.combine.clone(), source: self.source.clone() })))
+    }
+
+    async fn run(&self, shard: Shard) -> cluster::Result<Output> {
+        let (rows, trace) = self.step.collect(Some(shard)).await.map_err(to_cluster)?;
+        Ok(Output { rows, trace })
+    }
+
+    async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {
+        let several = outputs.len() > 1;
+        let whole = self.concat(outputs);
+        let Some(plan) = self.combine.as_ref().filter(|_| several) else { return Ok(vec![whole]) };
+        let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
+        // Partial results are in memory and need no spilling, so the fast executor serves for any stage.
+        let step = Step::new(self.step.engine.clone(), plan.clone(), &inputs, super::Executor::Fast);
+        let (rows, _) = step.collect(None).await.map_err(to_cluster)?;
+        Ok(vec![Output { rows, trace: whole.trace }])
+    }
+
+    fn encode_output(&self, output: Output) -> cluster::Result<Bytes> {
+        Ok(encode(&(Packed::new(&output.rows.batches).map_err(to_cluster)?, output.trace)))
+    }
+
+    fn decode_output(&self, output: Bytes) -> cluster::Result<Output> {
+        let (packed, trace): (Packed, _) = decode(&output).map_err(to_cluster)?;
+        Ok(Output { rows: packed.unpack(self.step.engine.node.transit.hold()).map_err(to_cluster)?, trace })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StageRequest {
+    step: StepRequest,
+    combine: Option<Plan>,
+    source: Source,
+}
+
+impl StageRequest {
+    pub async fn resolve(self, engine: &Engine) -> Result<ShardTask> {
+        Ok(ShardTask::new(self.step.resolve(engine).await?, self.combine, self.source))
+    }
+}

@@ -1,0 +1,279 @@
+//! One run of one stage, on this node.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use algebra::{Plan, Source};
+use arrow::array::RecordBatch;
+use cluster::Shard;
+use evaluate::{Answer, Limits, Part, Trace};
+use exact::{Code, Error, Result, Type, Vector};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::budget::Held;
+use super::wire::{Packed, compacted, from_arrow, to_arrow};
+use super::{Executor, Input, Inputs, facts};
+use crate::catalog::Found;
+use crate::errors::from_cluster;
+use crate::lanes::{Lane, Priority, Turn};
+use crate::relation::{Format, Relation};
+use crate::{Batch, Batches, Engine};
+
+/// How many rows each executor gets through on one node in about ten milliseconds.
+const INTERACTIVE_FAST_ROWS: u64 = 500_000;
+const INTERACTIVE_GENERAL_ROWS: u64 = 50_000;
+const BATCH_ROWS: usize = 8192;
+/// How many segments are fetched or verified at once.
+const OPENING: usize = 8;
+
+#[derive(Clone)]
+pub(super) struct Step {
+    pub engine: Engine,
+    pub plan: Arc<Plan>,
+    /// Only those that the plan reads.
+    pub inputs: Arc<Inputs>,
+    pub executor: Executor,
+    pub priority: Priority,
+}
+
+/// A source's rows, within an executor's reach.
+enum Opened {
+    Parts(Vec<Part>),
+    Parquet(Vec<PathBuf>),
+    Scan(execute::Scan),
+}
+
+pub(super) enum Started {
+    Fast(Answer),
+    /// Does nothing until it is polled.
+    General(execute::Batches),
+}
+
+impl Step {
+    pub fn new(engine: Engine, plan: Plan, inputs: &Inputs, executor: Executor) -> Step {
+        let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
+        let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
+        let priority = priority(&plan, &inputs, executor, engine.cluster.node_count());
+        Step { engine, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority }
+    }
+
+    pub fn lane(&self) -> &Lane {
+        self.engine.node.lanes.of(self.priority)
+    }
+
+    /// The lane for the general executor, to which what was little for the fast one may be much.
+    fn general_lane(&self) -> &Lane {
+        let nodes = self.engine.cluster.node_count();
+        self.engine.node.lanes.of(self.priority.max(priority(&self.plan, &self.inputs, Executor::General, nodes)))
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.plan.columns().iter().map(|column| column.ty).collect()
+    }
+
+    /// All its rows. `shard` is absent for a stage that runs once.
+    pub async fn collect(&self, shard: Option<Shard>) -> Result<(Held, Option<Trace>)> {
+        let mut held = self.engine.node.transit.hold();
+        let mut batches = match self.start(shard, None).await? {
+            Started::Fast(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
+            Started::General(batches) => batches,
+        };
+        let types = self.types();
+        let collecting = async move {
+            while let Some(batch) = batches.try_next().await? {
+                let column = |(array, ty): (_, &Type)| Vector::from_arrow(&compacted(array), *ty);
+                let columns = batch.columns().iter().zip(&types).map(column).collect();
+                held.push(Batch { rows: batch.num_rows(), columns })?;
+            }
+            Ok((held, None))
+        };
+        let lane = self.general_lane();
+        let _turn = lane.turn(self.waits_for_others()).await?;
+        lane.spawn(collecting).await
+    }
+
+    /// The rows of a stage that runs once, as they come.
+    pub async fn stream(&self) -> Result<(Batches, Option<Trace>)> {
+        match self.start(None, None).await? {
+            Started::Fast(answer) => Ok((slices(answer.batch), Some(answer.trace))),
+            started => {
+                let lane = self.general_lane();
+                Ok((lane.stream(lane.turn(self.waits_for_others()).await?, self.batches(started)), None))
+            }
+        }
+    }
+
+    pub fn batches(&self, started: Started) -> Batches {
+        let types = self.types();
+        match started {
+            Started::Fast(answer) => slices(answer.batch),
+            Started::General(batches) => batches.map_ok(move |batch| from_arrow(&batch, &types)).boxed(),
+        }
+    }
+
+    pub fn waits_for_others(&self) -> bool {
+        self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
+    }
+
+    /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
+    pub async fn start(&self, shard: Option<Shard>, turn: Option<&Turn>) -> Result<Started> {
+        let mut opened = BTreeMap::new();
+        for (source, input) in self.inputs.iter() {
+            opened.insert(source.clone(), self.open(input, shard).await?);
+        }
+        let parts = |(source, opened): (&Source, &Opened)| match opened {
+            Opened::Parts(parts) => Some((source.clone(), parts.clone())),
+            _ => None,
+        };
+        if self.executor == Executor::Fast
+            && let Some(inputs) = opened.iter().map(parts).collect::<Option<evaluate::Inputs>>()
+        {
+            let (plan, memory_bytes) = (self.plan.clone(), self.lane().job_bytes);
+            let turn = match turn {
+                Some(turn) => turn.clone(),
+                None => self.lane().turn(false).await?,
+            };
+            let evaluating = move |cancel: &_| evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
+            match self.lane().compute(turn, evaluating).await {
+                Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
+                    tracing::debug!(%error, "the fast executor leaves a stage to the general one");
+                    metrics::counter!("whatif_fast_fallbacks_total").increment(1);
+                }
+                answer => return answer.map(Started::Fast),
+            }
+        }
+        let step = self.clone();
+        let planning = async move {
+            let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
+            // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
+            step.engine.node.general.run(&step.plan, &inputs, 1).map(|batches| batches.inspect(move |_| _ = &step))
+        };
+        Ok(Started::General(stream::once(planning).try_flatten().boxed()))
+    }
+
+    async fn open(&self, input: &Input, shard: Option<Shard>) -> Result<Opened> {
+        let relation = match input {
+            Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
+            Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
+            stored => stored.relation().expect("it is stored"),
+        };
+        let Engine { cluster, node } = &self.engine;
+        let segments = stream::iter(relation.pieces_for(shard).iter().map(|piece| piece.segment).collect::<Vec<_>>());
+        Ok(match relation.format {
+            Format::Parquet => {
+                let paths = segments.map(|segment| async move { cluster.path(&segment).await.map_err(from_cluster) });
+                Opened::Parquet(paths.buffered(OPENING).try_collect().await?)
+            }
+            Format::Terms => {
+                let parts = segments.map(|segment| async move {
+                    node.open_terms.get(segment, cluster.read(&segment).await.map_err(from_cluster)?).map(Part::Terms)
+                });
+                Opened::Parts(parts.buffered(OPENING).try_collect().await?)
+            }
+        })
+    }
+
+    pub fn request(&self) -> Result<StepRequest> {
+        let sent = |input: &Input| match input {
+            Input::Committed(found, place) => Ok(Sent::Committed(found.snapshot.id(), *place)),
+            Input::Staged(relation) => Ok(Sent::Staged(relation.clone())),
+            Input::Rows(held) => Packed::new(&held.batches).map(Sent::Rows),
+            Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
+        };
+        let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));
+        let (plan, executor, priority) = (self.plan.clone(), self.executor, self.priority);
+        Ok(StepRequest { plan, inputs: inputs.collect::<Result<_>>()?, executor, priority })
+    }
+}
+
+fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> Priority {
+    let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_whole());
+    let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
+    let mut rows: u64 = inputs.values().map(share).sum();
+    if executor == Executor::Fast {
+        return if rows <= INTERACTIVE_FAST_ROWS { Priority::Interactive } else { Priority::Scan };
+    }
+    if rows <= INTERACTIVE_GENERAL_ROWS {
+        // Small tables can have a large product.
+        let sources = facts(inputs);
+        plan.walk(&mut |plan| {
+            if matches!(plan, Plan::Join { .. }) {
+                rows = rows.max(algebra::estimate_rows(plan, &sources) as u64);
+            }
+        });
+    }
+    let is_terms = |input: &Input| input.relation().is_some_and(|relation| relation.format == Format::Terms);
+    match rows {
+        ..=INTERACTIVE_GENERAL_ROWS => Priority::Interactive,
+        _ if inputs.values().any(is_terms) => Priority::Scan,
+        _ => Priority::Bulk,
+    }
+}
+
+impl Opened {
+    fn into_general(self) -> execute::Input {
+        match self {
+            Opened::Parquet(paths) => execute::Input::Parquet(paths),
+            Opened::Scan(scan) => execute::Input::Scan(scan),
+            Opened::Parts(parts) => execute::Input::Scan(Arc::new(move |positions| {
+                let positions = positions.to_vec();
+                Ok(stream::iter(parts.clone()).flat_map(move |part| scan_part(&part, &positions)).boxed())
+            })),
+        }
+    }
+}
+
+pub(super) fn scan_part(part: &Part, positions: &[usize]) -> stream::BoxStream<'static, Result<RecordBatch>> {
+    let batches = match part {
+        Part::Terms(terms) => stream::iter(terms.decode(positions)).boxed(),
+        Part::Rows(Batch { rows, columns }) => slices(Batch {
+            rows: *rows,
+            columns: positions.iter().map(|position| columns[*position].clone()).collect(),
+        }),
+    };
+    batches.map_ok(|batch| to_arrow(&batch)).boxed()
+}
+
+fn slices(batch: Batch) -> Batches {
+    let slices = (0..batch.rows).step_by(BATCH_ROWS).map(move |start| {
+        let rows = BATCH_ROWS.min(batch.rows - start);
+        Ok(Batch { rows, columns: batch.columns.iter().map(|column| column.slice(start, rows)).collect() })
+    });
+    stream::iter(slices).boxed()
+}
+
+/// A [`Step`] on its way to another node.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StepRequest {
+    plan: Arc<Plan>,
+    inputs: Vec<(Source, Sent)>,
+    executor: Executor,
+    priority: Priority,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Sent {
+    Committed(cluster::Segment, usize),
+    Staged(Arc<Relation>),
+    Rows(Packed),
+}
+
+impl StepRequest {
+    pub async fn resolve(self, engine: &Engine) -> Result<Step> {
+        let mut inputs = Inputs::new();
+        for (source, sent) in self.inputs {
+            let input = match sent {
+                Sent::Committed(id, place) => {
+                    Found::new(engine.cluster.snapshot(id).await.map_err(from_cluster)?)?.input(place)
+                }
+                Sent::Staged(relation) => Input::Staged(relation),
+                Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(engine.node.transit.hold())?)),
+            };
+            inputs.insert(source, input);
+        }
+        let StepRequest { plan, executor, priority, .. } = self;
+        Ok(Step { engine: engine.clone(), plan, inputs: Arc::new(inputs), executor, priority })
+    }
+}

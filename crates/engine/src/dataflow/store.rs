@@ -1,0 +1,168 @@
+//! A last stage whose rows become segments of terms, on the nodes that made them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+
+use algebra::{Distribution, Goal, Plan};
+use async_trait::async_trait;
+use bytes::Bytes;
+use cluster::{Place, Shard, Staged, WriteId};
+use evaluate::{Encoder, Layout, Terms};
+use exact::{Code, Error, Result};
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+
+use super::step::{Step, StepRequest};
+use super::{Executor, Inputs, facts};
+use crate::Engine;
+use crate::lanes::Priority;
+use crate::relation::{Format, Relation};
+use crate::staging::{Staging, Written};
+use crate::tasks::{Job, Request};
+
+/// Takes the share of the work that is done, from 0 to 1.
+pub(crate) type Progress = Arc<dyn Fn(f32) + Send + Sync>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Storing {
+    pub write: WriteId,
+    pub layout: Layout,
+    /// Whether to merge all shards' rows into a whole relation. If not, they stay where the plan leaves them.
+    pub whole: bool,
+    /// Past this many bytes, of one copy, it stops with `WI003`.
+    pub budget_bytes: u64,
+    #[serde(skip)]
+    pub progress: Option<Progress>,
+}
+
+pub(crate) struct Stored {
+    /// Readable as `Input::Staged` while the write runs.
+    pub relation: Arc<Relation>,
+    /// What the write must commit, if it is to keep the relation.
+    pub staged: Vec<Staged>,
+}
+
+impl Engine {
+    /// Stores the rows of an optimised plan without `Vary` or parameters, in bounded memory.
+    pub(crate) async fn materialize(
+        &self,
+        plan: Plan,
+        inputs: Inputs,
+        executor: Executor,
+        storing: Storing,
+    ) -> Result<Stored> {
+        let goal = if storing.whole { Goal::Answer } else { Goal::Store };
+        let staged = algebra::stage(plan, &facts(&inputs), goal)?;
+        let (step, _) = self.run_to_last(staged.stages, inputs, executor).await?;
+        let (types, budget_bytes) = (step.types(), storing.budget_bytes);
+        let job = Store::new(Step { priority: Priority::Bulk, ..step }, storing);
+        let written = match staged.distribution {
+            Distribution::Whole => job.write(None).await?,
+            Distribution::Sharded { .. } => Store::merge(self.spread(job, &self.shards()).await?).remove(0).written,
+        };
+        let pieces = written.pieces().collect();
+        let relation = Relation::new(types, Format::Terms, staged.distribution, pieces, &written.summary);
+        check_budget(relation.bytes(), budget_bytes)?;
+        Ok(Stored { relation: Arc::new(relation), staged: written.staged() })
+    }
+}
+
+fn check_budget(bytes: u64, budget_bytes: u64) -> Result<()> {
+    if bytes <= budget_bytes {
+        return Ok(());
+    }
+    Err(Error::new(Code::OVER_BUDGET, format!("the terms take more than the {budget_bytes} bytes left in the budget")))
+}
+
+pub(crate) struct Store {
+    step: Step,
+    storing: Storing,
+    /// By all of this node's shards, which lets it give up early.
+    written_bytes: Arc<AtomicU64>,
+    shards_done: AtomicU32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    written: Written,
+    shards: u32,
+}
+
+impl Store {
+    fn new(step: Step, storing: Storing) -> Store {
+        Store { step, storing, written_bytes: Arc::default(), shards_done: AtomicU32::new(0) }
+    }
+
+    async fn write(&self, shard: Option<Shard>) -> Result<Written> {
+        let Store { step, storing, .. } = self;
+        // The turn comes first, so that shards that wait for theirs hold no rows.
+        let turn = step.lane().turn(step.waits_for_others()).await?;
+        let mut batches = step.batches(step.start(shard, Some(&turn)).await?);
+        let mut encoder = Encoder::new(&step.types(), &storing.layout);
+        let mut staging = Staging::new(step.engine.clone(), storing.write);
+        let (written_bytes, budget_bytes) = (self.written_bytes.clone(), storing.budget_bytes);
+        let place = shard.map_or(Place::Whole, Place::Shard);
+        let count = move |segment: &Bytes| {
+            let bytes = segment.len() as u64;
+            check_budget(written_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes, budget_bytes)?;
+            Terms::open(segment.clone()).map(|terms| terms.rows() as u64)
+        };
+        let writing = async move {
+            while let Some(batch) = batches.try_next().await? {
+                for segment in encoder.push(&batch) {
+                    staging.push(place, &segment, count(&segment)?).await?;
+                }
+            }
+            let (last, summary) = encoder.finish();
+            if let Some(segment) = last {
+                staging.push(place, &segment, count(&segment)?).await?;
+            }
+            Ok((staging, summary))
+        };
+        let (staging, summary) = step.lane().spawn(writing).await?;
+        // The next shard can be computed while this one's last segments are synced.
+        drop(turn);
+        staging.finish(summary).await
+    }
+}
+
+#[async_trait]
+impl Job for Store {
+    type Report = Report;
+
+    fn request(&self) -> Result<Request> {
+        Ok(Request::Store(StoreRequest { step: self.step.request()?, storing: self.storing.clone() }))
+    }
+
+    async fn run(&self, _: &Engine, shard: Shard) -> Result<Report> {
+        Ok(Report { written: self.write(Some(shard)).await?, shards: 1 })
+    }
+
+    fn merge(reports: Vec<Report>) -> Vec<Report> {
+        let mut merged = Report::default();
+        for report in reports {
+            merged.written.append(report.written);
+            merged.shards += report.shards;
+        }
+        vec![merged]
+    }
+
+    fn observe(&self, report: &Report) {
+        let done = self.shards_done.fetch_add(report.shards, Ordering::Relaxed) + report.shards;
+        if let Some(progress) = &self.storing.progress {
+            progress((done as f32 / self.step.engine.cluster.shard_count() as f32).min(1.0));
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoreRequest {
+    step: StepRequest,
+    storing: Storing,
+}
+
+impl StoreRequest {
+    pub async fn resolve(self, engine: &Engine) -> Result<Store> {
+        Ok(Store::new(self.step.resolve(engine).await?, self.storing))
+    }
+}

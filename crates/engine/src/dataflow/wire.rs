@@ -1,0 +1,64 @@
+//! Rows as Arrow has them, for DataFusion, for Parquet and for other nodes.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::DataType;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use exact::{Error, Result, Type, Vector};
+use serde::{Deserialize, Serialize};
+
+use super::budget::Held;
+use crate::Batch;
+
+pub(crate) fn to_arrow(batch: &Batch) -> RecordBatch {
+    assemble(batch, Vector::to_arrow)
+}
+
+fn assemble(batch: &Batch, array: impl Fn(&Vector) -> ArrayRef) -> RecordBatch {
+    let schema = execute::schema(batch.columns.iter().map(|column| column.ty));
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.rows));
+    RecordBatch::try_new_with_options(schema, batch.columns.iter().map(array).collect(), &options)
+        .expect("a batch's columns are of one length")
+}
+
+pub(crate) fn from_arrow(batch: &RecordBatch, types: &[Type]) -> Batch {
+    let columns = batch.columns().iter().zip(types).map(|(array, ty)| Vector::from_arrow(array, *ty)).collect();
+    Batch { rows: batch.num_rows(), columns }
+}
+
+/// A view keeps all the buffers that it was cut from. This keeps only what it shows.
+pub(super) fn compacted(array: &ArrayRef) -> ArrayRef {
+    match array.data_type() {
+        DataType::Utf8View => Arc::new(array.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
+        _ => array.clone(),
+    }
+}
+
+/// Rows on their way to another node.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Packed {
+    types: Vec<Type>,
+    ipc: Bytes,
+}
+
+impl Packed {
+    pub fn new(batches: &[Batch]) -> Result<Packed> {
+        let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
+        let mut writer = StreamWriter::try_new(vec![], &execute::schema(types.clone())).map_err(Error::internal)?;
+        for batch in batches {
+            writer.write(&assemble(batch, |column| compacted(&column.to_arrow()))).map_err(Error::internal)?;
+        }
+        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into() })
+    }
+
+    pub fn unpack(&self, mut into: Held) -> Result<Held> {
+        for batch in StreamReader::try_new(&self.ipc[..], None).map_err(Error::internal)? {
+            into.push(from_arrow(&batch.map_err(Error::internal)?, &self.types))?;
+        }
+        Ok(into)
+    }
+}

@@ -1,0 +1,101 @@
+//! One node's engine.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cluster::Cluster;
+use exact::Result;
+use language::Table;
+use tokio::runtime::Handle;
+
+use crate::dataflow::{Budget, OpenTerms};
+use crate::lanes::Lanes;
+use crate::load::Loads;
+use crate::tasks::Requests;
+use crate::{Generator, Kind, Session, User};
+
+const DEFAULT_MEMORY_BYTES: usize = 3 << 30;
+
+#[derive(Clone)]
+pub struct Options {
+    /// Where queries spill.
+    pub scratch: PathBuf,
+    /// The only local folders under which `COPY … FROM` may read.
+    pub import_folders: Vec<PathBuf>,
+    /// What the node should stay under. Queries' operators, results in transit, open terms and loads each get a share.
+    pub memory_bytes: usize,
+    pub generators: Vec<Arc<dyn Generator>>,
+}
+
+impl Options {
+    pub fn new(scratch: PathBuf) -> Options {
+        Options { scratch, import_folders: vec![], memory_bytes: DEFAULT_MEMORY_BYTES, generators: vec![] }
+    }
+}
+
+/// A table or a capture, as `pg_catalog` shows it.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    pub kind: Kind,
+    pub owner: String,
+    pub table: Table,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Engine {
+    pub(crate) cluster: Cluster,
+    pub(crate) node: Arc<Node>,
+}
+
+/// What all statements on a node share.
+pub(crate) struct Node {
+    pub options: Options,
+    pub cores: usize,
+    pub lanes: Lanes,
+    /// Whatever talks to other nodes is spawned here, where no computation can starve it.
+    pub network: Handle,
+    pub general: execute::Executor,
+    /// For the results of stages, between the stage that makes them and the one that reads them.
+    pub transit: Arc<Budget>,
+    pub open_terms: OpenTerms,
+    pub loads: Loads,
+}
+
+impl Engine {
+    /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
+    pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // The shares leave an eighth for the program, its connections, and what is not counted.
+        let share = |sixteenths: usize| options.memory_bytes / 16 * sixteenths;
+        let node = Node {
+            cores,
+            lanes: Lanes::new(cores)?,
+            network: Handle::current(),
+            general: execute::Executor::new(share(5), &options.scratch)?,
+            transit: Budget::new(share(4)),
+            open_terms: OpenTerms::new(share(3)),
+            loads: Loads::new(cores, share(2)),
+            options,
+        };
+        let engine = Engine { cluster, node: Arc::new(node) };
+        engine.cluster.serve(Arc::new(Requests(engine.clone())));
+        Ok(engine)
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn session(&self, user: User) -> Session {
+        Session::new(self.clone(), user)
+    }
+
+    /// All tables and committed captures, by name.
+    pub async fn listing(&self) -> Result<Vec<Listed>> {
+        let entries = self.entries().await?.into_iter();
+        Ok(entries
+            .map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() })
+            .collect())
+    }
+}

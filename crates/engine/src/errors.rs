@@ -1,0 +1,45 @@
+//! The cluster knows no SQL, so errors are translated where they cross into it and back.
+
+use bytes::Bytes;
+use exact::{Code, Error, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const GAVE_WAY: Code = Code::new(b"40001");
+
+pub fn from_cluster(error: cluster::Error) -> Error {
+    use cluster::Error::*;
+    match error {
+        Unreachable(reason) => Error::new(Code::UNREACHABLE, reason)
+            .with_hint("It is safe to try again. whatif.nodes shows which nodes are down."),
+        OutcomeUnknown(reason) => Error::new(Code::OUTCOME_UNKNOWN, reason)
+            .with_hint("whatif.captures or whatif.tables will tell whether it took effect."),
+        Aborted(reason) => Error::new(GAVE_WAY, reason).with_hint("Nothing was changed. It is safe to try again."),
+        DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
+        Io(reason) => Error::new(Code::IO, reason),
+        Invalid(reason) => Error::internal(reason),
+        Task { reason, detail } => decode(&detail).unwrap_or_else(|_| Error::internal(reason)),
+    }
+}
+
+/// What came from the cluster goes back as it was, so that a gather knows to try another copy.
+pub(crate) fn to_cluster(error: Error) -> cluster::Error {
+    match error.code {
+        Code::UNREACHABLE => cluster::Error::Unreachable(error.message),
+        Code::DISK_FULL => cluster::Error::DiskFull(error.message),
+        Code::IO => cluster::Error::Io(error.message),
+        _ => cluster::Error::Task { detail: encode(&error), reason: error.message },
+    }
+}
+
+pub(crate) fn from_io(error: std::io::Error) -> Error {
+    from_cluster(error.into())
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("our types can all be serialised").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|cause| Error::internal(format!("cannot read what a node wrote: {cause}")))
+}

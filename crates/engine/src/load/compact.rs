@@ -1,0 +1,161 @@
+//! Merging small segments, so that many small writes do not make reads crawl.
+//!
+//! After each write, runs of neighbouring small segments in a shard are rewritten as one, by a write of its own that
+//! changes no row. A segment joins a run only if it is not much larger than the rest of the run, so a row is rewritten
+//! a logarithmic number of times, and a shard has a logarithmic number of small segments.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use cluster::{Change, Shard, Snapshot, WriteId};
+use evaluate::Summary;
+use exact::{Code, Error, Result, Type};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{same_table, segment};
+use crate::Engine;
+use crate::catalog::{Body, Entry, Kind, Note};
+use crate::errors::{encode, from_cluster, to_cluster};
+use crate::lanes::Priority;
+use crate::relation::{Format, Piece, Relation};
+use crate::staging::{Staging, Written};
+use crate::tasks::{Job, Request};
+
+const MIN_RUN: usize = 6;
+const MAX_MERGED_ROWS: u64 = 256 << 10;
+const MAX_MERGED_BYTES: u64 = 16 << 20;
+/// How many times larger than the rest of its run a segment may be.
+const MAX_RATIO: u64 = 2;
+/// Below this many rows, a segment costs the same whatever it holds.
+const TRIVIAL_ROWS: u64 = 4096;
+
+/// The tables that this node is compacting, and whether each has been written to since that began.
+#[derive(Default)]
+pub(super) struct Compacting(Mutex<HashMap<String, bool>>);
+
+/// Returns at once.
+pub(super) fn start(engine: &Engine, name: &str) {
+    if engine.node.loads.compacting.0.lock().insert(name.to_owned(), true).is_some() {
+        return;
+    }
+    let (engine, name) = (engine.clone(), name.to_owned());
+    tokio::spawn(async move {
+        while take_request(&engine, &name) {
+            if let Err(error) = compact(&engine, &name).await {
+                tracing::info!(table = name, %error, "small segments stay as they are until the next write");
+            }
+        }
+    });
+}
+
+fn take_request(engine: &Engine, name: &str) -> bool {
+    let mut compacting = engine.node.loads.compacting.0.lock();
+    let requested = compacting.insert(name.to_owned(), false) == Some(true);
+    if !requested {
+        compacting.remove(name);
+    }
+    requested
+}
+
+async fn compact(engine: &Engine, name: &str) -> Result<()> {
+    let Some(found) = engine.find(name).await? else { return Ok(()) };
+    let Body::Table { created, .. } = found.entry.body else { return Ok(()) };
+    let relation = &found.entry.relations[0];
+    let runs = runs(relation.pieces());
+    if runs.is_empty() {
+        return Ok(());
+    }
+    let note = encode(&Note { kind: Kind::Table, owner: found.entry.owner.clone() });
+    let write = engine.cluster.begin(name, note).await.map_err(from_cluster)?;
+    let mut shards: Vec<_> = runs.iter().map(|run| home(run)).collect();
+    shards.dedup();
+    let job = Compaction { write: write.id(), types: relation.types.clone(), runs: runs.clone() };
+    let mut reports = engine.spread(job, &shards).await?;
+    reports.sort_by_key(|(shard, _)| *shard);
+    let segments = reports.into_iter().flat_map(|(_, written)| written.segments).collect();
+    let merged = Written { segments, summary: Summary::default() };
+    let replace = |current: Option<&Snapshot>| {
+        let (entry, summary) = same_table(current.map(Entry::of).transpose()?, created, name)?;
+        let old = &entry.relations[0];
+        let mut pieces = old.pieces().to_vec();
+        for (run, merged) in runs.iter().zip(merged.pieces()) {
+            let start = pieces.windows(run.len()).position(|window| window == run);
+            let start = start.ok_or_else(|| Error::new(Code::new(b"40001"), "another node merged them first"))?;
+            pieces.splice(start..start + run.len(), [merged]);
+        }
+        // Equal rows in one write make equal segments, so one that was merged may also be listed elsewhere.
+        let kept: HashSet<_> = pieces.iter().map(|piece| piece.segment).collect();
+        let _without: Vec<_> =
+            runs.iter().flatten().map(|piece| piece.segment).filter(|old| !kept.contains(old)).collect();
+        let relation =
+            Relation::new(old.types.clone(), Format::Parquet, old.facts.distribution.clone(), pieces, &summary);
+        let body = Entry::of_table(entry.owner.clone(), entry.table.clone(), created, relation, summary).encode();
+        Ok(Change::Append(body))
+    };
+    write.commit(merged.staged(), |current| replace(current).map_err(to_cluster)).await.map_err(from_cluster)
+}
+
+/// The runs that are worth merging, by shard.
+fn runs(pieces: &[Piece]) -> Vec<Vec<Piece>> {
+    let mut runs = vec![];
+    for mut rest in pieces.chunk_by(|a, b| a.shard() == b.shard()) {
+        while !rest.is_empty() {
+            let (mut rows, mut bytes) = (0, 0);
+            let joins = |piece: &&Piece| {
+                let in_proportion = rows == 0 || piece.rows <= TRIVIAL_ROWS.max(MAX_RATIO * rows);
+                (rows, bytes) = (rows + piece.rows, bytes + piece.segment.bytes());
+                in_proportion && rows <= MAX_MERGED_ROWS && bytes <= MAX_MERGED_BYTES
+            };
+            let len = rest.iter().rev().take_while(joins).count().max(1);
+            let (before, run) = rest.split_at(rest.len() - len);
+            runs.extend((len >= MIN_RUN).then(|| run.to_vec()));
+            rest = before;
+        }
+    }
+    runs
+}
+
+/// The shard whose holder merges a run. Any will do for a whole table.
+fn home(run: &[Piece]) -> Shard {
+    run[0].shard().unwrap_or(0)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Compaction {
+    write: WriteId,
+    types: Vec<Type>,
+    runs: Vec<Vec<Piece>>,
+}
+
+#[async_trait]
+impl Job for Compaction {
+    /// A segment for each of the shard's runs, in order.
+    type Report = (Shard, Written);
+
+    fn request(&self) -> Result<Request> {
+        Ok(Request::Compact(self.clone()))
+    }
+
+    async fn run(&self, engine: &Engine, shard: Shard) -> Result<(Shard, Written)> {
+        let _turn = engine.node.loads.parts.turn().await?;
+        let types: Arc<[Type]> = self.types.as_slice().into();
+        let mut staging = Staging::new(engine.clone(), self.write);
+        for run in self.runs.iter().filter(|run| home(run) == shard) {
+            let mut contents = vec![];
+            for piece in run {
+                contents.push(engine.cluster.read(&piece.segment).await.map_err(from_cluster)?);
+            }
+            let (types, place) = (types.clone(), run[0].segment.place());
+            let merging = async move {
+                let batches = contents.into_iter().map(|content| segment::decode(content, &types));
+                let batches = batches.collect::<Result<Vec<_>>>()?.concat();
+                let rows = batches.iter().map(|batch| batch.rows as u64).sum();
+                staging.push(place, &segment::encode(batches)?, rows).await.map(|()| staging)
+            };
+            staging = engine.node.lanes.of(Priority::Bulk).spawn(merging).await?;
+        }
+        Ok((shard, staging.finish(Summary::default()).await?))
+    }
+}

@@ -1,0 +1,167 @@
+//! Files to load: on S3, or under a folder that the node was told it may read.
+
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as Key;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use parquet::arrow::ParquetRecordBatchStreamBuilder;
+use parquet::arrow::async_reader::ParquetObjectReader;
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use super::delimited::{self, Dialect};
+use super::target::Target;
+use crate::{Batches, Engine};
+
+const MAX_FILES: usize = 100_000;
+const BATCH_BYTES: i64 = 1 << 20;
+const MAX_BATCH_ROWS: i64 = 16 << 10;
+/// A row group is fetched whole.
+const MAX_ROW_GROUP_BYTES: i64 = 512 << 20;
+const NO_SUCH_FILE: Code = Code::new(b"58P01");
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Files {
+    /// Absent for local files. Each node finds the endpoint and its credentials in its own environment.
+    bucket: Option<String>,
+    /// Absent for Parquet.
+    dialect: Option<Dialect>,
+    /// By name.
+    pub files: Vec<File>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct File {
+    key: String,
+    bytes: u64,
+    modified_us: i64,
+}
+
+impl File {
+    fn new(found: &ObjectMeta) -> File {
+        File { key: found.location.to_string(), bytes: found.size, modified_us: found.last_modified.timestamp_micros() }
+    }
+
+    fn key(&self) -> Result<Key> {
+        Key::parse(&self.key).map_err(unreadable)
+    }
+}
+
+impl Files {
+    /// One file, or all under a folder but those that programs leave beside their data, such as `_SUCCESS`.
+    pub async fn list(engine: &Engine, path: &str, dialect: Option<Dialect>) -> Result<Files> {
+        let (bucket, key) = match Url::parse(path) {
+            Ok(url) if url.scheme() == "s3" => {
+                (Some(url.host_str().unwrap_or_default().to_owned()), Key::from_url_path(url.path()))
+            }
+            Ok(url) => {
+                let hint = "COPY reads STDIN, s3://bucket/prefix, or an absolute path on the server.";
+                return Err(Error::unsupported(format_args!("loading from {}://", url.scheme())).with_hint(hint));
+            }
+            Err(_) => (None, Key::from_absolute_path(allowed(engine, Path::new(path))?)),
+        };
+        let key = key.map_err(unreadable)?;
+        let mut listed = Files { bucket, dialect, files: vec![] };
+        let store = listed.store()?;
+        match if key.as_ref().is_empty() { None } else { Some(store.head(&key).await) } {
+            Some(Ok(found)) => listed.files.push(File::new(&found)),
+            None | Some(Err(object_store::Error::NotFound { .. })) => {
+                let mut under = store.list(Some(&key));
+                while let Some(found) = under.try_next().await.map_err(unreadable)? {
+                    let mut names = found.location.prefix_match(&key).into_iter().flatten();
+                    if found.size > 0 && !names.any(|name| name.as_ref().starts_with(['.', '_'])) {
+                        listed.files.push(File::new(&found));
+                    }
+                    if listed.files.len() > MAX_FILES {
+                        let message = format!("\"{path}\" holds more than {MAX_FILES} files");
+                        return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Load its folders one by one."));
+                    }
+                }
+            }
+            Some(Err(cause)) => return Err(unreadable(cause)),
+        }
+        if listed.files.is_empty() {
+            return Err(Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\"")));
+        }
+        listed.files.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(listed)
+    }
+
+    fn store(&self) -> Result<Arc<dyn ObjectStore>> {
+        Ok(match &self.bucket {
+            Some(bucket) => Arc::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build().map_err(unreadable)?),
+            None => Arc::new(LocalFileSystem::new()),
+        })
+    }
+
+    /// Fails unless this node may read the file, and sees the same one as the node that listed it.
+    pub async fn check(&self, engine: &Engine, file: &File) -> Result<()> {
+        if self.bucket.is_none() {
+            let (store, key) = (LocalFileSystem::new(), file.key()?);
+            allowed(engine, &store.path_to_filesystem(&key).map_err(unreadable)?)?;
+            if File::new(&store.head(&key).await.map_err(unreadable)?) != *file {
+                return Err(Error::new(NO_SUCH_FILE, format!("\"/{}\" changed while it was loaded", file.key)));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn read(&self, engine: &Engine, file: &File, target: Arc<Target>) -> Result<Batches> {
+        let (store, key) = (self.store()?, file.key()?);
+        let origin = format!("file {}", key.filename().unwrap_or_default());
+        if let Some(dialect) = self.dialect.clone() {
+            let bytes = store.get(&key).await.map_err(unreadable)?.into_stream().map_err(unreadable).boxed();
+            let batches = delimited::read(engine, bytes, dialect, target);
+            return Ok(batches
+                .map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error })
+                .boxed());
+        }
+        let malformed = {
+            let (target, origin) = (target.clone(), origin.clone());
+            move |cause| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin)
+        };
+        let reader = ParquetObjectReader::new(store, key).with_file_size(file.bytes);
+        let builder = ParquetRecordBatchStreamBuilder::new(reader).await.map_err(&malformed)?;
+        let groups = builder.metadata().row_groups();
+        if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
+            let message = format!("{origin} has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
+            return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
+        }
+        let row_bytes = groups.iter().map(|group| group.total_byte_size() / group.num_rows().max(1)).max();
+        let batch_rows = (BATCH_BYTES / row_bytes.unwrap_or(1).max(1)).clamp(1, MAX_BATCH_ROWS);
+        let batches = builder.with_batch_size(batch_rows as usize).build().map_err(&malformed)?;
+        let mut rows = 0;
+        let adopt = move |foreign: Result<arrow::array::RecordBatch>| {
+            target.adopt(&foreign?, &origin, rows).inspect(|batch| rows += batch.rows as u64)
+        };
+        Ok(batches.map_err(malformed).map(adopt).boxed())
+    }
+}
+
+/// The path with its links followed, if that lies under an allowed folder. Whether one outside exists is not told.
+fn allowed(engine: &Engine, path: &Path) -> Result<PathBuf> {
+    let folders = &engine.node.options.import_folders;
+    let real_folders = || folders.iter().filter_map(|folder| folder.canonicalize().ok());
+    let is_plain = path.is_absolute() && !path.components().any(|part| part == Component::ParentDir);
+    match path.canonicalize() {
+        Ok(real) if path.is_absolute() && real_folders().any(|folder| real.starts_with(folder)) => Ok(real),
+        Err(cause) if is_plain && real_folders().chain(folders.clone()).any(|folder| path.starts_with(folder)) => {
+            Err(Error::new(NO_SUCH_FILE, format!("could not open \"{}\": {cause}", path.display())))
+        }
+        _ => Err(Error::new(
+            Code::NOT_PERMITTED,
+            format!("\"{}\" is not under a folder that loads may read", path.display()),
+        )
+        .with_hint("Give an absolute path under a folder named by the node's --import-folder, or use psql's \\copy.")),
+    }
+}
+
+/// Not an I/O error of ours: no other node would do better.
+fn unreadable(cause: impl std::fmt::Display) -> Error {
+    Error::new(NO_SUCH_FILE, format!("could not read the files to load: {cause}"))
+}

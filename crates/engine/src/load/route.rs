@@ -1,0 +1,169 @@
+//! Which shard a row goes to.
+//!
+//! Rows wait in a buffer for each shard, in order of arrival, and leave as large pieces. Just before a buffer leaves,
+//! it is looked at for a *heavy* key: one that makes up a large part of its shard. From then on that key's rows are
+//! dealt out instead of hashed, and the table remembers the key as split. The test compares a key with its own shard
+//! and not with the whole load, so it needs no word from the other nodes that load at the same time.
+
+use std::collections::HashMap;
+
+use exact::{Value, Vector};
+
+use crate::Batch;
+
+/// Fewer rows than this cannot unbalance anything.
+const HEAVY_MIN_ROWS: usize = 10_000;
+/// A heavy key has at least one in this many of its shard's rows.
+const HEAVY_ONE_IN: usize = 3;
+const SAMPLE_ROWS: usize = 256;
+/// Each split key makes joins copy the rows that match it to every shard.
+const MAX_SPLIT_KEYS: usize = 64;
+
+/// The shard that each value of a distribution key belongs to. Equal values agree, whatever their types.
+pub fn shards_of(keys: &Vector, shards: u32) -> Vec<u32> {
+    hashes(keys).into_iter().map(|hash| shard_of(hash, shards)).collect()
+}
+
+fn shard_of(hash: u64, shards: u32) -> u32 {
+    ((u128::from(hash) * u128::from(shards)) >> 64) as u32
+}
+
+fn hashes(keys: &Vector) -> Vec<u64> {
+    let mut hashes = vec![0; keys.len];
+    keys.mix_hashes(&mut hashes);
+    hashes
+}
+
+#[derive(Default)]
+struct Buffer {
+    batches: Vec<Batch>,
+    rows: usize,
+    bytes: usize,
+}
+
+pub(crate) struct Router {
+    /// Without one, all rows are dealt out.
+    key: Option<usize>,
+    buffers: Vec<Buffer>,
+    /// The shards that are dealt to, in turn.
+    dealt_to: Vec<u32>,
+    deals: usize,
+    split: Vec<Value>,
+    bytes: usize,
+}
+
+impl Router {
+    pub fn new(key: Option<usize>, split: Vec<Value>, shards: u32, dealt_to: Vec<u32>) -> Router {
+        let buffers = (0..shards).map(|_| Buffer::default()).collect();
+        Router { key, buffers, dealt_to, deals: 0, split, bytes: 0 }
+    }
+
+    pub fn push(&mut self, batch: Batch) {
+        let dealt = self.dealt_to[self.deals % self.dealt_to.len()] as usize;
+        self.deals += 1;
+        let Some(key) = self.key else { return self.buffer(dealt, batch) };
+        let keys = &batch.columns[key];
+        let split_hashes = hashes(&Vector::from_values(&self.split, keys.ty));
+        let mut rows_by_shard = vec![vec![]; self.buffers.len()];
+        for (row, hash) in hashes(keys).into_iter().enumerate() {
+            let split = split_hashes.contains(&hash) && self.split.contains(&keys.value(row));
+            let shard = if split { dealt } else { shard_of(hash, self.buffers.len() as u32) as usize };
+            rows_by_shard[shard].push(row as u32);
+        }
+        for (shard, rows) in rows_by_shard.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+            let columns = batch.columns.iter().map(|column| column.take(rows)).collect();
+            self.buffer(shard, Batch { rows: rows.len(), columns });
+        }
+    }
+
+    fn buffer(&mut self, shard: usize, batch: Batch) {
+        let bytes = batch.size_bytes();
+        let buffer = &mut self.buffers[shard];
+        self.bytes += bytes;
+        buffer.bytes += bytes;
+        buffer.rows += batch.rows;
+        buffer.batches.extend((batch.rows > 0).then_some(batch));
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Empties the fullest buffer, unless all are empty.
+    pub fn take_fullest(&mut self) -> Option<(u32, Vec<Batch>)> {
+        loop {
+            let filled = self.buffers.iter_mut().enumerate().filter(|(_, buffer)| buffer.rows > 0);
+            let (shard, buffer) = filled.max_by_key(|(_, buffer)| buffer.bytes)?;
+            let buffer = std::mem::take(buffer);
+            self.bytes -= buffer.bytes;
+            let Some(heavy) = self.heavy_key(&buffer) else { return Some((shard as u32, buffer.batches)) };
+            self.split.push(heavy);
+            buffer.batches.into_iter().for_each(|batch| self.push(batch));
+        }
+    }
+
+    fn heavy_key(&self, buffer: &Buffer) -> Option<Value> {
+        let key = self.key.filter(|_| buffer.rows >= HEAVY_MIN_ROWS && self.split.len() < MAX_SPLIT_KEYS)?;
+        let step = buffer.rows / SAMPLE_ROWS;
+        let mut counts = HashMap::new();
+        let mut next = 0;
+        for batch in &buffer.batches {
+            while next < batch.rows {
+                *counts.entry(batch.columns[key].value(next)).or_insert(0) += step;
+                next += step;
+            }
+            next -= batch.rows;
+        }
+        counts.retain(|value, _| !self.split.contains(value));
+        let hashed_rows: usize = counts.values().sum();
+        let (value, rows) = counts.into_iter().max_by_key(|(_, rows)| *rows)?;
+        (rows >= HEAVY_MIN_ROWS && rows * HEAVY_ONE_IN >= hashed_rows).then_some(value)
+    }
+
+    pub fn into_split(self) -> Vec<Value> {
+        self.split
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use exact::Type;
+
+    use super::*;
+
+    /// Routes 400,000 rows of `(key, number)` to 8 shards.
+    fn route(key_of: impl Fn(i64) -> i64) -> (Vec<Vec<i64>>, Vec<Value>) {
+        let mut router = Router::new(Some(0), vec![], 8, (0..8).collect());
+        for start in (0..400_000).step_by(4000) {
+            let numbers = start..start + 4000;
+            let columns = [numbers.clone().map(&key_of).collect(), numbers.collect()];
+            let columns = columns.map(|values| Vector::narrow(values, Type::Int8, None)).to_vec();
+            router.push(Batch { rows: 4000, columns });
+        }
+        let mut shards = vec![vec![]; 8];
+        while let Some((shard, batches)) = router.take_fullest() {
+            for batch in batches {
+                shards[shard as usize].extend((0..batch.rows).map(|row| match batch.columns[1].value(row) {
+                    Value::Int(number) => number,
+                    other => panic!("{other:?}"),
+                }));
+            }
+        }
+        (shards, router.into_split())
+    }
+
+    #[test]
+    fn rows_keep_their_order_within_a_shard() {
+        let (shards, split) = route(|number| number % 1000);
+        assert!(split.is_empty());
+        assert!(shards.iter().all(|numbers| numbers.is_sorted()));
+    }
+
+    #[test]
+    fn a_heavy_key_is_spread_over_all_shards() {
+        let (shards, split) = route(|number| if number % 10 < 3 { 7 } else { number });
+        assert_eq!(split, [Value::Int(7)]);
+        assert_eq!(shards.iter().map(Vec::len).sum::<usize>(), 400_000);
+        assert!(shards.iter().all(|numbers| numbers.len() < 55_000));
+    }
+}

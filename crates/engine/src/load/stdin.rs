@@ -1,0 +1,72 @@
+//! `COPY … FROM STDIN`.
+
+use bytes::Bytes;
+use cluster::Write;
+use exact::{Error, Result};
+use futures::StreamExt;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::delimited::{self, Dialect};
+use super::{Load, Loaded};
+use crate::call::Call;
+use crate::lanes::{Priority, Spawned, Turn};
+
+/// Clients may send a row at a time, which is too little to wake another thread for.
+const PARCEL_BYTES: usize = 256 << 10;
+const PARCELS_AHEAD: usize = 4;
+
+/// A load that awaits its data. Dropped before it is finished, it loads nothing.
+pub struct CopyIn {
+    pub columns: usize,
+    call: Call,
+    write: Write,
+    load: Load,
+    parcel: Vec<u8>,
+    parcels: mpsc::Sender<Result<Bytes>>,
+    absorbing: Spawned<Loaded>,
+    /// The outcome of `absorbing`, which ends early on an error or an end marker.
+    absorbed: Option<Result<Loaded>>,
+    _turn: Turn,
+}
+
+impl CopyIn {
+    pub(super) fn start(call: Call, write: Write, load: Load, dialect: Dialect, turn: Turn) -> CopyIn {
+        let (parcels, received) = mpsc::channel(PARCELS_AHEAD);
+        let engine = &call.engine;
+        let batches = delimited::read(engine, ReceiverStream::new(received).boxed(), dialect, load.target.clone());
+        let absorbing = engine.node.lanes.of(Priority::Bulk).spawn(load.clone().absorb(engine.clone(), batches, None));
+        let columns = load.target.positions.len();
+        CopyIn { columns, call, write, load, parcel: vec![], parcels, absorbing, absorbed: None, _turn: turn }
+    }
+
+    /// Takes the next bytes, cut anywhere. Waits while the load is behind.
+    pub async fn write(&mut self, data: Bytes) -> Result<()> {
+        self.parcel.extend_from_slice(&data);
+        if self.parcel.len() >= PARCEL_BYTES { self.send().await } else { Ok(()) }
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let parcel = Ok(std::mem::take(&mut self.parcel).into());
+        let sending = async { Ok::<_, Error>(self.parcels.send(parcel).await.is_ok()) };
+        if !self.call.interrupt.guard(sending).await? && self.absorbed.is_none() {
+            self.absorbed = Some(self.call.interrupt.guard(&mut self.absorbing).await);
+        }
+        self.absorbed.as_ref().and_then(|absorbed| absorbed.as_ref().err()).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Commits, and gives the count of rows.
+    pub async fn finish(mut self) -> Result<u64> {
+        self.send().await?;
+        let CopyIn { call, write, load, parcels, absorbing, absorbed, .. } = self;
+        drop(parcels);
+        let finishing = async {
+            let loaded = match absorbed {
+                Some(absorbed) => absorbed?,
+                None => absorbing.await?,
+            };
+            load.commit(&call, write, loaded).await
+        };
+        call.interrupt.guard(finishing).await
+    }
+}

@@ -1,0 +1,79 @@
+//! Stored rows, as manifests describe them.
+
+use algebra::{ColumnFacts, Distribution, Facts};
+use cluster::{Place, Segment, Shard};
+use evaluate::Summary;
+use exact::Type;
+use serde::{Deserialize, Serialize};
+
+/// A table's rows, or one of a capture's tables of terms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Relation {
+    pub types: Vec<Type>,
+    pub format: Format,
+    pub facts: Facts,
+    /// By shard, and within a shard in the order written.
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Format {
+    Parquet,
+    Terms,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub segment: Segment,
+    pub rows: u64,
+}
+
+impl Piece {
+    /// Absent for a piece of a whole relation.
+    pub fn shard(&self) -> Option<Shard> {
+        match self.segment.place() {
+            Place::Shard(shard) => Some(shard),
+            Place::Whole => None,
+        }
+    }
+}
+
+impl Relation {
+    /// `summary` must have seen exactly the rows of `pieces`.
+    pub fn new(
+        types: Vec<Type>,
+        format: Format,
+        distribution: Distribution,
+        mut pieces: Vec<Piece>,
+        summary: &Summary,
+    ) -> Relation {
+        let rows = pieces.iter().map(|piece| piece.rows).sum();
+        assert_eq!(rows, summary.rows, "every row is in one piece");
+        pieces.sort_by_key(Piece::shard);
+        let mut columns = summary.columns();
+        columns.resize(types.len(), ColumnFacts { distinct: 0, nullable: true, range: None });
+        Relation { types, format, facts: Facts { rows, distribution, columns }, pieces }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.facts.distribution == Distribution::Whole
+    }
+
+    pub fn pieces(&self) -> &[Piece] {
+        &self.pieces
+    }
+
+    /// What a run for this shard reads. Without a shard, or of a whole relation, that is everything.
+    pub fn pieces_for(&self, shard: Option<Shard>) -> &[Piece] {
+        if shard.is_none() || self.is_whole() {
+            return &self.pieces;
+        }
+        let start = self.pieces.partition_point(|piece| piece.shard() < shard);
+        &self.pieces[start..self.pieces.partition_point(|piece| piece.shard() <= shard)]
+    }
+
+    /// Of one copy.
+    pub fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.segment.bytes()).sum()
+    }
+}

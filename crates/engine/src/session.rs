@@ -1,0 +1,196 @@
+//! One client's conversation.
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Result, Type, Value};
+use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
+
+use crate::call::{Call, Canceller, Interrupt};
+use crate::catalog::{Kind, Scope};
+use crate::transaction::{State, Transaction};
+use crate::{Description, Engine, Notices, Outcome, Rows, load, query, tables};
+
+#[derive(Clone, Debug)]
+pub struct User {
+    pub name: String,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// May ask, capture, and replace or drop their own captures.
+    Analyst,
+    /// May also create, load and drop tables, and replace or drop any capture.
+    Administrator,
+}
+
+pub struct Session {
+    engine: Engine,
+    user: Arc<User>,
+    state: State,
+    canceller: Canceller,
+}
+
+impl Session {
+    pub(crate) fn new(engine: Engine, user: User) -> Session {
+        Session { engine, user: Arc::new(user), state: State::default(), canceller: Canceller::default() }
+    }
+
+    pub fn user(&self) -> &User {
+        &self.user
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.canceller.clone()
+    }
+
+    pub fn transaction(&self) -> Transaction {
+        self.state.transaction()
+    }
+
+    /// To be called whenever the client is sent an error: it fails the open transaction, if there is one.
+    pub fn fail(&mut self) {
+        self.state.fail();
+    }
+
+    /// A setting's value, as `SHOW` gives it.
+    pub fn setting(&self, name: &str) -> Result<String> {
+        self.state.settings().get(name).map(str::to_owned)
+    }
+
+    /// As `SET`; without a value, as `RESET`.
+    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        self.state.set(name, value, false)
+    }
+
+    /// Checks a statement without running it. `declared` has the types that the client gave to parameters.
+    pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
+        let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
+        let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
+        let scope = self.engine().scope(statement.relations()).await?;
+        let mut binder = Binder::new(&scope, &arguments);
+        let fields = match &statement.command {
+            Command::Select { explain, select, .. } => {
+                let query = binder.query(select)?;
+                Some(if *explain { Rows::explanation(vec![]).fields } else { query.fields })
+            }
+            Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
+            Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
+            Command::Show(name) => Some(self.show(name.as_deref())?.fields),
+            _ => None,
+        };
+        Ok(Description { parameters: binder.argument_types(), fields })
+    }
+
+    /// Runs a statement. Dropping the future, or the outcome, frees its work on every node.
+    pub async fn execute(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument],
+        notices: &Notices,
+    ) -> Result<Outcome> {
+        self.admit(&statement.command)?;
+        let tag = match &statement.command {
+            Command::Transaction(control) => self.state.control(control, notices)?,
+            Command::Set { name, value, local } => self.state.set(name, value.as_deref(), *local).map(|()| "SET")?,
+            Command::SetTransaction => "SET",
+            Command::Reset(Some(name)) => self.set(name, None).map(|()| "RESET")?,
+            Command::Reset(None) => {
+                self.state.reset_all();
+                "RESET"
+            }
+            Command::Discard { all: true } => {
+                self.state.reset_all();
+                "DISCARD ALL"
+            }
+            Command::Discard { all: false } => "DISCARD",
+            Command::Deallocate(Some(_)) => "DEALLOCATE",
+            Command::Deallocate(None) => "DEALLOCATE ALL",
+            Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
+            _ => {
+                let settings = self.state.settings().clone();
+                let interrupt = Interrupt::new(&self.canceller, settings.statement_timeout());
+                let (engine, user) = (self.engine(), self.user.clone());
+                let call =
+                    Call { engine, user, settings, arguments: arguments.into(), notices: notices.clone(), interrupt };
+                return call.interrupt.guard(run(&call, statement)).await;
+            }
+        };
+        Ok(Outcome::Done(tag.into()))
+    }
+
+    /// The engine, with this session's patience for nodes that are out of reach.
+    fn engine(&self) -> Engine {
+        let cluster = self.engine.cluster.clone();
+        Engine { cluster, node: self.engine.node.clone() }
+    }
+
+    fn admit(&self, command: &Command) -> Result<()> {
+        let written = match command {
+            Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) => return Ok(()),
+            Command::CreateTable(_) | Command::DropTables { .. } | Command::CopyFrom(_) | Command::Insert(_) => {
+                Some(Kind::Table)
+            }
+            Command::CreateCapture(create) if !create.explain => Some(Kind::Capture),
+            Command::DropCaptures { .. } => Some(Kind::Capture),
+            _ => None,
+        };
+        match (self.transaction(), written) {
+            (Transaction::Failed, _) => Err(Error::new(
+                Code::new(b"25P02"),
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )),
+            (Transaction::Open, Some(_)) => {
+                Err(Error::new(Code::IN_TRANSACTION, "a write cannot run inside a transaction block")
+                    .with_hint("Each write is atomic and commits by itself. Turn on autocommit in your driver."))
+            }
+            (_, Some(Kind::Table)) if self.user.role != Role::Administrator => {
+                Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, load or drop a table")
+                    .with_hint("To try out a change, capture a query and ask WHAT IF."))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn show(&self, name: Option<&str>) -> Result<Rows> {
+        let settings = self.state.settings();
+        let field = |name: &str| Field { name: name.to_owned(), ty: Type::Text };
+        let text = |text: &str| Value::Text(text.into());
+        let rows = match name {
+            Some(name) => Rows::of_values(vec![field(name)], &[vec![text(settings.get(name)?)]]),
+            None => {
+                let rows: Vec<_> = settings.all().map(|(name, value)| vec![text(name), text(value)]).collect();
+                Rows::of_values(vec![field("name"), field("setting")], &rows)
+            }
+        };
+        Ok(Rows { tag: Some("SHOW"), ..rows })
+    }
+}
+
+/// Runs a statement that reads or writes what is stored.
+async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
+    let scope = &call.engine.scope(statement.relations()).await?;
+    match &statement.command {
+        Command::CreateTable(create) => tables::create(call, create).await,
+        Command::DropTables { names, if_exists } => tables::drop(call, Kind::Table, names, *if_exists).await,
+        Command::DropCaptures { names, if_exists } => tables::drop(call, Kind::Capture, names, *if_exists).await,
+        Command::Insert(insert) => load::insert(call, scope, insert).await,
+        Command::CopyFrom(copy) => load::copy(call, scope, copy).await,
+        Command::CopyTo(CopyTo { what_if, select, options }) => {
+            query::copy_out(rows(call, scope, what_if.as_ref(), select, false).await?, options).map(Outcome::CopyOut)
+        }
+        Command::Select { explain, what_if, select } => {
+            rows(call, scope, what_if.as_ref(), select, *explain).await.map(Outcome::Rows)
+        }
+        _ => Err(Error::unsupported("this statement")),
+    }
+}
+
+async fn rows(call: &Call, scope: &Scope, what_if: Option<&WhatIf>, select: &Select, explain: bool) -> Result<Rows> {
+    let rows = if what_if.is_some() || scope.has_capture() {
+        return Err(Error::unsupported("asking a capture"));
+    } else {
+        query::select(call, scope, select, explain).await?
+    };
+    Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
+}

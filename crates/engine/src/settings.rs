@@ -1,0 +1,183 @@
+//! What `SET` changes and `SHOW` shows.
+//!
+//! Drivers set many things when they connect. A setting is accepted if we honour it or if it cannot change an answer.
+//! One that would change how values are read or printed is fixed, and any other value for it is refused.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use exact::{Code, Error, Result};
+
+/// Names with a dot are the client's own, as in PostgreSQL. This many may be set at once.
+const MAX_SETTINGS: usize = 256;
+const MAX_VALUE_BYTES: usize = 4096;
+
+enum Accepts {
+    Anything,
+    /// Only these other spellings of the default, without case or spaces.
+    Only(&'static [&'static str]),
+    Milliseconds,
+    Bytes,
+    Nothing,
+}
+
+const KNOWN: &[(&str, &str, Accepts)] = &[
+    ("application_name", "", Accepts::Anything),
+    ("bytea_output", "hex", Accepts::Anything),
+    ("capture_budget", "0", Accepts::Bytes),
+    ("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
+    ("client_min_messages", "notice", Accepts::Anything),
+    ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy", "iso,ymd"])),
+    ("default_transaction_isolation", "read committed", Accepts::Anything),
+    ("default_transaction_read_only", "off", Accepts::Only(&["off", "false"])),
+    ("extra_float_digits", "1", Accepts::Anything),
+    ("idle_in_transaction_session_timeout", "0", Accepts::Milliseconds),
+    ("integer_datetimes", "on", Accepts::Nothing),
+    ("intervalstyle", "postgres", Accepts::Only(&["postgres"])),
+    ("jit", "off", Accepts::Anything),
+    ("lc_collate", "C", Accepts::Nothing),
+    ("lc_ctype", "C", Accepts::Nothing),
+    ("lock_timeout", "0", Accepts::Milliseconds),
+    ("max_identifier_length", "63", Accepts::Nothing),
+    ("row_security", "on", Accepts::Anything),
+    ("search_path", "\"$user\", public", Accepts::Anything),
+    ("server_encoding", "UTF8", Accepts::Nothing),
+    ("server_version", "15.0", Accepts::Nothing),
+    ("server_version_num", "150000", Accepts::Nothing),
+    ("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
+    ("statement_timeout", "0", Accepts::Milliseconds),
+    ("synchronous_commit", "on", Accepts::Anything),
+    ("timezone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"])),
+    ("transaction_isolation", "read committed", Accepts::Anything),
+    ("unreachable_timeout", "10s", Accepts::Milliseconds),
+    ("work_mem", "4MB", Accepts::Bytes),
+];
+
+const TIME_UNITS: &[(&str, u64)] = &[("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+const SIZE_UNITS: &[(&str, u64)] = &[("B", 1), ("kB", 1 << 10), ("MB", 1 << 20), ("GB", 1 << 30), ("TB", 1 << 40)];
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Settings {
+    /// Those that differ from the default, by lower-case name.
+    changed: BTreeMap<String, String>,
+}
+
+impl Settings {
+    pub fn get(&self, name: &str) -> Result<&str> {
+        let name = name.to_ascii_lowercase();
+        match self.changed.get(&name) {
+            Some(value) => Ok(value),
+            None => known(&name).map(|(default, _)| default),
+        }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
+        KNOWN.iter().map(|(name, default, _)| (*name, self.changed.get(*name).map_or(*default, String::as_str)))
+    }
+
+    /// Without a value, goes back to the default.
+    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        let (default, accepts) = if name.contains('.') { ("", &Accepts::Anything) } else { known(&name)? };
+        let Some(value) = value else {
+            self.changed.remove(&name);
+            return Ok(());
+        };
+        if name.len() + value.len() > MAX_VALUE_BYTES || self.changed.len() >= MAX_SETTINGS {
+            return Err(Error::new(Code::LIMIT_EXCEEDED, "the session's settings are too many or too long"));
+        }
+        let invalid = |units: &[(&str, u64)]| {
+            let units: Vec<_> = units.iter().map(|(unit, _)| *unit).collect();
+            Error::new(Code::BAD_ARGUMENT, format!("invalid value for parameter \"{name}\": \"{value}\""))
+                .with_hint(format!("Valid units for this parameter are {}.", units.join(", ")))
+        };
+        let shown = match accepts {
+            Accepts::Anything => value.to_owned(),
+            Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
+            Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
+            Accepts::Only(same) if same.contains(&value.to_ascii_lowercase().replace([' ', '\''], "").as_str()) => {
+                default.to_owned()
+            }
+            Accepts::Only(_) => {
+                let hint = format!("It is always {default}.");
+                return Err(Error::unsupported(format_args!("setting {name} to \"{value}\"")).with_hint(hint));
+            }
+            Accepts::Nothing => {
+                return Err(Error::new(Code::new(b"55P02"), format!("parameter \"{name}\" cannot be changed")));
+            }
+        };
+        self.changed.insert(name, shown);
+        Ok(())
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        Some(self.amount("statement_timeout", TIME_UNITS)).filter(|ms| *ms > 0).map(Duration::from_millis)
+    }
+
+    /// How long to wait for a shard or the catalog before giving up with `WI002`.
+    pub fn unreachable_timeout(&self) -> Duration {
+        Duration::from_millis(self.amount("unreachable_timeout", TIME_UNITS))
+    }
+
+    /// The bytes that a capture may take. If absent, what the disks can spare.
+    pub fn capture_budget(&self) -> Option<u64> {
+        Some(self.amount("capture_budget", SIZE_UNITS)).filter(|bytes| *bytes > 0)
+    }
+
+    fn amount(&self, name: &str, units: &[(&str, u64)]) -> u64 {
+        self.get(name).ok().and_then(|value| amount(value, units)).expect("the value was checked when it was set")
+    }
+}
+
+fn known(name: &str) -> Result<(&'static str, &'static Accepts)> {
+    let found = KNOWN.iter().find(|(known, ..)| *known == name).map(|(_, default, accepts)| (*default, accepts));
+    found.ok_or_else(|| Error::new(Code::UNKNOWN_OBJECT, format!("unrecognized configuration parameter \"{name}\"")))
+}
+
+/// A number and an optional unit, in the first of `units`.
+fn amount(text: &str, units: &[(&str, u64)]) -> Option<u64> {
+    /// Far above any real time or size, and far below where a deadline would overflow.
+    const MAX: f64 = (1u64 << 52) as f64;
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let factor = match unit.trim() {
+        "" => 1,
+        unit => units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit))?.1,
+    };
+    let amount = number.trim().parse::<f64>().ok()? * factor as f64;
+    (0.0..=MAX).contains(&amount).then(|| amount.round() as u64)
+}
+
+/// In the largest unit that divides it.
+fn show(amount: u64, units: &[(&str, u64)]) -> String {
+    match units.iter().rfind(|(_, factor)| amount >= *factor && amount.is_multiple_of(*factor)) {
+        Some((unit, factor)) => format!("{}{unit}", amount / factor),
+        None => amount.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_are_read_and_shown_with_units() {
+        let mut settings = Settings::default();
+        assert_eq!(settings.unreachable_timeout(), Duration::from_secs(10));
+        settings.set("Statement_Timeout", Some("2000")).unwrap();
+        settings.set("capture_budget", Some("1.5 GB")).unwrap();
+        assert_eq!(settings.get("statement_timeout"), Ok("2s"));
+        assert_eq!(settings.get("capture_budget"), Ok("1536MB"));
+        assert_eq!(settings.capture_budget(), Some(3 << 29));
+        settings.set("capture_budget", None).unwrap();
+        assert_eq!(settings.capture_budget(), None);
+    }
+
+    #[test]
+    fn what_would_change_an_answer_is_refused() {
+        let mut settings = Settings::default();
+        assert!(settings.set("DateStyle", Some("ISO, MDY")).is_ok());
+        assert_eq!(settings.set("TimeZone", Some("Asia/Tokyo")).unwrap_err().code, Code::UNSUPPORTED);
+        assert_eq!(settings.set("statement_timeout", Some("-1")).unwrap_err().code, Code::BAD_ARGUMENT);
+        assert_eq!(settings.set("allow_partial_answers", Some("on")).unwrap_err().code, Code::UNKNOWN_OBJECT);
+    }
+}

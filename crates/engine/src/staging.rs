@@ -1,0 +1,74 @@
+//! Handing finished segments to the cluster, while the next ones are being made.
+
+use std::io::Write;
+
+use cluster::{Place, Staged, WriteId};
+use evaluate::Summary;
+use exact::{Error, Result};
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use crate::Engine;
+use crate::errors::{from_cluster, from_io};
+use crate::lanes::spawn_on;
+use crate::relation::Piece;
+
+/// Segments that are on this node's disk and not yet on all their holders'.
+const MAX_IN_FLIGHT: usize = 16;
+
+/// Segments that are safe on their holders, and what is known of their rows.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Written {
+    /// Each with its count of rows, in the order written.
+    pub segments: Vec<(Staged, u64)>,
+    pub summary: Summary,
+}
+
+impl Written {
+    pub fn append(&mut self, mut other: Written) {
+        self.segments.append(&mut other.segments);
+        self.summary.merge(&other.summary);
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = Piece> {
+        self.segments.iter().map(|(staged, rows)| Piece { segment: staged.segment(), rows: *rows })
+    }
+
+    pub fn staged(&self) -> Vec<Staged> {
+        self.segments.iter().map(|(staged, _)| staged.clone()).collect()
+    }
+}
+
+/// For use on a lane, where writing and hashing are done. The copying is left to the network's threads.
+pub(crate) struct Staging {
+    engine: Engine,
+    write: WriteId,
+    in_flight: FuturesOrdered<BoxFuture<'static, Result<(Staged, u64)>>>,
+    done: Vec<(Staged, u64)>,
+}
+
+impl Staging {
+    pub fn new(engine: Engine, write: WriteId) -> Staging {
+        Staging { engine, write, in_flight: FuturesOrdered::new(), done: vec![] }
+    }
+
+    pub async fn push(&mut self, place: Place, content: &[u8], rows: u64) -> Result<()> {
+        if self.in_flight.len() == MAX_IN_FLIGHT {
+            let oldest = self.in_flight.try_next().await?;
+            self.done.push(oldest.ok_or_else(|| Error::internal("a segment in flight is gone"))?);
+        }
+        let (cluster, write) = (self.engine.cluster.clone(), self.write);
+        let mut writer = cluster.writer().map_err(from_cluster)?;
+        writer.write_all(content).map_err(from_io)?;
+        let staging = async move { Ok((cluster.stage(write, place, writer).await.map_err(from_cluster)?, rows)) };
+        self.in_flight.push_back(spawn_on(&self.engine.node.network, staging).boxed());
+        Ok(())
+    }
+
+    pub async fn finish(mut self, summary: Summary) -> Result<Written> {
+        self.done.extend(self.in_flight.try_collect::<Vec<_>>().await?);
+        Ok(Written { segments: self.done, summary })
+    }
+}

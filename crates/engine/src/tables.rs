@@ -1,0 +1,83 @@
+//! Creating tables, and dropping tables and captures.
+
+use algebra::Distribution;
+use cluster::{Change, Snapshot};
+use evaluate::Summary;
+use exact::{Code, Error, Result};
+use language::{CreateTable, Layout, Name, Table};
+
+use crate::Outcome;
+use crate::call::Call;
+use crate::catalog::{Entry, Kind, unknown};
+use crate::errors::{from_cluster, to_cluster};
+use crate::relation::{Format, Relation};
+
+pub(crate) async fn create(call: &Call, create: &CreateTable) -> Result<Outcome> {
+    let table = &create.table;
+    check_name(&table.name)?;
+    let write = call.begin(Kind::Table, &table.name).await?;
+    let (types, summary) = (table.columns.iter().map(|column| column.ty).collect(), Summary::default());
+    let relation = Relation::new(types, Format::Parquet, distribution(table, create.layout)?, vec![], &summary);
+    let body = Entry::of_table(call.user.name.clone(), table.clone(), write.id(), relation, summary).encode();
+    let decide = |current: Option<std::sync::Arc<Entry>>| match current {
+        Some(entry) => Err(entry.already_exists()),
+        None => Ok(Change::Replace(body.clone())),
+    };
+    match call.commit(write, vec![], decide).await {
+        Err(error) if error.code == Code::DUPLICATE_RELATION && create.if_not_exists => {
+            call.notice(format!("{}, skipping", error.message));
+        }
+        committed => committed?,
+    }
+    Ok(Outcome::Done("CREATE TABLE".into()))
+}
+
+/// Whether a table or a capture may be given this name.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    match name.split_once('.') {
+        Some((schema @ ("whatif" | "pg_catalog" | "information_schema"), _)) => {
+            Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for schema {schema}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
+    let can_be_key = |position: &usize| table.columns.get(*position).is_some_and(|column| !column.ty.is_float());
+    let key = match layout {
+        Some(Layout::Replicated) => return Ok(Distribution::Whole),
+        Some(Layout::Randomly) => None,
+        Some(Layout::By(position)) if can_be_key(&position) => Some(position),
+        Some(Layout::By(_)) => return Err(Error::unsupported("distributing by a float column")),
+        None => Some(0).filter(can_be_key),
+    };
+    Ok(Distribution::Sharded { key, split: vec![] })
+}
+
+/// Each name is dropped by a commit of its own, so all are checked before any is dropped.
+pub(crate) async fn drop(call: &Call, kind: Kind, names: &[Name], if_exists: bool) -> Result<Outcome> {
+    for name in names {
+        match call.engine.find(&name.text).await? {
+            Some(found) => found.entry.check_removable(kind, &call.user).map_err(|error| error.at(name.position))?,
+            None if if_exists => {}
+            None => return Err(unknown(kind, name)),
+        }
+    }
+    call.interrupt.pass_point_of_no_return()?;
+    let allow = |snapshot: &Snapshot| Entry::of(snapshot)?.check_removable(kind, &call.user);
+    let mut dropped_any = false;
+    for name in names {
+        match call.engine.cluster.remove(&name.text, |snapshot| allow(snapshot).map_err(to_cluster)).await {
+            Ok(true) => dropped_any = true,
+            Ok(false) if !if_exists && !dropped_any => return Err(unknown(kind, name)),
+            Ok(false) => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),
+            // Any other error would claim that nothing was dropped.
+            Err(cause) if dropped_any => {
+                let reason = format!("the names before \"{}\" were dropped, but then: {cause}", name.text);
+                return Err(from_cluster(cluster::Error::OutcomeUnknown(reason)));
+            }
+            Err(cause) => return Err(from_cluster(cause)),
+        }
+    }
+    Ok(Outcome::Done(format!("DROP {}", kind.to_string().to_uppercase())))
+}

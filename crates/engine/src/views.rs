@@ -1,0 +1,139 @@
+//! The system views, in the schema `whatif`.
+
+use algebra::Distribution;
+use exact::{Numeric, Result, Type, Value};
+use language::{Table, TableColumn};
+
+use crate::Engine;
+use crate::catalog::{Entry, Kind, Note};
+use crate::dataflow::Input;
+use crate::errors::{decode, from_cluster};
+
+const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
+
+type Columns = &'static [(&'static str, Type)];
+
+const CAPTURES: Columns = &[
+    ("name", Type::Text),
+    ("state", Type::Text),
+    ("owner", Type::Text),
+    ("reason", Type::Text),
+    ("progress", FRACTION),
+    ("terms", Type::Int8),
+    ("bytes", Type::Int8),
+];
+const TABLES: Columns = &[
+    ("name", Type::Text),
+    ("distribution", Type::Text),
+    ("split_keys", Type::Int8),
+    ("rows", Type::Int8),
+    ("bytes", Type::Int8),
+    ("segments", Type::Int8),
+    ("largest_shard_rows", Type::Int8),
+];
+const NODES: Columns = &[
+    ("id", Type::Int4),
+    ("address", Type::Text),
+    ("sql", Type::Text),
+    ("state", Type::Text),
+    ("cell", Type::Int4),
+    ("voter", Type::Bool),
+    ("shards", Type::Int4),
+    ("stored_bytes", Type::Int8),
+    ("free_bytes", Type::Int8),
+    ("missing_copies", Type::Int8),
+];
+const HEALTH: Columns = &[
+    ("under_replicated", Type::Int4),
+    ("missing_copies", Type::Int8),
+    ("missing_voters", Type::Int4),
+    ("nodes", Type::Int4),
+    ("nodes_up", Type::Int4),
+    ("losses_survived", Type::Int4),
+];
+
+impl Engine {
+    /// A view's columns and its rows as of now, if there is one of this name.
+    pub(crate) async fn view(&self, name: &str) -> Result<Option<(Table, Input)>> {
+        let (columns, rows) = match name {
+            "whatif.captures" => (CAPTURES, self.captures().await?),
+            "whatif.tables" => (TABLES, self.tables().await?),
+            "whatif.nodes" => (NODES, self.nodes().await?),
+            "whatif.health" => (HEALTH, vec![self.health().await?]),
+            _ => return Ok(None),
+        };
+        let types: Vec<_> = columns.iter().map(|(_, ty)| *ty).collect();
+        let columns = columns.iter().map(|(name, ty)| TableColumn::new((*name).to_owned(), *ty)).collect();
+        Ok(Some((Table { name: name.to_owned(), columns }, Input::of_values(&types, &rows))))
+    }
+
+    async fn captures(&self) -> Result<Vec<Vec<Value>>> {
+        // In this order, a capture that commits meanwhile is listed twice rather than not at all.
+        let writes = self.cluster.writes().await.map_err(from_cluster)?;
+        let mut rows = vec![];
+        for entry in self.entries().await?.iter().filter(|entry| entry.kind() == Kind::Capture) {
+            let terms = entry.relations.iter().map(|relation| relation.facts.rows).sum();
+            let bytes = entry.relations.iter().map(|relation| relation.bytes()).sum();
+            let (name, owner) = (text(&entry.table.name), text(&entry.owner));
+            rows.push(vec![name, text("committed"), owner, Value::Null, fraction(1.0), count(terms), count(bytes)]);
+        }
+        for write in writes {
+            if let Note { kind: Kind::Capture, owner } = decode(&write.note)? {
+                let state = text(if write.failure.is_some() { "failed" } else { "running" });
+                let reason = write.failure.as_deref().map_or(Value::Null, text);
+                let progress = fraction(write.progress);
+                rows.push(vec![text(&write.name), state, text(&owner), reason, progress, Value::Null, Value::Null]);
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn tables(&self) -> Result<Vec<Vec<Value>>> {
+        let row = |Entry { table, relations, .. }: &Entry| {
+            let relation = &relations[0];
+            let (distribution, split_keys) = match &relation.facts.distribution {
+                Distribution::Whole => ("replicated".to_owned(), 0),
+                Distribution::Sharded { key: None, .. } => ("randomly".to_owned(), 0),
+                Distribution::Sharded { key: Some(key), split } => {
+                    (format!("by ({})", language::quote(&table.columns[*key].name)), split.len() as u64)
+                }
+            };
+            let shards = relation.pieces().chunk_by(|a, b| a.shard() == b.shard());
+            let largest = shards.map(|pieces| pieces.iter().map(|piece| piece.rows).sum()).max().unwrap_or(0);
+            let counts = [split_keys, relation.facts.rows, relation.bytes(), relation.pieces().len() as u64, largest];
+            [text(&table.name), text(&distribution)].into_iter().chain(counts.map(count)).collect()
+        };
+        Ok(self.entries().await?.iter().filter(|entry| entry.kind() == Kind::Table).map(|entry| row(entry)).collect())
+    }
+
+    async fn nodes(&self) -> Result<Vec<Vec<Value>>> {
+        let row = |node: cluster::NodeStatus| {
+            let mut row = vec![count(node.id.into()), text(&node.address), text(&node.label), text(node.state)];
+            row.extend([count(node.cell.into()), Value::Bool(node.voter)]);
+            row.extend([node.shards, node.stored_bytes, node.free_bytes, node.missing_copies].map(count));
+            row
+        };
+        Ok(self.cluster.nodes().await.map_err(from_cluster)?.into_iter().map(row).collect())
+    }
+
+    async fn health(&self) -> Result<Vec<Value>> {
+        let health = self.cluster.health().await.map_err(from_cluster)?;
+        let under_replicated = health.under_replicated.min(i32::MAX as u64);
+        let survived = self.cluster.losses_survived() as u64;
+        let counts =
+            [under_replicated, health.missing_copies, health.missing_voters, health.nodes, health.nodes_up, survived];
+        Ok(counts.map(count).to_vec())
+    }
+}
+
+fn text(text: &str) -> Value {
+    Value::Text(text.into())
+}
+
+fn count(count: u64) -> Value {
+    Value::Int(count.try_into().unwrap_or(i64::MAX))
+}
+
+fn fraction(fraction: f32) -> Value {
+    Value::Numeric(Numeric { digits: ((fraction.clamp(0.0, 1.0) * 100.0) as i64).into(), scale: 2 })
+}
