@@ -1,0 +1,81 @@
+//! Who gets in.
+//!
+//! A node whose listeners are all on loopback lets the administrator `whatif` in without a password. Everybody else,
+//! everywhere, needs one; and off loopback it travels only inside TLS.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use cluster::Cluster;
+use engine::{Role, User};
+use exact::{Code, Error, Result};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+use crate::users::{self, ADMINISTRATOR, Account};
+use crate::verifier::Verifier;
+
+pub const DATABASE: &str = "whatif";
+
+pub struct Access {
+    pub(crate) tls: Option<Tls>,
+    is_loopback: bool,
+    first_password: Option<Verifier>,
+    /// Makes up salts for users that do not exist, so that they look like those that do.
+    decoy_key: [u8; 32],
+}
+
+/// The node's certificate, as clients see it.
+pub struct Tls {
+    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) certificate_pem: Vec<u8>,
+}
+
+impl Tls {
+    pub fn new(certificate_pem: Vec<u8>, key_pem: &[u8]) -> std::io::Result<Tls> {
+        use std::io::Error;
+        let chain = CertificateDer::pem_slice_iter(&certificate_pem).collect::<Result<_, _>>().map_err(Error::other)?;
+        let key = PrivateKeyDer::from_pem_slice(key_pem).map_err(|_| Error::other("the key is not in PEM format"))?;
+        let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(Error::other)?;
+        Ok(Tls { acceptor: TlsAcceptor::from(Arc::new(config)), certificate_pem })
+    }
+}
+
+impl Access {
+    /// `first_password` is the administrator's until `ALTER USER` puts another into the catalog. Gives nothing if a
+    /// listener is open to the network and there is no certificate.
+    pub fn new(listeners: &[SocketAddr], tls: Option<Tls>, first_password: Option<&str>) -> Option<Access> {
+        let is_loopback = listeners.iter().all(|address| address.ip().to_canonical().is_loopback());
+        let first_password = first_password.map(Verifier::new);
+        (is_loopback || tls.is_some()).then(|| Access { tls, is_loopback, first_password, decoy_key: rand::random() })
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.is_loopback
+    }
+
+    /// The user, if they need no password.
+    pub(crate) fn trusted(&self, name: &str) -> Option<User> {
+        (self.is_loopback && name == ADMINISTRATOR).then(|| User { name: name.to_owned(), role: Role::Administrator })
+    }
+
+    /// What a user must prove. For a name that has no account, it is something that nobody can.
+    pub(crate) async fn account(&self, cluster: &Cluster, name: &str) -> Result<Account> {
+        let first = self.first_password.clone().filter(|_| name == ADMINISTRATOR);
+        Ok(users::find(cluster, name).await?.unwrap_or_else(|| match first {
+            Some(verifier) => Account { is_administrator: true, verifier },
+            None => Account { is_administrator: false, verifier: Verifier::decoy(&self.decoy_key, name) },
+        }))
+    }
+}
+
+pub fn refuse(name: &str, client: SocketAddr) -> Error {
+    // Not the name: people type their passwords there by mistake.
+    tracing::warn!(target: "audit", %client, "sign-in refused");
+    metrics::counter!("whatif_sign_ins_refused_total").increment(1);
+    Error::new(Code::new(b"28P01"), format!("password authentication failed for user \"{name}\""))
+}

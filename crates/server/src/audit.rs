@@ -1,0 +1,93 @@
+//! The record of who asked what: one log line for each statement when it ends, and its share of the metrics.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use exact::{Code, Error, Result};
+use language::{Command, Statement};
+use tracing::Span;
+
+const TARGET: &str = "audit";
+const LOGGED_BYTES_MAX: usize = 4096;
+
+/// A statement that is running. If it is dropped before it ends, its client has left.
+pub struct Entry {
+    span: Span,
+    kind: &'static str,
+    text: String,
+    started: Instant,
+    rows: u64,
+    outcome: Code,
+}
+
+impl Entry {
+    pub fn begin(user: &str, client: SocketAddr, statement: &Statement) -> Entry {
+        Entry::new(user, client, kind(&statement.command), loggable(statement))
+    }
+
+    /// Text that did not parse is never logged: nobody can tell which part of it is a password.
+    pub fn unparsed(user: &str, client: SocketAddr, error: &Error) {
+        Entry::new(user, client, "invalid", String::new()).outcome = error.code;
+    }
+
+    fn new(user: &str, client: SocketAddr, kind: &'static str, text: String) -> Entry {
+        let id = rand::random::<u64>();
+        // The highest level, so that whatever is logged on the statement's behalf carries its id.
+        let span = tracing::error_span!("statement", id = %format_args!("{id:016x}"), user, %client);
+        metrics::gauge!("whatif_statements_running").increment(1);
+        Entry { span, kind, text, started: Instant::now(), rows: 0, outcome: Code::new(b"08006") }
+    }
+
+    pub fn span(&self) -> Span {
+        self.span.clone()
+    }
+
+    /// Takes the count of rows that were sent or loaded, or the error.
+    pub fn end(mut self, outcome: Result<u64, &Error>) {
+        match outcome {
+            Ok(rows) => (self.rows, self.outcome) = (rows, Code::new(b"00000")),
+            Err(error) => {
+                self.outcome = error.code;
+                if error.code == Code::INTERNAL {
+                    tracing::error!(parent: &self.span, error = error.message, "internal error");
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let (kind, sqlstate, elapsed) = (self.kind, self.outcome.as_str(), self.started.elapsed());
+        metrics::gauge!("whatif_statements_running").decrement(1);
+        metrics::counter!("whatif_statements_total", "kind" => kind, "sqlstate" => sqlstate.to_owned()).increment(1);
+        metrics::histogram!("whatif_statement_seconds", "kind" => kind).record(elapsed);
+        let (rows, elapsed_us) = (self.rows, elapsed.as_micros() as u64);
+        tracing::info!(target: TARGET, parent: &self.span, kind, sqlstate, rows, elapsed_us, sql = self.text);
+    }
+}
+
+fn kind(command: &Command) -> &'static str {
+    match command {
+        Command::Select { what_if: Some(_), .. } => "what_if",
+        Command::Select { .. } | Command::CopyTo(_) => "select",
+        Command::WhyNot { .. } => "why_not",
+        Command::CreateCapture(_) => "capture",
+        Command::CopyFrom(_) | Command::Insert(_) => "load",
+        _ => "other",
+    }
+}
+
+fn loggable(statement: &Statement) -> String {
+    match &statement.command {
+        Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
+            format!("COPY {} FROM (withheld)", copy.table.text)
+        }
+        _ => statement.text[..statement.text.floor_char_boundary(LOGGED_BYTES_MAX)].to_owned(),
+    }
+}
+
+/// Keys and signatures travel before a URL's host, or in its query.
+fn could_hold_secret(path: &str) -> bool {
+    path.contains(['@', '?'])
+}

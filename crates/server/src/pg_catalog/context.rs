@@ -1,0 +1,224 @@
+//! The catalog's relations. The library derives them from Arrow schemas, which know no owner, precision or length, so
+//! some are corrected here from the engine's listing.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::catalog::{CatalogProvider, MemTable, MemorySchemaProvider, SchemaProvider};
+use datafusion::common::Result;
+use datafusion::execution::context::SQLOptions;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
+use datafusion_pg_catalog::setup_pg_catalog;
+use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
+use engine::{Kind, Listed};
+use exact::Type;
+use futures::TryStreamExt;
+use language::{Table, TableColumn};
+
+use super::results::texts;
+use super::rewrite::rewrite;
+use super::{Query, functions};
+use crate::access::DATABASE;
+use crate::users::ADMINISTRATOR;
+
+const MEMORY_BYTES_MAX: usize = 128 << 20;
+const RESULT_BYTES_MAX: usize = 64 << 20;
+/// Owners are numbered from here, as PostgreSQL's own users are.
+const FIRST_OWNER_OID: usize = 16_384;
+const VARCHAR_OID: i32 = 1043;
+
+/// Each relation, and the query that makes it. `declared` has a row for each column in the listing.
+const DERIVED: [(&str, &str); 6] = [
+    (
+        "pg_catalog.pg_class",
+        "SELECT c.* REPLACE (coalesce(d.owner, c.relowner) AS relowner) FROM pg_catalog.pg_class c
+         LEFT JOIN declared d ON d.relation = c.relname AND d.position = 1",
+    ),
+    (
+        "pg_catalog.pg_attribute",
+        "SELECT a.* REPLACE (coalesce(d.type, a.atttypid) AS atttypid, coalesce(d.modifier, a.atttypmod) AS atttypmod)
+         FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
+         LEFT JOIN declared d ON d.relation = c.relname AND d.position = a.attnum",
+    ),
+    (
+        "pg_catalog.pg_database",
+        "SELECT * REPLACE ('C' AS datcollate, 'C' AS datctype, 'c' AS datlocprovider) FROM pg_catalog.pg_database
+         WHERE datname = current_database()",
+    ),
+    (
+        "information_schema.schemata",
+        "SELECT current_database() AS catalog_name, nspname AS schema_name FROM pg_catalog.pg_namespace",
+    ),
+    (
+        "information_schema.tables",
+        "SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+                'BASE TABLE' AS table_type
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace",
+    ),
+    (
+        "information_schema.columns",
+        "SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+                attname AS column_name, attnum::int AS ordinal_position, NULL::text AS column_default,
+                CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, -1) AS data_type,
+                CASE WHEN atttypid = 1043 THEN atttypmod - 4 END AS character_maximum_length,
+                CASE WHEN atttypid = 1700 AND atttypmod > 0 THEN (atttypmod - 4) / 65536 END AS numeric_precision,
+                CASE WHEN atttypid = 1700 AND atttypmod > 0 THEN (atttypmod - 4) % 65536 END AS numeric_scale,
+                typname AS udt_name
+         FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
+         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid",
+    ),
+];
+
+/// What functions need to know of object ids, which they handle as text.
+#[derive(Default)]
+pub struct Identities {
+    owners: Vec<String>,
+    pub comments: HashMap<String, String>,
+    /// By name.
+    pub types: HashMap<String, String>,
+}
+
+impl Identities {
+    pub fn owner(&self, oid: usize) -> &str {
+        oid.checked_sub(FIRST_OWNER_OID).and_then(|index| self.owners.get(index)).map_or(ADMINISTRATOR, String::as_str)
+    }
+}
+
+pub struct Context {
+    session: SessionContext,
+    catalog: Arc<dyn CatalogProvider>,
+    /// The library's own `pg_catalog`. It keeps a relation's id from one listing to the next.
+    library: Arc<dyn SchemaProvider>,
+    parser: PostgresCompatibilityParser,
+    shown: Option<Vec<(Kind, String, Table)>>,
+    identities: Arc<Identities>,
+}
+
+impl Context {
+    pub fn new() -> Result<Context> {
+        let config = SessionConfig::new()
+            .with_default_catalog_and_schema(DATABASE, "public")
+            .with_target_partitions(1)
+            .set_str("datafusion.sql_parser.dialect", "postgresql")
+            .set_bool("datafusion.execution.enable_recursive_ctes", false);
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_limit(MEMORY_BYTES_MAX, 1.0)
+            .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
+        let session = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
+        setup_pg_catalog(&session, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
+        for name in functions::UNBOUNDED {
+            session.deregister_udf(name);
+        }
+        let catalog = session.catalog(DATABASE).expect("it is the default catalog");
+        let library = catalog.schema("pg_catalog").expect("it was just set up");
+        let parser = PostgresCompatibilityParser::new();
+        Ok(Context { session, catalog, library, parser, shown: None, identities: Arc::default() })
+    }
+
+    /// Makes the catalog describe these relations.
+    pub async fn show(&mut self, listing: &[Listed]) -> Result<()> {
+        let listed = listing.iter().map(|listed| (listed.kind, listed.owner.clone(), listed.table.clone())).collect();
+        if self.shown.as_ref() == Some(&listed) {
+            return Ok(());
+        }
+        self.shown = None;
+        let [public, pg_catalog, _] = ["public", "pg_catalog", "information_schema"].map(|name| {
+            let schema = Arc::new(MemorySchemaProvider::new());
+            self.catalog.register_schema(name, schema.clone()).map(|_| schema)
+        });
+        let (public, pg_catalog) = (public?, pg_catalog?);
+        for Listed { table, .. } in listing {
+            let fields = table.columns.iter().map(|c| Field::new(&c.name, c.ty.arrow(), !c.not_null));
+            let empty = MemTable::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), vec![vec![]])?;
+            public.register_table(table.name.clone(), Arc::new(empty))?;
+        }
+        for name in self.library.table_names() {
+            if let Some(table) = self.library.table(&name).await? {
+                pg_catalog.register_table(name, table)?;
+            }
+        }
+        self.derive(listing).await?;
+        self.identities = Arc::new(self.identify(listing).await?);
+        self.shown = Some(listed);
+        Ok(())
+    }
+
+    async fn derive(&self, listing: &[Listed]) -> Result<()> {
+        let declared = declared(listing);
+        for (name, sql) in DERIVED {
+            let (schema, batches) = collect(&self.session, &format!("{declared} {sql}")).await?;
+            self.session.deregister_table(name)?;
+            self.session.register_table(name, Arc::new(MemTable::try_new(schema, vec![batches])?))?;
+        }
+        Ok(())
+    }
+
+    async fn identify(&self, listing: &[Listed]) -> Result<Identities> {
+        let relations = self.pairs("SELECT relname, oid FROM pg_catalog.pg_class").await?;
+        let captures = listing.iter().filter(|listed| listed.kind == Kind::Capture);
+        let captures = captures.filter_map(|listed| relations.get(&listed.table.name));
+        Ok(Identities {
+            owners: listing.iter().map(|listed| listed.owner.clone()).collect(),
+            comments: captures.map(|oid| (oid.clone(), "capture".to_owned())).collect(),
+            types: self.pairs("SELECT typname, oid FROM pg_catalog.pg_type").await?,
+        })
+    }
+
+    async fn pairs(&self, sql: &str) -> Result<HashMap<String, String>> {
+        let (_, batches) = collect(&self.session, sql).await?;
+        let column = |batch: &RecordBatch, index| texts(batch.column(index)).into_iter().flatten().flatten();
+        Ok(batches.iter().flat_map(|batch| column(batch, 0).zip(column(batch, 1))).collect())
+    }
+
+    pub async fn run(&self, query: &Query) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+        for function in functions::for_query(query, &self.identities) {
+            self.session.register_udf(function);
+        }
+        collect(&self.session, &rewrite(&self.parser, &query.text, &query.parameters)?).await
+    }
+}
+
+async fn collect(session: &SessionContext, sql: &str) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    let mut stream = session.sql_with_options(sql, read_only).await?.execute_stream().await?;
+    let (mut batches, mut bytes) = (vec![], 0);
+    while let Some(batch) = stream.try_next().await? {
+        bytes += batch.get_array_memory_size();
+        if bytes > RESULT_BYTES_MAX {
+            return datafusion::common::resources_err!("the result is too large");
+        }
+        batches.push(batch);
+    }
+    Ok((stream.schema(), batches))
+}
+
+/// As a `WITH` clause, since a table would list itself.
+fn declared(listing: &[Listed]) -> String {
+    let columns = listing.iter().zip(FIRST_OWNER_OID..).flat_map(|(Listed { table, .. }, owner)| {
+        table.columns.iter().zip(1..).map(move |(column, position)| {
+            let (oid, modifier) = oid_and_modifier(column);
+            format!(", ('{}', {owner}, {position}, {oid}, {modifier})", table.name.replace('\'', "''"))
+        })
+    });
+    format!(
+        "WITH declared AS (
+           SELECT column1 AS relation, column2::int AS owner, column3 AS position, column4::int AS type,
+                  column5::int AS modifier
+           FROM (VALUES ('', 0, 0, 0, 0){}))",
+        columns.collect::<String>()
+    )
+}
+
+fn oid_and_modifier(column: &TableColumn) -> (i32, i32) {
+    let oid = column.ty.oid_and_size().0 as i32;
+    match (column.ty, column.max_chars) {
+        (_, Some(chars)) => (VARCHAR_OID, chars as i32 + 4),
+        (Type::Decimal { precision: Some(digits), scale }, _) => (oid, (i32::from(digits) << 16 | i32::from(scale)) + 4),
+        _ => (oid, -1),
+    }
+}

@@ -1,0 +1,115 @@
+//! The server's functions that the library lacks, or answers with made-up values.
+
+use std::collections::HashMap;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::StringArray;
+use arrow::datatypes::DataType;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+};
+
+use super::Query;
+use super::context::Identities;
+use super::results::texts;
+
+/// DataFusion's functions whose results can be of any size, and for which clients have no use here.
+pub const UNBOUNDED: [&str; 7] = ["array_repeat", "array_resize", "generate_series", "lpad", "range", "repeat", "rpad"];
+
+pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
+    let settings = query.settings.iter().map(|(name, value)| (name.to_lowercase(), value.clone()));
+    let settings: HashMap<_, _> = settings.collect();
+    let version = format!(
+        "PostgreSQL {} (whatif {})",
+        settings.get("server_version").map_or("", String::as_str),
+        env!("CARGO_PKG_VERSION")
+    );
+    let [owners, comments, types] = [(); 3].map(|()| identities.clone());
+    vec![
+        constant("version", DataType::Utf8, Some(&version)),
+        constant("session_user", DataType::Utf8, Some(&query.user)),
+        constant("pg_is_in_recovery", DataType::Boolean, Some("false")),
+        constant("pg_type_is_visible", DataType::Boolean, Some("true")),
+        constant("pg_collation_is_visible", DataType::Boolean, Some("true")),
+        constant("pg_function_is_visible", DataType::Boolean, Some("true")),
+        constant("col_description", DataType::Utf8, None),
+        constant("shobj_description", DataType::Utf8, None),
+        constant("pg_get_indexdef", DataType::Utf8, None),
+        constant("pg_get_constraintdef", DataType::Utf8, None),
+        constant("pg_table_size", DataType::Int64, None),
+        constant("pg_size_pretty", DataType::Utf8, None),
+        lookup("current_setting", DataType::Utf8, move |name| settings.get(&name.to_lowercase()).cloned()),
+        lookup("pg_get_userbyid", DataType::Utf8, move |oid| Some(owners.owner(oid.parse().ok()?).to_owned())),
+        lookup("obj_description", DataType::Utf8, move |oid| comments.comments.get(oid).cloned()),
+        lookup("to_regtype", DataType::Int32, move |name| types.types.get(name).cloned()),
+    ]
+}
+
+fn constant(name: &'static str, returns: DataType, value: Option<&str>) -> ScalarUDF {
+    let value = value.map(str::to_owned);
+    lookup(name, returns, move |_| value.clone())
+}
+
+fn lookup(
+    name: &'static str,
+    returns: DataType,
+    find: impl Fn(&str) -> Option<String> + Send + Sync + 'static,
+) -> ScalarUDF {
+    let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
+    ScalarUDF::new_from_impl(Lookup { name, returns, signature, find: Box::new(find) })
+}
+
+type Find = dyn Fn(&str) -> Option<String> + Send + Sync;
+
+/// A function of the text of its first argument, which is empty if there is none.
+struct Lookup {
+    name: &'static str,
+    returns: DataType,
+    signature: Signature,
+    find: Box<Find>,
+}
+
+impl ScalarUDFImpl for Lookup {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.returns.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let keys = match call.args.first() {
+            Some(first) => texts(&first.to_array(call.number_rows)?).map_err(|e| DataFusionError::External(e.into()))?,
+            None => vec![Some(String::new()); call.number_rows],
+        };
+        let found: StringArray = keys.iter().map(|key| (self.find)(key.as_ref()?)).collect();
+        Ok(ColumnarValue::Array(arrow::compute::cast(&found, &self.returns)?))
+    }
+}
+
+impl std::fmt::Debug for Lookup {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.name)
+    }
+}
+
+impl PartialEq for Lookup {
+    fn eq(&self, other: &Lookup) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Lookup {}
+
+impl Hash for Lookup {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}

@@ -1,0 +1,71 @@
+//! DataFusion's answers and errors, as ours.
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Schema};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use datafusion::common::{DataFusionError, SchemaError};
+use engine::{Batch, Rows};
+use exact::{Code, Error, Result, Type, Value, Vector};
+use futures::StreamExt;
+use language::Field;
+
+pub fn rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Rows> {
+    let fields = schema.fields().iter();
+    let fields: Vec<_> = fields.map(|field| Field { name: name(field.name()), ty: ty(field.data_type()) }).collect();
+    let batch = |batch: &RecordBatch| {
+        let columns = batch.columns().iter().zip(&fields).map(|(array, field)| vector(array, field.ty));
+        Ok(Batch { rows: batch.num_rows(), columns: columns.collect::<Result<_>>()? })
+    };
+    let batches: Vec<_> = batches.iter().map(batch).collect();
+    Ok(Rows { fields, batches: futures::stream::iter(batches).boxed(), tag: None })
+}
+
+/// DataFusion names a call by its whole text, and PostgreSQL by the function.
+fn name(name: &str) -> String {
+    name.split_once('(').filter(|_| name.ends_with(')')).map_or(name, |(function, _)| function).to_owned()
+}
+
+fn ty(data_type: &DataType) -> Type {
+    match data_type {
+        DataType::Boolean => Type::Bool,
+        DataType::Int8 | DataType::Int16 => Type::Int2,
+        DataType::Int32 => Type::Int4,
+        other if other.is_integer() => Type::Int8,
+        DataType::Float32 | DataType::Float64 => Type::Float8,
+        _ => Type::Text,
+    }
+}
+
+fn vector(array: &dyn Array, ty: Type) -> Result<Vector> {
+    let values = texts(array)?.into_iter().map(|text| text.map_or(Ok(Value::Null), |text| Value::parse(&text, ty)));
+    Ok(Vector::from_values(&values.collect::<Result<Vec<_>>>()?, ty))
+}
+
+pub fn texts(array: &dyn Array) -> Result<Vec<Option<String>>> {
+    if let Some(lists) = array.as_list_opt::<i32>() {
+        let braced = |list: &dyn Array| {
+            let members: Vec<_> = texts(list)?.into_iter().map(|text| text.unwrap_or("NULL".to_owned())).collect();
+            Ok(format!("{{{}}}", members.join(",")))
+        };
+        return lists.iter().map(|list| list.map(|list| braced(&list)).transpose()).collect();
+    }
+    let formatter = ArrayFormatter::try_new(array, &FormatOptions::new()).map_err(Error::internal)?;
+    let nulls = array.logical_nulls();
+    let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+    let text = |row| is_valid(row).then(|| formatter.value(row).try_to_string().map_err(Error::internal)).transpose();
+    (0..array.len()).map(text).collect()
+}
+
+pub fn error(error: DataFusionError) -> Error {
+    let root = error.find_root();
+    let code = match root {
+        DataFusionError::SQL(..) => Code::SYNTAX,
+        DataFusionError::SchemaError(cause, _) if matches!(**cause, SchemaError::FieldNotFound { .. }) => {
+            Code::UNKNOWN_COLUMN
+        }
+        DataFusionError::ResourcesExhausted(_) => Code::OUT_OF_MEMORY,
+        _ => Code::UNSUPPORTED,
+    };
+    Error::new(code, format!("cannot answer this query on pg_catalog: {}", root.message()))
+        .with_hint("Only what common clients ask of pg_catalog is there. See also the views in the schema whatif.")
+}

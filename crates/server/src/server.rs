@@ -1,0 +1,127 @@
+//! What all of a node's clients share: the engine, the limits, and the moment at which they must leave.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cluster::Cluster;
+use engine::Engine;
+use exact::{Code, Error, Result};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::Access;
+use crate::limits::{CONNECTIONS_SPARE, LARGE_STATEMENT_WAIT, STATEMENT_BYTES_MAX, STATEMENT_BYTES_SMALL};
+use crate::pg_catalog::PgCatalog;
+use crate::wire::{self, Cancellers};
+
+/// How long to wait after `accept` fails, which it does when files run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Options {
+    pub access: Access,
+    pub connections_max: usize,
+}
+
+pub struct Server {
+    pub(crate) engine: Engine,
+    pub(crate) cluster: Cluster,
+    pub(crate) access: Access,
+    pub(crate) pg_catalog: PgCatalog,
+    pub(crate) cancellers: Cancellers,
+    pub(crate) draining: CancellationToken,
+    connections_max: usize,
+    connections: Arc<Semaphore>,
+    sockets: Arc<Semaphore>,
+    statement_bytes: Arc<Semaphore>,
+    tasks: TaskTracker,
+}
+
+impl Server {
+    pub fn new(engine: Engine, cluster: Cluster, options: Options) -> Arc<Server> {
+        Arc::new(Server {
+            engine,
+            cluster,
+            access: options.access,
+            pg_catalog: PgCatalog::default(),
+            cancellers: Cancellers::default(),
+            draining: CancellationToken::new(),
+            connections_max: options.connections_max,
+            connections: Arc::new(Semaphore::new(options.connections_max)),
+            sockets: Arc::new(Semaphore::new(options.connections_max + CONNECTIONS_SPARE)),
+            statement_bytes: Arc::new(Semaphore::new(STATEMENT_BYTES_MAX)),
+            tasks: TaskTracker::new(),
+        })
+    }
+
+    /// Speaks the PostgreSQL protocol on the listener from now on.
+    pub fn serve_sql(self: &Arc<Self>, listener: TcpListener) {
+        tokio::spawn(self.clone().accept(listener, self.draining.clone(), wire::serve));
+    }
+
+    /// Takes no more statements, and waits for the running ones. Says whether they all ended in time.
+    pub async fn drain(&self, patience: Duration) -> bool {
+        self.draining.cancel();
+        self.tasks.close();
+        tokio::time::timeout(patience, self.tasks.wait()).await.is_ok()
+    }
+
+    async fn accept<F: Future<Output = ()> + Send + 'static>(
+        self: Arc<Self>,
+        listener: TcpListener,
+        stop: CancellationToken,
+        serve: impl Fn(Arc<Server>, TcpStream, SocketAddr) -> F,
+    ) {
+        let next = async || {
+            let socket = self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let (stream, client) = listener.accept().await?;
+            stream.set_nodelay(true)?;
+            std::io::Result::Ok((socket, stream, client))
+        };
+        while let Some(accepted) = stop.run_until_cancelled(next()).await {
+            match accepted {
+                Ok((socket, stream, client)) => {
+                    let serving = serve(self.clone(), stream, client);
+                    self.tasks.spawn(async move {
+                        serving.await;
+                        drop(socket);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a connection");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// One of the places for clients, for as long as the permit lives.
+    pub(crate) fn admit_client(&self) -> Result<OwnedSemaphorePermit> {
+        self.connections.clone().try_acquire_owned().map_err(|_| {
+            Error::new(Code::new(b"53300"), format!("this node already has {} connections", self.connections_max))
+                .with_hint("Any node takes any statement: connect to another, or raise --connections.")
+        })
+    }
+
+    /// Room for a statement of this size, for as long as the permit lives.
+    pub(crate) async fn admit_statement(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>> {
+        if bytes <= STATEMENT_BYTES_SMALL {
+            return Ok(None);
+        }
+        if bytes > STATEMENT_BYTES_MAX {
+            return Err(crate::limits::statement_too_large());
+        }
+        let room = self.statement_bytes.clone().acquire_many_owned(bytes as u32);
+        match tokio::time::timeout(LARGE_STATEMENT_WAIT, room).await {
+            Ok(permit) => Ok(Some(permit.expect("the semaphore is never closed"))),
+            Err(_) => Err(Error::new(Code::OVERLOADED, "this node is busy with other very long statements")
+                .with_hint("Try again, or send many rows with COPY.")),
+        }
+    }
+}
+
+pub(crate) fn shutting_down() -> Error {
+    Error::new(Code::new(b"57P01"), "this node is shutting down").with_hint("Connect to another node.")
+}

@@ -1,0 +1,43 @@
+//! What is kept of a password: SCRAM-SHA-256's verifier (RFC 5802), which can check it but not stand in for it.
+
+use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
+use serde::{Deserialize, Serialize};
+
+const SALT_BYTES: usize = 16;
+
+/// It has no `Debug`, so that it cannot stray into a log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Verifier {
+    salt: Vec<u8>,
+    iterations: usize,
+    stored_key: Vec<u8>,
+    server_key: Vec<u8>,
+}
+
+impl Verifier {
+    pub fn new(password: &str) -> Verifier {
+        Verifier::derive(password, rand::random::<[u8; SALT_BYTES]>().to_vec(), SCRAM_ITERATIONS)
+    }
+
+    /// One that no password matches, with the same salt each time for the same name.
+    pub fn decoy(key: &[u8; 32], name: &str) -> Verifier {
+        let salt = blake3::keyed_hash(key, name.as_bytes()).as_bytes()[..SALT_BYTES].to_vec();
+        let random = || rand::random::<[u8; 32]>().to_vec();
+        Verifier { salt, iterations: SCRAM_ITERATIONS, stored_key: random(), server_key: random() }
+    }
+
+    fn derive(password: &str, salt: Vec<u8>, iterations: usize) -> Verifier {
+        let salted = gen_salted_password(password, &salt, iterations).expect("the count of iterations is our own");
+        match ScramSecret::verifier_from_salted_password(salt, salted, iterations) {
+            ScramSecret::Verifier { salt, iterations, stored_key, server_key } => {
+                Verifier { salt, iterations, stored_key, server_key }
+            }
+            ScramSecret::SaltedPassword { .. } => unreachable!("a verifier was asked for"),
+        }
+    }
+
+    pub fn into_secret(self) -> ScramSecret {
+        let Verifier { salt, iterations, stored_key, server_key } = self;
+        ScramSecret::Verifier { salt, iterations, stored_key, server_key }
+    }
+}

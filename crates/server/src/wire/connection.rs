@@ -1,0 +1,304 @@
+//! A signed-in connection: its loop over messages, the simple protocol, and running one statement.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use engine::{CopyIn, CopyOut, Notices, Outcome, Transaction};
+use exact::{Code, Error, Type, Value};
+use futures::StreamExt;
+use language::{Command, Statement};
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
+use pgwire::messages::data::NoData;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::{BackendKeyData, SecretKey};
+use tracing::Instrument;
+
+use super::cancel::Registration;
+use super::extended::{Portal, PreparedStatements};
+use super::rows::{Cursor, Formats, write_description, write_message};
+use super::socket::{Received, Socket};
+use super::{Result, Stop, violation};
+use crate::audit::Entry;
+use crate::conversation::Conversation;
+use crate::server::{Server, shutting_down};
+
+/// The settings that clients are told of without asking, at the start and whenever they change.
+const REPORTED: [&str; 9] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "integer_datetimes",
+    "IntervalStyle",
+    "server_encoding",
+    "server_version",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+pub struct Connection {
+    pub(super) socket: Socket,
+    pub(super) conversation: Conversation,
+    pub(super) prepared: PreparedStatements,
+    pub(super) portals: HashMap<String, Portal>,
+    server: Arc<Server>,
+    notices: Notices,
+    reported: [Option<String>; REPORTED.len()],
+    /// After an error in the extended protocol, messages are ignored until `Sync`.
+    is_skipping: bool,
+    _registration: Registration,
+}
+
+/// A statement whose rows are yet to be sent.
+pub(super) struct Running {
+    pub cursor: Cursor,
+    pub entry: Entry,
+}
+
+/// What a client is told of a statement's columns before its outcome.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Preface {
+    Nothing,
+    Columns,
+    ColumnsOrNoData,
+}
+
+impl Connection {
+    pub(super) fn new(server: Arc<Server>, mut socket: Socket, notices: Notices, conversation: Conversation) -> Self {
+        let registration = server.cancellers.register(conversation.session.canceller());
+        socket.send(BackendKeyData::new(registration.key.0, SecretKey::I32(registration.key.1)));
+        Connection {
+            socket,
+            conversation,
+            prepared: PreparedStatements::default(),
+            portals: HashMap::new(),
+            server,
+            notices,
+            reported: Default::default(),
+            is_skipping: false,
+            _registration: registration,
+        }
+    }
+
+    pub(super) async fn converse(mut self) {
+        let Err(reason) = self.answer_all().await;
+        self.socket.close(reason).await;
+    }
+
+    async fn answer_all(&mut self) -> Result<std::convert::Infallible> {
+        self.report_settings();
+        self.ready().await?;
+        let mut is_idle = true;
+        loop {
+            if is_idle {
+                let readable = self.server.draining.run_until_cancelled(self.socket.readable()).await;
+                readable.ok_or_else(|| Stop::Fatal(shutting_down()))??;
+            }
+            let received = self.socket.receive(&self.server).await?;
+            let ends_exchange = matches!(
+                received,
+                Received::Request(Request::Query(_) | Request::Sync(_)) | Received::Refused { is_simple_query: true, .. }
+            );
+            match received {
+                Received::Request(Request::Terminate(_)) => return Err(Stop::Gone),
+                // The rest of a load that has failed.
+                Received::Request(Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_)) => continue,
+                Received::Request(Request::Sync(_)) => {}
+                _ if self.is_skipping => continue,
+                Received::Request(request) => match self.answer(request).await {
+                    Err(Stop::Failed(error)) => self.fail(&error).await?,
+                    other => other?,
+                },
+                Received::Refused { error, .. } => self.fail(&error).await?,
+            }
+            is_idle = ends_exchange;
+            if ends_exchange {
+                self.ready().await?;
+            } else if self.socket.is_full() {
+                self.socket.flush().await?;
+            }
+        }
+    }
+
+    async fn answer(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Query(query) => self.query(&query.query).await,
+            Request::Parse(parse) => self.parse(parse).await,
+            Request::Bind(bind) => self.bind(bind).await,
+            Request::Describe(describe) => self.describe(describe).await,
+            Request::Execute(execute) => self.execute(execute).await,
+            Request::Close(close) => self.close(close),
+            Request::Flush(_) => self.socket.flush().await,
+            _ => Err(Stop::Fatal(violation("unexpected message"))),
+        }
+    }
+
+    async fn fail(&mut self, error: &Error) -> Result<()> {
+        self.conversation.session.fail();
+        self.is_skipping = true;
+        self.socket.send_error(error);
+        // A client that is still sending may not ask for a flush until it has heard of the error.
+        self.socket.flush().await
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.is_skipping = false;
+        let status = match self.conversation.session.transaction() {
+            Transaction::Idle => TransactionStatus::Idle,
+            Transaction::Open => TransactionStatus::Transaction,
+            Transaction::Failed => TransactionStatus::Error,
+        };
+        if status == TransactionStatus::Idle {
+            self.portals.clear();
+        }
+        self.socket.send(ReadyForQuery::new(status));
+        self.socket.flush().await
+    }
+
+    fn report_settings(&mut self) {
+        for (name, reported) in REPORTED.iter().zip(&mut self.reported) {
+            let value = self.conversation.session.setting(name).expect("every reported setting exists");
+            if reported.as_ref() != Some(&value) {
+                write_message(b'S', &mut self.socket.output, |out| {
+                    out.extend([name, "\0", &value.replace('\0', ""), "\0"].concat().bytes())
+                });
+                *reported = Some(value);
+            }
+        }
+    }
+
+    async fn query(&mut self, text: &str) -> Result<()> {
+        let statements = self.conversation.parse(text)?;
+        if statements.is_empty() {
+            self.socket.send(EmptyQueryResponse::new());
+        }
+        let formats = Formats::default();
+        for statement in &statements {
+            if let Some(running) = self.start(statement, &[], &formats, Preface::Columns).await? {
+                self.fetch(running, &formats, u64::MAX).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs a statement to its end or, if it returns rows, up to them.
+    pub(super) async fn start(
+        &mut self,
+        statement: &Statement,
+        parameters: &[(Value, Type)],
+        formats: &Formats,
+        preface: Preface,
+    ) -> Result<Option<Running>> {
+        let entry = self.conversation.record(statement);
+        let started = async {
+            let outcome = self.socket.attend(self.conversation.execute(statement, parameters, &self.notices)).await??;
+            if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
+                self.socket.send(NoData::new());
+            }
+            match outcome {
+                Outcome::Rows(rows) => {
+                    if preface != Preface::Nothing {
+                        write_description(&rows.fields, formats, &mut self.socket.output)?;
+                    }
+                    Ok(Started::Rows(Cursor::new(rows)))
+                }
+                Outcome::Done(tag) => {
+                    self.deallocate(&statement.command)?;
+                    self.report_settings();
+                    Ok(Started::Done(tag, 0))
+                }
+                Outcome::CopyIn(copy) => self.copy_in(copy).await.map(Started::copied),
+                Outcome::CopyOut(copy) => self.copy_out(copy).await.map(Started::copied),
+            }
+        };
+        match started.instrument(entry.span()).await {
+            Ok(Started::Rows(cursor)) => Ok(Some(Running { cursor, entry })),
+            Ok(Started::Done(tag, rows)) => {
+                entry.end(Ok(rows));
+                self.socket.send(CommandComplete::new(tag));
+                Ok(None)
+            }
+            Err(stop) => Err(stopped(entry, stop)),
+        }
+    }
+
+    /// Sends at most `limit` rows, and gives the statement back if it may have more.
+    pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
+        let Running { mut cursor, entry } = running;
+        match cursor.send(&mut self.socket, formats, limit).instrument(entry.span()).await {
+            Ok(Some(tag)) => {
+                entry.end(Ok(cursor.sent));
+                self.socket.send(CommandComplete::new(tag));
+                Ok(None)
+            }
+            Ok(None) => Ok(Some(Running { cursor, entry })),
+            Err(stop) => Err(stopped(entry, stop)),
+        }
+    }
+
+    /// Prepared statements belong to the protocol, so the engine leaves these commands to it.
+    fn deallocate(&mut self, command: &Command) -> exact::Result<()> {
+        match command {
+            Command::Deallocate(Some(name)) => {
+                self.prepared.get(name)?;
+                self.prepared.remove(name);
+            }
+            Command::Deallocate(None) | Command::Discard { all: true } => self.prepared = Default::default(),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn copy_in(&mut self, mut copy: CopyIn) -> Result<u64> {
+        self.socket.send(CopyInResponse::new(0, copy.columns as i16, vec![0; copy.columns]));
+        self.socket.flush().await?;
+        loop {
+            match self.socket.receive(&self.server).await? {
+                Received::Request(Request::CopyData(data)) => self.socket.attend(copy.write(data.data)).await??,
+                Received::Request(Request::CopyDone(_)) => return Ok(self.socket.attend(copy.finish()).await??),
+                Received::Request(Request::CopyFail(fail)) => {
+                    return Err(Error::new(Code::CANCELED, format!("COPY from stdin failed: {}", fail.message)).into());
+                }
+                // Clients of the extended protocol send these before they know that the statement is a load.
+                Received::Request(Request::Flush(_) | Request::Sync(_)) => {}
+                _ => return Err(Stop::Fatal(violation("unexpected message during COPY from stdin"))),
+            }
+        }
+    }
+
+    async fn copy_out(&mut self, mut copy: CopyOut) -> Result<u64> {
+        self.socket.send(CopyOutResponse::new(0, copy.columns as i16, vec![0; copy.columns]));
+        if let Some(header) = &copy.header {
+            write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(header));
+        }
+        let mut rows = 0;
+        while let Some(line) = self.socket.attend(copy.lines.next()).await?.transpose()? {
+            write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(&line));
+            rows += 1;
+            if self.socket.is_full() {
+                self.socket.flush().await?;
+            }
+        }
+        self.socket.send(CopyDone::new());
+        Ok(rows)
+    }
+}
+
+enum Started {
+    Rows(Cursor),
+    /// With the command tag, and the count of rows for the log.
+    Done(String, u64),
+}
+
+impl Started {
+    fn copied(rows: u64) -> Started {
+        Started::Done(format!("COPY {rows}"), rows)
+    }
+}
+
+fn stopped(entry: Entry, stop: Stop) -> Stop {
+    if let Stop::Failed(error) | Stop::Fatal(error) = &stop {
+        entry.end(Err(error));
+    }
+    stop
+}

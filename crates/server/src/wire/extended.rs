@@ -1,0 +1,275 @@
+//! The extended protocol: prepared statements, parameters and portals.
+//!
+//! Most drivers send `Parse`, `Bind`, `Describe` and `Execute` together, for every statement. Answering each on its own
+//! would check the statement three times, so it is checked only when the answer needs it: an unnamed statement whose
+//! parameters all have types is not checked until it runs, and a `Describe` with its `Execute` right behind it is
+//! answered from the outcome.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use engine::Description;
+use exact::{Code, Error, Type, Value};
+use language::{Field, Statement};
+use pgwire::messages::data::NoData;
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
+    TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+
+use super::connection::{Connection, Preface, Running};
+use super::rows::{Formats, write_description, write_message};
+use super::socket::not_utf8;
+use super::{Result, violation};
+use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
+
+pub struct Prepared {
+    /// Absent if the text was empty.
+    statement: Option<Statement>,
+    /// As the client gave them, which is how it expects to hear them again.
+    oids: Vec<u32>,
+    declared: Vec<Option<Type>>,
+    description: OnceLock<Description>,
+}
+
+#[derive(Default)]
+pub struct PreparedStatements(HashMap<String, Arc<Prepared>>);
+
+pub struct Portal {
+    prepared: Arc<Prepared>,
+    parameters: Vec<(Value, Type)>,
+    formats: Formats,
+    /// What an earlier `Describe` has left for `Execute` to send.
+    preface: Preface,
+    state: State,
+}
+
+enum State {
+    Bound,
+    Suspended(Box<Running>),
+    Done,
+}
+
+impl PreparedStatements {
+    pub fn get(&self, name: &str) -> exact::Result<Arc<Prepared>> {
+        let unknown = || Error::new(Code::new(b"26000"), format!("prepared statement \"{name}\" does not exist"));
+        self.0.get(name).cloned().ok_or_else(unknown)
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
+    fn insert(&mut self, name: String, prepared: Prepared) -> exact::Result<()> {
+        if !name.is_empty() {
+            if self.0.contains_key(&name) {
+                return Err(Error::new(Code::new(b"42P05"), format!("prepared statement \"{name}\" already exists")));
+            }
+            let named = self.0.iter().filter(|(name, _)| !name.is_empty());
+            let bytes: usize = named.map(|(name, other)| name.len() + other.text_bytes()).sum();
+            if self.0.len() >= PREPARED_MAX || bytes + name.len() + prepared.text_bytes() > PREPARED_BYTES_MAX {
+                let limit = format!("{PREPARED_MAX} statements of {} MiB in all", PREPARED_BYTES_MAX >> 20);
+                let error = limits::exceeded(format!("a connection can prepare at most {limit}"));
+                return Err(error.with_hint("DEALLOCATE some, or leave the statement unnamed."));
+            }
+        }
+        self.0.insert(name, Arc::new(prepared));
+        Ok(())
+    }
+}
+
+impl Prepared {
+    fn text_bytes(&self) -> usize {
+        self.statement.as_ref().map_or(0, |statement| statement.text.len())
+    }
+}
+
+impl Connection {
+    pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        if name.is_empty() {
+            self.prepared.remove("");
+        }
+        let mut statements = self.conversation.parse(&parse.query)?;
+        if statements.len() > 1 {
+            return Err(Error::new(Code::SYNTAX, "cannot insert multiple commands into a prepared statement").into());
+        }
+        let statement = statements.pop();
+        let mut declared = parse.type_oids.iter().map(|&oid| declared_type(oid)).collect::<exact::Result<Vec<_>>>()?;
+        let count = declared.len().max(statement.as_ref().map_or(0, |statement| statement.placeholders));
+        if count > usize::from(u16::MAX) {
+            return Err(limits::exceeded(format!("a statement can have at most {} parameters", u16::MAX)).into());
+        }
+        declared.resize(count, None);
+        let prepared = Prepared { statement, oids: parse.type_oids, declared, description: OnceLock::new() };
+        if !name.is_empty() {
+            self.description(&prepared).await?;
+        }
+        self.prepared.insert(name, prepared)?;
+        self.socket.send(ParseComplete::new());
+        Ok(())
+    }
+
+    async fn description<'a>(&mut self, prepared: &'a Prepared) -> Result<&'a Description> {
+        if let Some(description) = prepared.description.get() {
+            return Ok(description);
+        }
+        let mut description = match &prepared.statement {
+            Some(statement) => self.socket.attend(self.conversation.describe(statement, &prepared.declared)).await??,
+            None => Description::default(),
+        };
+        // A client may declare parameters that its statement does not use.
+        let types = prepared.declared.iter().enumerate();
+        let types = types.map(|(index, ty)| ty.or(description.parameters.get(index).copied()).unwrap_or(Type::Text));
+        description.parameters = types.collect();
+        Ok(prepared.description.get_or_init(|| description))
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.portal_name.unwrap_or_default();
+        let prepared = self.prepared.get(bind.statement_name.as_deref().unwrap_or_default())?;
+        let (given, needed) = (bind.parameters.len(), prepared.declared.len());
+        if given != needed {
+            return Err(violation(format!("bind message supplies {given} parameters, but {needed} are needed")).into());
+        }
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::new(Code::new(b"42P03"), format!("cursor \"{name}\" already exists")).into());
+        }
+        if self.portals.len() >= PORTALS_MAX {
+            return Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")).into());
+        }
+        let types = match prepared.declared.iter().copied().collect::<Option<Vec<Type>>>() {
+            Some(types) => types,
+            None => self.description(&prepared).await?.parameters.clone(),
+        };
+        let parameter_formats = Formats::new(bind.parameter_format_codes)?;
+        parameter_formats.check_count(given)?;
+        let parameters = bind.parameters.iter().zip(types).enumerate().map(|(index, (bytes, ty))| match bytes {
+            None => Ok((Value::Null, ty)),
+            Some(bytes) if parameter_formats.is_binary(index) => Ok((Value::from_binary(bytes, ty)?, ty)),
+            Some(bytes) if bytes.contains(&0) => Err(not_utf8()),
+            Some(bytes) => Ok((Value::parse(str::from_utf8(bytes).map_err(|_| not_utf8())?, ty)?, ty)),
+        });
+        let parameters = parameters.collect::<exact::Result<_>>()?;
+        let formats = Formats::new(bind.result_column_format_codes)?;
+        self.portals.insert(name, Portal { prepared, parameters, formats, preface: Preface::Nothing, state: State::Bound });
+        self.socket.send(BindComplete::new());
+        Ok(())
+    }
+
+    pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        let (prepared, formats) = match describe.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => {
+                let prepared = self.prepared.get(&name)?;
+                let types = &self.description(&prepared).await?.parameters;
+                write_message(b't', &mut self.socket.output, |out| {
+                    out.extend((types.len() as u16).to_be_bytes());
+                    for (index, ty) in types.iter().enumerate() {
+                        let oid = prepared.declared[index].map_or(ty.oid_and_size().0, |_| prepared.oids[index]);
+                        out.extend(oid.to_be_bytes());
+                    }
+                });
+                (prepared, Formats::default())
+            }
+            TARGET_TYPE_BYTE_PORTAL => {
+                let portal = self.portals.get_mut(&name).ok_or_else(|| unknown_portal(&name))?;
+                let will_run = matches!(portal.state, State::Bound) && portal.prepared.statement.is_some();
+                if will_run && self.socket.is_about_to_execute(&name) {
+                    portal.preface = Preface::ColumnsOrNoData;
+                    return Ok(());
+                }
+                (portal.prepared.clone(), portal.formats.clone())
+            }
+            other => return Err(violation(format!("invalid DESCRIBE message subtype {other}")).into()),
+        };
+        match &self.description(&prepared).await?.fields {
+            Some(fields) => write_description(fields, &formats, &mut self.socket.output)?,
+            None => self.socket.send(NoData::new()),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
+        let running = match (portal.state, &portal.prepared.statement) {
+            (State::Bound, Some(statement)) => {
+                let running = self.start(statement, &portal.parameters, &portal.formats, portal.preface).await?;
+                if let Some(running) = &running {
+                    portal.formats.check_count(running.cursor.rows.fields.len())?;
+                    check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;
+                }
+                running
+            }
+            (State::Suspended(running), _) => Some(*running),
+            (State::Done, Some(_)) => {
+                self.socket.send(CommandComplete::new("SELECT 0".to_owned()));
+                None
+            }
+            (_, None) => {
+                self.socket.send(EmptyQueryResponse::new());
+                None
+            }
+        };
+        portal.state = State::Done;
+        let limit = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
+        if let Some(running) = running
+            && let Some(running) = self.fetch(running, &portal.formats, limit).await?
+        {
+            self.socket.send(PortalSuspended::new());
+            portal.state = State::Suspended(Box::new(running));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => self.prepared.remove(&name),
+            TARGET_TYPE_BYTE_PORTAL => drop(self.portals.remove(&name)),
+            other => return Err(violation(format!("invalid CLOSE message subtype {other}")).into()),
+        }
+        self.socket.send(CloseComplete::new());
+        Ok(())
+    }
+}
+
+/// A capture may have been replaced since its columns were described, and the client would misread the new ones.
+fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
+    let oid = |field: &Field| field.ty.oid_and_size().0;
+    match prepared.description.get().and_then(|description| description.fields.as_ref()) {
+        Some(described) if !described.iter().map(oid).eq(fields.iter().map(oid)) => {
+            Err(Error::new(Code::UNSUPPORTED, "cached plan must not change result type")
+                .with_hint("Prepare the statement again."))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn unknown_portal(name: &str) -> Error {
+    Error::new(Code::new(b"34000"), format!("portal \"{name}\" does not exist"))
+}
+
+/// None if the client leaves the type to us.
+fn declared_type(oid: u32) -> exact::Result<Option<Type>> {
+    use Type::*;
+    use pgwire::api::Type as Named;
+    let named = Named::from_oid(oid);
+    match named {
+        _ if oid == 0 => Ok(None),
+        Some(Named::UNKNOWN) => Ok(None),
+        Some(Named::VARCHAR | Named::BPCHAR | Named::NAME | Named::CHAR) => Ok(Some(Text)),
+        Some(Named::OID) => Ok(Some(Int4)),
+        _ => [Bool, Int2, Int4, Int8, Numeric, Text, Date, Timestamp, Timestamptz, Interval, Float4, Float8]
+            .into_iter()
+            .find(|ty| ty.oid_and_size().0 == oid)
+            .map(Some)
+            .ok_or_else(|| {
+                let name = named.map_or_else(|| oid.to_string(), |named| named.name().to_owned());
+                Error::unsupported(format!("a parameter of type {name}"))
+            }),
+    }
+}

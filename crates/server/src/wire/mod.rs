@@ -1,0 +1,59 @@
+//! The PostgreSQL wire protocol, version 3.0.
+//!
+//! `pgwire` decodes and encodes messages and checks SCRAM proofs. The loop over them is ours, one task a connection,
+//! because it has to listen while a statement runs: for notices to pass on, and for the client leaving, which drops the
+//! statement's future and so frees its work everywhere.
+//!
+//! Replies gather in one buffer, into which rows are written straight from their vectors. It is sent when the client
+//! has to wait for it, or when it is large. So a small answer costs one read and one write.
+
+mod cancel;
+mod connection;
+mod extended;
+mod rows;
+mod socket;
+mod startup;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub use cancel::Cancellers;
+use exact::{Code, Error};
+use tokio::net::TcpStream;
+
+use crate::Server;
+
+/// Why a message got no ordinary reply.
+enum Stop {
+    /// The client is told, and the conversation goes on.
+    Failed(Error),
+    /// The client is told, and the connection is closed.
+    Fatal(Error),
+    /// There is nobody to tell.
+    Gone,
+}
+
+type Result<T> = std::result::Result<T, Stop>;
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Stop {
+        Stop::Failed(error)
+    }
+}
+
+impl From<std::io::Error> for Stop {
+    fn from(error: std::io::Error) -> Stop {
+        tracing::debug!(%error, "lost a client");
+        Stop::Gone
+    }
+}
+
+fn violation(what: impl ToString) -> Error {
+    Error::new(Code::PROTOCOL, what.to_string())
+}
+
+pub async fn serve(server: Arc<Server>, stream: TcpStream, client: SocketAddr) {
+    if let Some(connection) = startup::greet(server, stream, client).await {
+        connection.converse().await;
+    }
+}

@@ -1,0 +1,122 @@
+//! Results, written straight from their vectors into the connection's buffer.
+
+use engine::{Batch, Rows};
+use exact::Vector;
+use futures::StreamExt;
+use language::Field;
+use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
+
+use super::socket::Socket;
+use super::{Result, violation};
+use crate::limits;
+
+/// PostgreSQL's own limit on the columns of a result.
+const FIELDS_MAX: usize = 1664;
+
+/// Which values are in binary. The protocol gives no code if none is, one for all, or one for each.
+#[derive(Clone, Default)]
+pub struct Formats(Vec<i16>);
+
+impl Formats {
+    pub fn new(codes: Vec<i16>) -> exact::Result<Formats> {
+        match codes.iter().find(|code| ![FORMAT_CODE_TEXT, FORMAT_CODE_BINARY].contains(code)) {
+            Some(code) => Err(violation(format!("unsupported format code: {code}"))),
+            None => Ok(Formats(codes)),
+        }
+    }
+
+    pub fn check_count(&self, values: usize) -> exact::Result<()> {
+        match self.0.len() {
+            codes if codes <= 1 || codes == values => Ok(()),
+            codes => Err(violation(format!("bind message has {codes} formats for {values} values"))),
+        }
+    }
+
+    pub fn is_binary(&self, index: usize) -> bool {
+        self.0.get(index).or(self.0.first()) == Some(&FORMAT_CODE_BINARY)
+    }
+}
+
+pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>) -> exact::Result<()> {
+    formats.check_count(fields.len())?;
+    if fields.len() > FIELDS_MAX {
+        return Err(limits::exceeded(format!("a result can have at most {FIELDS_MAX} columns")));
+    }
+    write_message(b'T', out, |out| {
+        out.extend((fields.len() as i16).to_be_bytes());
+        for (index, field) in fields.iter().enumerate() {
+            let (oid, size) = field.ty.oid_and_size();
+            out.extend(field.name.bytes().filter(|&byte| byte != 0));
+            // The name's end, and no table or column of origin.
+            out.extend([0; 7]);
+            out.extend(oid.to_be_bytes());
+            out.extend(size.to_be_bytes());
+            out.extend((-1i32).to_be_bytes());
+            out.extend(i16::from(formats.is_binary(index)).to_be_bytes());
+        }
+    });
+    Ok(())
+}
+
+/// A result of which the client may have fetched a part.
+pub struct Cursor {
+    pub rows: Rows,
+    pub sent: u64,
+    batch: Batch,
+    next: usize,
+}
+
+impl Cursor {
+    pub fn new(rows: Rows) -> Cursor {
+        Cursor { rows, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
+    }
+
+    /// Sends at most `limit` rows. Gives the command tag if it came to the end.
+    pub async fn send(&mut self, socket: &mut Socket, formats: &Formats, limit: u64) -> Result<Option<String>> {
+        let mut count = 0;
+        while count < limit {
+            if self.next == self.batch.rows {
+                let Some(batch) = socket.attend(self.rows.batches.next()).await? else {
+                    return Ok(Some(self.rows.tag.map_or_else(|| format!("SELECT {count}"), str::to_owned)));
+                };
+                (self.batch, self.next) = (batch?, 0);
+                continue;
+            }
+            write_row(&self.batch.columns, self.next, formats, &mut socket.output);
+            self.next += 1;
+            self.sent += 1;
+            count += 1;
+            if socket.is_full() {
+                socket.flush().await?;
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn write_row(columns: &[Vector], row: usize, formats: &Formats, out: &mut Vec<u8>) {
+    write_message(b'D', out, |out| {
+        out.extend((columns.len() as i16).to_be_bytes());
+        for (index, column) in columns.iter().enumerate() {
+            out.extend((-1i32).to_be_bytes());
+            let start = out.len();
+            let is_present = match formats.is_binary(index) {
+                true => column.value(row).write_binary(column.ty, out),
+                false => column.write_text(row, out),
+            };
+            if is_present {
+                let length = (out.len() - start) as i32;
+                out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+            }
+        }
+    });
+}
+
+pub fn write_message(tag: u8, out: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
+    out.push(tag);
+    let start = out.len();
+    out.extend([0; 4]);
+    write_body(out);
+    let length = (out.len() - start) as i32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}

@@ -1,0 +1,245 @@
+//! Messages in and out of one connection, in bounded memory.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BytesMut};
+use engine::Notices;
+use exact::{Code, Error};
+use pgwire::messages::copy::CopyData;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::startup::PasswordMessageFamily;
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::{Result, Stop, violation};
+use crate::Server;
+use crate::limits::{NOTICES_QUEUED_MAX, SIGN_IN_MESSAGE_BYTES_MAX};
+
+/// A message's type and length.
+const HEADER_BYTES: usize = 5;
+const READ_BYTES: usize = 8 << 10;
+/// The most that is read ahead of the running statement, and the largest piece in which `COPY` data is passed on.
+const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
+const OUTPUT_BYTES_MAX: usize = 64 << 10;
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for S {}
+
+pub enum Received {
+    Request(Request),
+    /// A message that was skipped, and the reason. The next can be read as usual.
+    Refused { is_simple_query: bool, error: Error },
+}
+
+pub struct Socket {
+    pub output: Vec<u8>,
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    /// What is still to come of a `CopyData` message, which may be of any size.
+    copy_bytes_left: usize,
+    /// Held for a large message until the next is asked for, by when its statement has run.
+    room: Option<OwnedSemaphorePermit>,
+    scratch: BytesMut,
+    notices: mpsc::Receiver<String>,
+}
+
+impl Socket {
+    pub fn new(stream: Box<dyn Stream>) -> (Socket, Notices) {
+        let (sender, notices) = mpsc::channel(NOTICES_QUEUED_MAX);
+        let notify = move |notice| {
+            if sender.try_send(notice).is_err() {
+                tracing::debug!("dropped a notice that the client was not reading");
+            }
+        };
+        let (input, scratch) = (BytesMut::new(), BytesMut::new());
+        (Socket { output: vec![], stream, input, copy_bytes_left: 0, room: None, scratch, notices }, Arc::new(notify))
+    }
+
+    /// Waits until a message has begun to arrive. Can be abandoned without loss.
+    pub async fn readable(&mut self) -> Result<()> {
+        self.room = None;
+        self.fill(1).await
+    }
+
+    pub async fn receive(&mut self, server: &Server) -> Result<Received> {
+        if self.copy_bytes_left == 0 {
+            let (tag, body_bytes) = self.header().await?;
+            if tag != b'd' {
+                return self.receive_whole(server, tag, body_bytes).await;
+            }
+            self.input.advance(HEADER_BYTES);
+            self.copy_bytes_left = body_bytes;
+        }
+        let bytes = self.copy_bytes_left.min(READ_AHEAD_BYTES_MAX);
+        self.fill(bytes).await?;
+        self.copy_bytes_left -= bytes;
+        Ok(Received::Request(Request::CopyData(CopyData::new(self.input.split_to(bytes).freeze()))))
+    }
+
+    async fn receive_whole(&mut self, server: &Server, tag: u8, body_bytes: usize) -> Result<Received> {
+        let refused = |error| Ok(Received::Refused { is_simple_query: tag == b'Q', error });
+        self.room = None;
+        match server.admit_statement(body_bytes).await {
+            Ok(room) => self.room = room,
+            Err(error) => {
+                self.skip(HEADER_BYTES + body_bytes).await?;
+                return refused(error);
+            }
+        }
+        let frame = self.frame(body_bytes).await?;
+        // The decoder would replace bad bytes in silence.
+        let texts = match tag {
+            b'Q' => 1,
+            b'P' => 2,
+            _ => 0,
+        };
+        if frame[HEADER_BYTES..].split(|&byte| byte == 0).take(texts).any(|text| str::from_utf8(text).is_err()) {
+            return refused(not_utf8());
+        }
+        decode(frame).map(Received::Request)
+    }
+
+    /// Sends what is waiting, and takes the client's next step in signing in.
+    pub async fn ask_for_password(&mut self) -> Result<PasswordMessageFamily> {
+        self.flush().await?;
+        match self.header().await? {
+            (b'p', body_bytes @ ..=SIGN_IN_MESSAGE_BYTES_MAX) => {
+                Ok(PasswordMessageFamily::Raw(self.frame(body_bytes).await?.split_off(HEADER_BYTES)))
+            }
+            _ => Err(Stop::Fatal(violation("expected a SASL response"))),
+        }
+    }
+
+    async fn header(&mut self) -> Result<(u8, usize)> {
+        self.fill(HEADER_BYTES).await?;
+        let length = (&self.input[1..]).get_i32();
+        match usize::try_from(length).ok().and_then(|length| length.checked_sub(4)) {
+            Some(body_bytes) => Ok((self.input[0], body_bytes)),
+            None => Err(Stop::Fatal(violation(format!("invalid message length {length}")))),
+        }
+    }
+
+    async fn frame(&mut self, body_bytes: usize) -> Result<BytesMut> {
+        self.fill(HEADER_BYTES + body_bytes).await?;
+        let frame = self.input.split_to(HEADER_BYTES + body_bytes);
+        if body_bytes > READ_AHEAD_BYTES_MAX {
+            // Or the connection would keep the large buffer for good.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(frame)
+    }
+
+    async fn skip(&mut self, mut bytes: usize) -> Result<()> {
+        while bytes > 0 {
+            let piece = bytes.min(READ_AHEAD_BYTES_MAX);
+            self.fill(piece).await?;
+            self.input.advance(piece);
+            bytes -= piece;
+        }
+        Ok(())
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<()> {
+        while self.input.len() < bytes {
+            self.input.reserve((bytes - self.input.len()).max(READ_BYTES));
+            if self.stream.read_buf(&mut self.input).await? == 0 {
+                return Err(Stop::Gone);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the next message has arrived, and is the `Execute` of this portal.
+    pub fn is_about_to_execute(&self, portal: &str) -> bool {
+        let name = self.input.get(HEADER_BYTES..).and_then(|body| body.strip_prefix(portal.as_bytes()));
+        self.input.first() == Some(&b'E') && name.is_some_and(|rest| rest.first() == Some(&0))
+    }
+
+    /// Waits for some of a statement's work. Meanwhile passes its notices on, and gives up if the client leaves.
+    pub async fn attend<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut work => {
+                    while let Ok(notice) = self.notices.try_recv() {
+                        self.send_notice(notice);
+                    }
+                    return Ok(outcome);
+                }
+                Some(notice) = self.notices.recv() => {
+                    self.send_notice(notice);
+                    self.flush().await?;
+                }
+                read = self.stream.read_buf(&mut self.input), if self.input.len() < READ_AHEAD_BYTES_MAX => {
+                    if read? == 0 {
+                        return Err(Stop::Gone);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn send(&mut self, message: impl Message) {
+        self.scratch.clear();
+        message.encode(&mut self.scratch).expect("callers keep their messages within the protocol's limits");
+        self.output.extend_from_slice(&self.scratch);
+    }
+
+    fn send_notice(&mut self, notice: String) {
+        self.send(NoticeResponse::new(fields("NOTICE", &Error::new(Code::new(b"00000"), notice))));
+    }
+
+    pub fn send_error(&mut self, error: &Error) {
+        self.send(ErrorResponse::new(fields("ERROR", error)));
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.stream.write_all(&self.output).await?;
+        self.output.clear();
+        self.output.shrink_to(2 * OUTPUT_BYTES_MAX);
+        Ok(self.stream.flush().await?)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= OUTPUT_BYTES_MAX
+    }
+
+    pub async fn close(mut self, reason: Stop) {
+        if let Stop::Failed(error) | Stop::Fatal(error) = reason {
+            self.send(ErrorResponse::new(fields("FATAL", &error)));
+            if self.flush().await.is_err() {
+                tracing::debug!(%error, "the client left before it was told why it must");
+            }
+        }
+    }
+}
+
+fn decode(mut frame: BytesMut) -> Result<Request> {
+    let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+    (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+    let request = Request::decode(&mut frame, &context).map_err(|error| Stop::Fatal(violation(error)))?;
+    Ok(request.expect("the frame is whole"))
+}
+
+pub fn not_utf8() -> Error {
+    Error::new(Code::new(b"22021"), "invalid byte sequence for encoding \"UTF8\"")
+}
+
+fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
+    /// Messages quote their input, which may be huge or hold the protocol's terminator.
+    fn sendable(text: &str) -> String {
+        const FIELD_BYTES_MAX: usize = 12_000;
+        text[..text.floor_char_boundary(FIELD_BYTES_MAX)].replace('\0', "\\0")
+    }
+    let mut fields = vec![
+        (b'S', severity.to_owned()),
+        (b'V', severity.to_owned()),
+        (b'C', error.code.as_str().to_owned()),
+        (b'M', sendable(&error.message)),
+    ];
+    fields.extend(error.hint.as_deref().map(|hint| (b'H', sendable(hint))));
+    fields.extend(error.position.map(|position| (b'P', position.to_string())));
+    fields
+}

@@ -1,0 +1,163 @@
+//! From an open socket to a signed-in connection: TLS, the start-up message, SCRAM.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use engine::User;
+use exact::{Code, Error};
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::messages::startup::{Authentication, Startup};
+use pgwire::messages::{DecodeContext, Message};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::connection::Connection;
+use super::rows::write_message;
+use super::socket::{Socket, Stream};
+use super::{Result, Stop, violation};
+use crate::Server;
+use crate::access::{self, DATABASE};
+use crate::conversation::Conversation;
+use crate::limits::{SIGN_IN_MESSAGE_BYTES_MAX, SIGN_IN_TIMEOUT};
+
+// What the first packet has in the place of a protocol version.
+const CANCEL_REQUEST: u32 = 80877102;
+const TLS_REQUEST: u32 = 80877103;
+const GSS_REQUEST: u32 = 80877104;
+
+const SCRAM: &str = "SCRAM-SHA-256";
+const SCRAM_WITH_CHANNEL_BINDING: &str = "SCRAM-SHA-256-PLUS";
+/// Start-up parameters with this prefix ask for extensions of the protocol.
+const EXTENSION_PREFIX: &str = "_pq_.";
+
+pub async fn greet(server: Arc<Server>, stream: TcpStream, client: SocketAddr) -> Option<Connection> {
+    let greeting = async {
+        let (stream, is_encrypted, packet) = negotiate(&server, stream).await.ok().flatten()?;
+        let (mut socket, notices) = Socket::new(stream);
+        match sign_in(&server, &mut socket, packet, is_encrypted, client).await {
+            Ok(conversation) => Some(Connection::new(server.clone(), socket, notices, conversation)),
+            Err(reason) => {
+                socket.close(reason).await;
+                None
+            }
+        }
+    };
+    server.draining.run_until_cancelled(tokio::time::timeout(SIGN_IN_TIMEOUT, greeting)).await?.ok()?
+}
+
+/// Gives the start-up packet, unless the client only came to cancel or does not speak the protocol. Packets are read to
+/// the byte, so that nothing sent before TLS can pass for something sent under it.
+async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<(Box<dyn Stream>, bool, Vec<u8>)>> {
+    let (mut stream, mut is_encrypted): (Box<dyn Stream>, bool) = (Box::new(stream), false);
+    loop {
+        let length = stream.read_u32().await? as usize;
+        if !(8..=SIGN_IN_MESSAGE_BYTES_MAX).contains(&length) {
+            return Ok(None);
+        }
+        let mut packet = vec![0; length - 4];
+        stream.read_exact(&mut packet).await?;
+        let words: Vec<u32> = packet.as_chunks().0.iter().take(3).map(|&word| u32::from_be_bytes(word)).collect();
+        match (&words[..], &server.access.tls) {
+            ([TLS_REQUEST], Some(tls)) if !is_encrypted => {
+                stream.write_all(b"S").await?;
+                (stream, is_encrypted) = (Box::new(tls.acceptor.accept(stream).await?), true);
+            }
+            ([TLS_REQUEST | GSS_REQUEST], _) => stream.write_all(b"N").await?,
+            (&[CANCEL_REQUEST, id, secret], _) => {
+                server.cancellers.cancel((id as i32, secret as i32));
+                return Ok(None);
+            }
+            _ => return Ok(Some((stream, is_encrypted, packet))),
+        }
+    }
+}
+
+async fn sign_in(
+    server: &Arc<Server>,
+    socket: &mut Socket,
+    packet: Vec<u8>,
+    is_encrypted: bool,
+    client: SocketAddr,
+) -> Result<Conversation> {
+    let mut parameters = parameters(socket, &packet)?;
+    let refusal = |message| Error::new(Code::new(b"28000"), message);
+    let name = parameters.remove("user").ok_or_else(|| refusal("no user name in the start-up packet"))?;
+    if !is_encrypted && !server.access.is_loopback() {
+        return Err(refusal("this node demands TLS").with_hint("Connect with sslmode=verify-full.").into());
+    }
+    let user = match server.access.trusted(&name) {
+        Some(user) => user,
+        None => authenticate(server, socket, &name, is_encrypted, client).await?,
+    };
+    socket.send(Authentication::Ok);
+    if let Some(database) = parameters.remove("database").filter(|name| !["", DATABASE].contains(&name.as_str())) {
+        let error = Error::new(Code::new(b"3D000"), format!("database \"{database}\" does not exist"));
+        return Err(error.with_hint(format!("The only database is \"{DATABASE}\".")).into());
+    }
+    let mut conversation = Conversation::open(server, user, client)?;
+    let options = parameters.remove("options").unwrap_or_default();
+    for (name, value) in command_line_settings(&options)?.into_iter().chain(parameters) {
+        conversation.session.set(&name.to_lowercase(), Some(&value))?;
+    }
+    Ok(conversation)
+}
+
+/// Also tells a client that wants more than version 3.0 that it will not get it.
+fn parameters(socket: &mut Socket, packet: &[u8]) -> Result<BTreeMap<String, String>> {
+    let startup = Startup::decode_body(&mut BytesMut::from(packet), packet.len() + 4, &DecodeContext::default())
+        .map_err(|_| violation("unsupported frontend protocol: this server speaks 3.0"))?;
+    let (extensions, parameters): (BTreeMap<_, _>, _) =
+        startup.parameters.into_iter().partition(|(name, _)| name.starts_with(EXTENSION_PREFIX));
+    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+        write_message(b'v', &mut socket.output, |out| {
+            out.extend(Startup::PROTOCOL_VERSION_3_0.to_be_bytes());
+            out.extend((extensions.len() as i32).to_be_bytes());
+            out.extend(extensions.keys().flat_map(|name| name.bytes().chain([0])));
+        });
+    }
+    Ok(parameters)
+}
+
+/// The settings in `-c name=value --name=value`.
+fn command_line_settings(options: &str) -> exact::Result<Vec<(String, String)>> {
+    // No start-up parameter can hold a zero byte, so it can stand for an escaped space.
+    let options = options.replace("\\ ", "\0");
+    let settings = options.split_whitespace().filter(|&word| word != "-c").map(|word| {
+        let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
+        let (name, value) = setting.split_once('=').ok_or_else(|| {
+            Error::new(Code::SYNTAX, format!("invalid command-line argument for server process: {word}"))
+        })?;
+        Ok((name.replace('-', "_"), value.replace('\0', " ")))
+    });
+    settings.collect()
+}
+
+async fn authenticate(
+    server: &Server,
+    socket: &mut Socket,
+    name: &str,
+    is_encrypted: bool,
+    client: SocketAddr,
+) -> Result<User> {
+    let account = server.access.account(&server.cluster, name).await?;
+    let user = account.user(name);
+    let mut scram = ScramServerAuth::new();
+    // Some kinds of certificate have no hash to bind the channel with.
+    let tls = server.access.tls.as_ref().filter(|_| is_encrypted);
+    let can_bind = tls.is_some_and(|tls| scram.configure_certificate(&tls.certificate_pem).is_ok());
+    let mechanisms = can_bind.then_some(SCRAM_WITH_CHANNEL_BINDING).into_iter().chain([SCRAM]);
+    socket.send(Authentication::SASL(mechanisms.map(str::to_owned).collect()));
+
+    let malformed = |_| Stop::Fatal(violation("malformed SCRAM message"));
+    let first = socket.ask_for_password().await?.into_sasl_initial_response().map_err(malformed)?;
+    let (challenge, scram) = scram
+        .on_client_first_message_with_secret(&first.data.unwrap_or_default(), account.verifier.into_secret())
+        .map_err(malformed)?;
+    socket.send(Authentication::SASLContinue(challenge.into()));
+    let proof = socket.ask_for_password().await?.into_sasl_response().map_err(malformed)?;
+    let signature = scram.on_client_final_message(&proof.data).map_err(|_| access::refuse(name, client))?;
+    socket.send(Authentication::SASLFinal(signature.into()));
+    Ok(user)
+}
