@@ -42,6 +42,10 @@ pub enum Table {
     Calls,
 }
 
+impl Table {
+    pub const ALL: [Table; 3] = [Table::Plans, Table::Customers, Table::Calls];
+}
+
 impl fmt::Display for Table {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
@@ -73,6 +77,13 @@ impl Generator {
             Table::Customers => (self.calls / CALLS_PER_CUSTOMER / BLOCK * BLOCK).max(CUSTOMERS_MIN),
             Table::Calls => self.calls,
         }
+    }
+
+    /// The statement that makes a service generate a table's rows where they belong.
+    pub fn copy(&self, table: Table) -> String {
+        let Generator { calls, seed, hot_key, padding_bytes } = self;
+        let query = format!("calls={calls}&seed={seed}&hot_key={hot_key}&padding_bytes={padding_bytes}");
+        format!("COPY {table} FROM 'larkspur://{table}?{query}'")
     }
 
     pub fn pads(&self, table: Table) -> bool {
@@ -248,7 +259,7 @@ mod tests {
     #[test]
     fn any_rows_can_be_made_on_their_own() {
         let generator = Generator { padding_bytes: 20, ..Generator::new(1000, 7) };
-        for table in [Table::Plans, Table::Customers, Table::Calls] {
+        for table in Table::ALL {
             assert_eq!(generator.batch(table, 0..200).slice(150, 30), generator.batch(table, 150..180));
         }
     }

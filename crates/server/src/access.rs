@@ -11,12 +11,17 @@ use engine::{Role, User};
 use exact::{Code, Error, Result};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 
 use crate::users::{self, ADMINISTRATOR, Account};
 use crate::verifier::Verifier;
 
 pub const DATABASE: &str = "whatif";
+
+/// A client's socket, with TLS or without.
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for S {}
 
 pub struct Access {
     pub(crate) tls: Option<Tls>,

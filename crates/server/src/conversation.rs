@@ -30,10 +30,6 @@ impl Conversation {
         Ok(Conversation { session, server: server.clone(), user, client, _place: place })
     }
 
-    pub fn user(&self) -> &User {
-        &self.user
-    }
-
     pub fn parse(&self, text: &str) -> Result<Vec<Statement>> {
         let parsed = match text.len() {
             ..=STATEMENT_BYTES_SMALL => language::parse(text),

@@ -6,6 +6,7 @@
 mod access;
 mod audit;
 mod conversation;
+mod http;
 mod limits;
 mod pg_catalog;
 mod server;

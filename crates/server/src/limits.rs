@@ -22,6 +22,9 @@ pub const PREPARED_BYTES_MAX: usize = 2 << 20;
 pub const PORTALS_MAX: usize = 64;
 pub const NOTICES_QUEUED_MAX: usize = 256;
 
+/// An answer over HTTP is held whole in memory.
+pub const HTTP_ANSWER_BYTES_MAX: usize = 32 << 20;
+
 pub fn exceeded(what: impl Into<String>) -> Error {
     Error::new(Code::LIMIT_EXCEEDED, what)
 }

@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::Access;
+use crate::{Access, http};
 use crate::limits::{CONNECTIONS_SPARE, LARGE_STATEMENT_WAIT, STATEMENT_BYTES_MAX, STATEMENT_BYTES_SMALL};
 use crate::pg_catalog::PgCatalog;
 use crate::wire::{self, Cancellers};
@@ -58,7 +58,14 @@ impl Server {
 
     /// Speaks the PostgreSQL protocol on the listener from now on.
     pub fn serve_sql(self: &Arc<Self>, listener: TcpListener) {
-        tokio::spawn(self.clone().accept(listener, self.draining.clone(), wire::serve));
+        tokio::spawn(self.clone().accept(listener, wire::serve));
+    }
+
+    /// Speaks HTTP on the listener from now on: HTTPS, unless the node is on loopback alone.
+    pub fn serve_http(self: &Arc<Self>, listener: TcpListener) {
+        let routes = http::routes(self);
+        let serve = move |server, stream, client| http::serve(server, routes.clone(), stream, client);
+        tokio::spawn(self.clone().accept(listener, serve));
     }
 
     /// Takes no more statements, and waits for the running ones. Says whether they all ended in time.
@@ -71,7 +78,6 @@ impl Server {
     async fn accept<F: Future<Output = ()> + Send + 'static>(
         self: Arc<Self>,
         listener: TcpListener,
-        stop: CancellationToken,
         serve: impl Fn(Arc<Server>, TcpStream, SocketAddr) -> F,
     ) {
         let next = async || {
@@ -80,7 +86,7 @@ impl Server {
             stream.set_nodelay(true)?;
             std::io::Result::Ok((socket, stream, client))
         };
-        while let Some(accepted) = stop.run_until_cancelled(next()).await {
+        while let Some(accepted) = self.draining.run_until_cancelled(next()).await {
             match accepted {
                 Ok((socket, stream, client)) => {
                     let serving = serve(self.clone(), stream, client);

@@ -26,6 +26,12 @@ impl Verifier {
         Verifier { salt, iterations: SCRAM_ITERATIONS, stored_key: random(), server_key: random() }
     }
 
+    pub fn matches(&self, password: &str) -> bool {
+        let tried = Verifier::derive(password, self.salt.clone(), self.iterations);
+        // These hashes compare in constant time.
+        blake3::hash(&tried.stored_key) == blake3::hash(&self.stored_key)
+    }
+
     fn derive(password: &str, salt: Vec<u8>, iterations: usize) -> Verifier {
         let salted = gen_salted_password(password, &salt, iterations).expect("the count of iterations is our own");
         match ScramSecret::verifier_from_salted_password(salt, salted, iterations) {

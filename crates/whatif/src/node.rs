@@ -1,16 +1,17 @@
 //! `whatif node`: puts the cluster, the engine and the server together, and takes them apart again.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cluster::Cluster;
 use engine::Engine;
-use server::{Access, Server};
+use server::{Access, Server, Tls};
 use tokio::net::TcpListener;
 
+use crate::generate::Larkspur;
 use crate::process;
 
 const LOG_FILTER: &str = "warn,audit=info,whatif=info,server=info,engine=info,cluster=info";
@@ -23,6 +24,15 @@ pub struct NodeFlags {
     /// Where PostgreSQL's clients connect
     #[arg(long, value_name = "HOST:PORT")]
     pub sql: String,
+    /// Where to serve the workbench, the HTTP API, metrics and health checks [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http: Option<String>,
+    /// The folder with the cluster's credentials. Listening off loopback needs it
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
+    /// A file with the password of the administrator `whatif`, which holds until ALTER USER sets another
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
     /// A local folder that COPY may read from (repeatable)
     #[arg(long = "import-folder", value_name = "DIR")]
     pub import_folders: Vec<PathBuf>,
@@ -38,28 +48,31 @@ pub struct NodeFlags {
 }
 
 pub fn run(flags: &NodeFlags) -> Result<()> {
-    process::run(LOG_FILTER, async { Node::start(flags).await?.serve_until_stopped().await })
+    process::run(LOG_FILTER, async { Node::start(flags, Larkspur::default()).await?.serve_until_stopped().await })
 }
 
 pub struct Node {
+    pub engine: Engine,
     cluster: Cluster,
     server: Arc<Server>,
     drain: Duration,
 }
 
 impl Node {
-    pub async fn start(flags: &NodeFlags) -> Result<Node> {
-        let addresses = resolve(&flags.sql).await?;
-        let access = Access::new(&addresses, None, None).context("a listener off loopback needs --credentials")?;
+    pub async fn start(flags: &NodeFlags, larkspur: Larkspur) -> Result<Node> {
+        let (sql, http) = (resolve(Some(&flags.sql)).await?, resolve(flags.http.as_ref()).await?);
+        let access = access(flags, &[&sql[..], &http].concat())?;
         let cluster = Cluster::open(cluster_config(flags)).await?;
-        let engine = Engine::open(cluster.clone(), engine_options(flags))?;
+        let engine = Engine::open(cluster.clone(), engine_options(flags, larkspur))?;
         let options = server::Options { access, connections_max: flags.connections };
-        let server = Server::new(engine, cluster.clone(), options);
+        let server = Server::new(engine.clone(), cluster.clone(), options);
         // Last, because a port that accepts is taken for a node that serves.
-        let listener = listen(&addresses).await?;
-        tracing::info!(sql = %listener.local_addr()?, "serving");
-        server.serve_sql(listener);
-        Ok(Node { cluster, server, drain: Duration::from_secs(flags.drain_s) })
+        if flags.http.is_some() {
+            server.serve_http(listen(&http).await?);
+        }
+        server.serve_sql(listen(&sql).await?);
+        tracing::info!(sql = flags.sql, http = flags.http, "serving");
+        Ok(Node { engine, cluster, server, drain: Duration::from_secs(flags.drain_s) })
     }
 
     pub async fn serve_until_stopped(self) -> Result<()> {
@@ -78,15 +91,30 @@ fn cluster_config(flags: &NodeFlags) -> cluster::Config {
     cluster::Config { label: flags.sql.clone(), ..cluster::Config::alone(&flags.data) }
 }
 
-fn engine_options(flags: &NodeFlags) -> engine::Options {
+fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> engine::Options {
     engine::Options {
         import_folders: flags.import_folders.clone(),
         memory_bytes: flags.memory_mib << 20,
+        generators: vec![Arc::new(larkspur)],
         ..engine::Options::new(flags.data.join("scratch"))
     }
 }
 
-async fn resolve(address: &str) -> Result<Vec<SocketAddr>> {
+fn access(flags: &NodeFlags, listeners: &[SocketAddr]) -> Result<Access> {
+    let read = |path: &Path| std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+    let tls = match &flags.credentials {
+        Some(folder) => Some(Tls::new(read(&folder.join("node.pem"))?.into(), read(&folder.join("node.key"))?.as_bytes())?),
+        None => None,
+    };
+    let password = flags.password_file.as_deref().map(read).transpose()?;
+    let password = password.as_deref().map(|text| text.trim_end_matches(['\r', '\n']));
+    ensure!(password != Some(""), "the password file is empty");
+    Access::new(listeners, tls, password)
+        .context("clients off loopback need TLS: make credentials with `whatif credentials`, and pass --credentials")
+}
+
+async fn resolve(address: Option<&String>) -> Result<Vec<SocketAddr>> {
+    let Some(address) = address else { return Ok(vec![]) };
     Ok(tokio::net::lookup_host(address).await.with_context(|| format!("{address} is no HOST:PORT"))?.collect())
 }
 

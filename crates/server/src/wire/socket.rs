@@ -9,11 +9,12 @@ use pgwire::messages::copy::CopyData;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::startup::PasswordMessageFamily;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::{Result, Stop, violation};
 use crate::Server;
+use crate::access::Stream;
 use crate::limits::{NOTICES_QUEUED_MAX, SIGN_IN_MESSAGE_BYTES_MAX};
 
 /// A message's type and length.
@@ -22,9 +23,6 @@ const READ_BYTES: usize = 8 << 10;
 /// The most that is read ahead of the running statement, and the largest piece in which `COPY` data is passed on.
 const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
-
-pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
-impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for S {}
 
 pub enum Received {
     Request(Request),

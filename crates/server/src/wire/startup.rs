@@ -15,10 +15,10 @@ use tokio::net::TcpStream;
 
 use super::connection::Connection;
 use super::rows::write_message;
-use super::socket::{Socket, Stream};
+use super::socket::Socket;
 use super::{Result, Stop, violation};
 use crate::Server;
-use crate::access::{self, DATABASE};
+use crate::access::{self, DATABASE, Stream};
 use crate::conversation::Conversation;
 use crate::limits::{SIGN_IN_MESSAGE_BYTES_MAX, SIGN_IN_TIMEOUT};
 

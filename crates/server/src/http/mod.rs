@@ -1,0 +1,84 @@
+//! HTTP: SQL for browsers and scripts, the workbench, and what monitoring asks. `docs/http.md` describes it.
+
+mod monitoring;
+mod sign_in;
+mod sql;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::extract::ConnectInfo;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router, middleware};
+use exact::Error;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use serde_json::json;
+use tokio::net::TcpStream;
+use tower::Layer;
+
+use crate::Server;
+use crate::access::Stream;
+use crate::limits::SIGN_IN_TIMEOUT;
+
+pub fn routes(server: &Arc<Server>) -> Router {
+    let metrics = monitoring::Metrics::install();
+    Router::new()
+        .route("/api/sql", post(sql::run))
+        .route("/metrics", get(monitoring::metrics).layer(Extension(metrics)))
+        .route_layer(middleware::from_fn_with_state(server.clone(), sign_in::require))
+        .route("/healthz", get(async || "alive\n"))
+        .route("/readyz", get(monitoring::readiness))
+        .with_state(server.clone())
+}
+
+pub async fn serve(server: Arc<Server>, routes: Router, stream: TcpStream, client: SocketAddr) {
+    let stream: Box<dyn Stream> = match server.access.tls.as_ref().filter(|_| !server.access.is_loopback()) {
+        None => Box::new(stream),
+        Some(tls) => match tokio::time::timeout(SIGN_IN_TIMEOUT, tls.acceptor.accept(stream)).await {
+            Ok(Ok(stream)) => Box::new(stream),
+            _ => return tracing::debug!(%client, "no TLS handshake"),
+        },
+    };
+    let service = TowerToHyperService::new(Extension(ConnectInfo(client)).layer(routes));
+    let mut builder = Builder::new(TokioExecutor::new()).http1_only();
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(SIGN_IN_TIMEOUT);
+    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let served = match server.draining.run_until_cancelled(connection.as_mut()).await {
+        Some(served) => served,
+        None => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    if let Err(error) = served {
+        tracing::debug!(%client, error, "lost a client");
+    }
+}
+
+/// An error as a response.
+struct Refusal(Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        Refusal(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let Error { code, message, hint, position } = self.0;
+        let status = match code.as_str() {
+            "28000" | "28P01" => StatusCode::UNAUTHORIZED,
+            "42501" => StatusCode::FORBIDDEN,
+            "WI002" | "53000" | "53300" | "40001" => StatusCode::SERVICE_UNAVAILABLE,
+            "XX000" | "58030" | "40003" => StatusCode::INTERNAL_SERVER_ERROR,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        let error = json!({ "code": code.as_str(), "message": message, "hint": hint, "position": position });
+        (status, Json(json!({ "error": error }))).into_response()
+    }
+}

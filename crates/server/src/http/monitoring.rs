@@ -1,0 +1,70 @@
+//! Readiness, and metrics in Prometheus's format.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use exact::{Code, Error};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use nix::time::{ClockId, clock_gettime};
+
+use super::Refusal;
+use crate::Server;
+use crate::users::{self, ADMINISTRATOR};
+
+const BUCKETS_S: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 10.0, 60.0, 600.0];
+/// Samples pile up until they are sorted into buckets, so that must not wait for a scrape.
+const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Metrics(PrometheusHandle);
+
+impl Metrics {
+    /// Until this is called, what the crates count goes nowhere.
+    pub fn install() -> Metrics {
+        let recorder = PrometheusBuilder::new().set_buckets(&BUCKETS_S).and_then(PrometheusBuilder::install_recorder);
+        let handle = recorder.expect("a process has one HTTP listener");
+        let upkept = handle.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(UPKEEP_PERIOD).await;
+                upkept.run_upkeep();
+            }
+        });
+        Metrics(handle)
+    }
+}
+
+pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle)): Extension<Metrics>) -> String {
+    let health = tokio::time::timeout(PROBE_TIMEOUT, server.cluster.health()).await.ok().and_then(Result::ok);
+    metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
+    if let Some(health) = health {
+        metrics::gauge!("whatif_nodes").set(health.nodes as f64);
+        metrics::gauge!("whatif_nodes_up").set(health.nodes_up as f64);
+        metrics::gauge!("whatif_under_replicated").set(health.under_replicated as f64);
+    }
+    if let Ok(time) = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID) {
+        metrics::gauge!("process_cpu_seconds_total").set(Duration::from(time));
+    }
+    if let Some(bytes) = resident_bytes() {
+        metrics::gauge!("process_resident_memory_bytes").set(bytes);
+    }
+    handle.render()
+}
+
+/// Only Linux tells.
+fn resident_bytes() -> Option<f64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
+    Some(kib.parse::<f64>().ok()? * 1024.0)
+}
+
+/// A node is ready if it can read the catalog. One that is draining has closed its listener.
+pub async fn readiness(State(server): State<Arc<Server>>) -> Result<&'static str, Refusal> {
+    match tokio::time::timeout(PROBE_TIMEOUT, users::find(&server.cluster, ADMINISTRATOR)).await {
+        Ok(Ok(_)) => Ok("ready\n"),
+        _ => Err(Error::new(Code::UNREACHABLE, "the catalog is unreachable").into()),
+    }
+}

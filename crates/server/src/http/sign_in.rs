@@ -1,0 +1,58 @@
+//! The same users and passwords as in SQL, by HTTP's Basic scheme.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::HeaderMap;
+use axum::http::header::{AUTHORIZATION, HOST};
+use axum::http::uri::Authority;
+use axum::middleware::Next;
+use axum::response::Response;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use engine::User;
+use exact::{Code, Error, Result};
+
+use super::Refusal;
+use crate::users::ADMINISTRATOR;
+use crate::{Server, access};
+
+/// Gives the request its [`User`], or refuses it.
+pub async fn require(
+    State(server): State<Arc<Server>>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let user = identify(&server, request.headers(), client).await?;
+    request.extensions_mut().insert(user);
+    Ok(next.run(request).await)
+}
+
+async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> Result<User> {
+    let credentials = credentials(headers);
+    let name = credentials.as_ref().map_or(ADMINISTRATOR, |(name, _)| name);
+    if let Some(user) = server.access.trusted(name).filter(|_| is_addressed_to_loopback(headers)) {
+        return Ok(user);
+    }
+    let Some((name, password)) = credentials else {
+        return Err(Error::new(Code::new(b"28000"), "sign in first").with_hint("Use HTTP's Basic authentication."));
+    };
+    let account = server.access.account(&server.cluster, &name).await?;
+    if account.verifier.matches(&password) { Ok(account.user(&name)) } else { Err(access::refuse(&name, client)) }
+}
+
+fn credentials(headers: &HeaderMap) -> Option<(String, String)> {
+    let encoded = headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Basic ")?;
+    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+    decoded.split_once(':').map(|(name, password)| (name.to_owned(), password.to_owned()))
+}
+
+/// A hostile page can point its own name at 127.0.0.1, and so have the administrator's browser ask on its behalf.
+fn is_addressed_to_loopback(headers: &HeaderMap) -> bool {
+    let authority = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    authority.is_some_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+    })
+}

@@ -1,0 +1,144 @@
+//! `POST /api/sql`. Each request is a session of its own. Every value is returned as PostgreSQL's text for it, because
+//! JSON's readers turn numbers into floats.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{ConnectInfo, State};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::{Extension, Json};
+use engine::{Notices, Outcome, Rows, User};
+use exact::{Code, Error, Result, Value};
+use futures::TryStreamExt;
+use language::Statement;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tracing::Instrument;
+
+use super::Refusal;
+use crate::Server;
+use crate::conversation::Conversation;
+use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT, STATEMENT_BYTES_SMALL};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Request {
+    sql: String,
+    /// The values of `$1`, `$2` and so on.
+    #[serde(default)]
+    parameters: Vec<Option<String>>,
+}
+
+#[derive(Serialize)]
+pub struct Response {
+    user: String,
+    results: Vec<Answer>,
+    notices: Vec<String>,
+    elapsed_us: u64,
+}
+
+#[derive(Default, Serialize)]
+struct Answer {
+    tag: String,
+    columns: Vec<Column>,
+    rows: Vec<Vec<Option<String>>>,
+}
+
+#[derive(Serialize)]
+struct Column {
+    name: String,
+    #[serde(rename = "type")]
+    ty: &'static str,
+}
+
+pub async fn run(
+    State(server): State<Arc<Server>>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Extension(user): Extension<User>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Response>, Refusal> {
+    let name = user.name.clone();
+    let mut conversation = Conversation::open(&server, user, client)?;
+    let bytes_max = body.size_hint().exact().map_or(STATEMENT_BYTES_SMALL, |bytes| bytes as usize);
+    let _room = server.admit_statement(bytes_max).await?;
+    let request = read(&headers, body, bytes_max).await?;
+
+    let started = Instant::now();
+    let heard = Arc::new(Mutex::new(vec![]));
+    let notices = collect_into(heard.clone());
+    let (mut results, mut bytes) = (vec![], 0);
+    for statement in &conversation.parse(&request.sql)? {
+        let entry = conversation.record(statement);
+        let answering = answer(&mut conversation, statement, &request.parameters, &notices, &mut bytes);
+        let answer = answering.instrument(entry.span()).await;
+        entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));
+        results.push(answer?);
+    }
+    let notices = std::mem::take(&mut *heard.lock());
+    Ok(Json(Response { user: name, results, notices, elapsed_us: started.elapsed().as_micros() as u64 }))
+}
+
+async fn read(headers: &HeaderMap, body: Body, bytes_max: usize) -> Result<Request> {
+    let malformed = |cause: &dyn std::fmt::Display| Error::new(Code::PROTOCOL, format!("malformed request: {cause}"));
+    // Another site's page can make a browser post a form here, but not JSON.
+    if !headers.get(CONTENT_TYPE).is_some_and(|ty| ty.as_bytes().starts_with(b"application/json")) {
+        return Err(malformed(&"its Content-Type is not application/json"));
+    }
+    let body = tokio::time::timeout(SIGN_IN_TIMEOUT, axum::body::to_bytes(body, bytes_max)).await;
+    let body = body.map_err(|error| malformed(&error))?.map_err(|error| malformed(&error))?;
+    serde_json::from_slice(&body).map_err(|error| malformed(&error))
+}
+
+fn collect_into(heard: Arc<Mutex<Vec<String>>>) -> Notices {
+    Arc::new(move |notice| {
+        let mut heard = heard.lock();
+        heard.truncate(NOTICES_QUEUED_MAX - 1);
+        heard.push(notice);
+    })
+}
+
+async fn answer(
+    conversation: &mut Conversation,
+    statement: &Statement,
+    texts: &[Option<String>],
+    notices: &Notices,
+    bytes: &mut usize,
+) -> Result<Answer> {
+    let mut parameters = vec![];
+    if statement.placeholders > 0 {
+        for (text, ty) in texts.iter().zip(conversation.describe(statement, &[]).await?.parameters) {
+            parameters.push((text.as_ref().map_or(Ok(Value::Null), |text| Value::parse(text, ty))?, ty));
+        }
+    }
+    match conversation.execute(statement, &parameters, notices).await? {
+        Outcome::Rows(rows) => collect(rows, bytes).await,
+        Outcome::Done(tag) => Ok(Answer { tag, ..Answer::default() }),
+        Outcome::CopyIn(_) | Outcome::CopyOut(_) => {
+            Err(Error::unsupported("COPY with STDIN or STDOUT over HTTP").with_hint("Use psql, or any driver."))
+        }
+    }
+}
+
+/// All the rows or none: an answer is never cut short.
+async fn collect(mut rows: Rows, bytes: &mut usize) -> Result<Answer> {
+    let columns = rows.fields.into_iter().map(|field| Column { name: field.name, ty: field.ty.name() }).collect();
+    let mut answer = Answer { columns, ..Answer::default() };
+    while let Some(batch) = rows.batches.try_next().await? {
+        for row in 0..batch.rows {
+            let values: Vec<_> = batch.columns.iter().map(|column| column.value(row).to_text(column.ty)).collect();
+            *bytes += size_of_val(&values) + size_of_val(&values[..]);
+            *bytes += values.iter().flatten().map(String::len).sum::<usize>();
+            if *bytes > HTTP_ANSWER_BYTES_MAX {
+                let error = limits::exceeded(format!("the answer is over {} MiB", HTTP_ANSWER_BYTES_MAX >> 20));
+                return Err(error.with_hint("Add a LIMIT, or use psql or any driver, to which answers are streamed."));
+            }
+            answer.rows.push(values);
+        }
+    }
+    answer.tag = rows.tag.map_or_else(|| format!("SELECT {}", answer.rows.len()), str::to_owned);
+    Ok(answer)
+}
