@@ -5,8 +5,10 @@
 
 mod generator;
 mod random;
+mod rerun;
 mod traffic;
 mod workload;
 
 pub use generator::{Generator, Table};
-pub use workload::{Capture, Choices, Parameter, Question, Rerun, Scenario, TableDefinition, Workload};
+pub use rerun::Rerun;
+pub use workload::{Capture, Choices, Parameter, Question, Scenario, TableDefinition, Workload};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use serde::Deserialize;
 
-use crate::{Generator, Table};
+use crate::{Generator, Rerun, Table};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,13 +94,6 @@ pub struct Question {
     /// Every explanation, each a set of operators.
     #[serde(default)]
     pub minimal: Vec<Vec<String>>,
-}
-
-/// A scenario as an ordinary database runs it: make the changes, then run the query.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Rerun {
-    pub changes: Vec<String>,
-    pub query: String,
 }
 
 fn one() -> u32 {

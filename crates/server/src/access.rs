@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cluster::Cluster;
-use engine::{Role, User};
+use engine::User;
 use exact::{Code, Error, Result};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -65,7 +65,7 @@ impl Access {
 
     /// The user, if they need no password.
     pub(crate) fn trusted(&self, name: &str) -> Option<User> {
-        (self.is_loopback && name == ADMINISTRATOR).then(|| User { name: name.to_owned(), role: Role::Administrator })
+        (self.is_loopback && name == ADMINISTRATOR).then(users::administrator)
     }
 
     /// What a user must prove. For a name that has no account, it is something that nobody can.

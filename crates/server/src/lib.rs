@@ -18,3 +18,4 @@ pub use access::{Access, Tls};
 pub use limits::CONNECTIONS_DEFAULT;
 pub use pg_catalog::THREAD_NAME as PG_CATALOG_THREAD;
 pub use server::{Options, Server};
+pub use users::administrator;

@@ -12,10 +12,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::{Access, http};
 use crate::limits::{CONNECTIONS_SPARE, LARGE_STATEMENT_WAIT, STATEMENT_BYTES_MAX, STATEMENT_BYTES_SMALL};
 use crate::pg_catalog::PgCatalog;
 use crate::wire::{self, Cancellers};
+use crate::{Access, http};
 
 /// How long to wait after `accept` fails, which it does when files run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);

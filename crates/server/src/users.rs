@@ -23,6 +23,10 @@ impl Account {
     }
 }
 
+pub fn administrator() -> User {
+    User { name: ADMINISTRATOR.to_owned(), role: Role::Administrator }
+}
+
 pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(engine::from_cluster)?;
     stored.map(|bytes| postcard::from_bytes(&bytes).map_err(Error::internal)).transpose()

@@ -44,7 +44,8 @@ impl engine::Generator for Larkspur {
             Table::Customers => customers(&generator, part, parts),
             Table::Calls => calls(&generator, part, parts),
         };
-        let (rows_made, batch_rows) = (self.rows_made.clone(), BATCH_BYTES / (ROW_BYTES + generator.padding_bytes as usize));
+        let (rows_made, batch_rows) =
+            (self.rows_made.clone(), BATCH_BYTES / (ROW_BYTES + generator.padding_bytes as usize));
         Ok(Box::new((0..rows.len()).step_by(batch_rows).map(move |start| {
             let rows = &rows[start..rows.len().min(start + batch_rows)];
             rows_made.fetch_add(rows.len() as u64, Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod demo;
 mod generate;
 mod node;
 mod process;
@@ -15,12 +16,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "whatif", version)]
 enum Command {
+    /// Generate a telephone company's data, answer some scenarios, and keep serving
+    Demo(demo::DemoFlags),
     /// Run a node, in the foreground
     Node(node::NodeFlags),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Demo(flags) => demo::run(flags),
         Command::Node(flags) => node::run(&flags),
     };
     match outcome {

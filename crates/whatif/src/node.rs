@@ -103,7 +103,9 @@ fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> engine::Options {
 fn access(flags: &NodeFlags, listeners: &[SocketAddr]) -> Result<Access> {
     let read = |path: &Path| std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     let tls = match &flags.credentials {
-        Some(folder) => Some(Tls::new(read(&folder.join("node.pem"))?.into(), read(&folder.join("node.key"))?.as_bytes())?),
+        Some(folder) => {
+            Some(Tls::new(read(&folder.join("node.pem"))?.into(), read(&folder.join("node.key"))?.as_bytes())?)
+        }
         None => None,
     };
     let password = flags.password_file.as_deref().map(read).transpose()?;

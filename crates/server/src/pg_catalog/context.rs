@@ -218,7 +218,9 @@ fn oid_and_modifier(column: &TableColumn) -> (i32, i32) {
     let oid = column.ty.oid_and_size().0 as i32;
     match (column.ty, column.max_chars) {
         (_, Some(chars)) => (VARCHAR_OID, chars as i32 + 4),
-        (Type::Decimal { precision: Some(digits), scale }, _) => (oid, (i32::from(digits) << 16 | i32::from(scale)) + 4),
+        (Type::Decimal { precision: Some(digits), scale }, _) => {
+            (oid, (i32::from(digits) << 16 | i32::from(scale)) + 4)
+        }
         _ => (oid, -1),
     }
 }

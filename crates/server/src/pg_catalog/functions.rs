@@ -86,7 +86,9 @@ impl ScalarUDFImpl for Lookup {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let keys = match call.args.first() {
-            Some(first) => texts(&first.to_array(call.number_rows)?).map_err(|e| DataFusionError::External(e.into()))?,
+            Some(first) => {
+                texts(&first.to_array(call.number_rows)?).map_err(|e| DataFusionError::External(e.into()))?
+            }
             None => vec![Some(String::new()); call.number_rows],
         };
         let found: StringArray = keys.iter().map(|key| (self.find)(key.as_ref()?)).collect();

@@ -97,7 +97,8 @@ impl Connection {
             let received = self.socket.receive(&self.server).await?;
             let ends_exchange = matches!(
                 received,
-                Received::Request(Request::Query(_) | Request::Sync(_)) | Received::Refused { is_simple_query: true, .. }
+                Received::Request(Request::Query(_) | Request::Sync(_))
+                    | Received::Refused { is_simple_query: true, .. }
             );
             match received {
                 Received::Request(Request::Terminate(_)) => return Err(Stop::Gone),

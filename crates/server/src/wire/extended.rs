@@ -153,7 +153,8 @@ impl Connection {
         });
         let parameters = parameters.collect::<exact::Result<_>>()?;
         let formats = Formats::new(bind.result_column_format_codes)?;
-        self.portals.insert(name, Portal { prepared, parameters, formats, preface: Preface::Nothing, state: State::Bound });
+        self.portals
+            .insert(name, Portal { prepared, parameters, formats, preface: Preface::Nothing, state: State::Bound });
         self.socket.send(BindComplete::new());
         Ok(())
     }

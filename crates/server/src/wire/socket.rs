@@ -27,7 +27,10 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 pub enum Received {
     Request(Request),
     /// A message that was skipped, and the reason. The next can be read as usual.
-    Refused { is_simple_query: bool, error: Error },
+    Refused {
+        is_simple_query: bool,
+        error: Error,
+    },
 }
 
 pub struct Socket {
