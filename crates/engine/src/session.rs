@@ -58,6 +58,11 @@ impl Session {
         self.state.settings().get(name).map(str::to_owned)
     }
 
+    /// Every setting's name and value.
+    pub fn settings(&self) -> Vec<(String, String)> {
+        self.state.settings().all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+    }
+
     /// As `SET`; without a value, as `RESET`.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         self.state.set(name, value, false)
@@ -125,26 +130,27 @@ impl Session {
         Engine { cluster, node: self.engine.node.clone() }
     }
 
-    fn admit(&self, command: &Command) -> Result<()> {
-        let written = match command {
+    /// Whether the transaction and the role allow the command now. The server asks too, for those that it runs itself.
+    pub fn admit(&self, command: &Command) -> Result<()> {
+        let (writes, is_for_administrators) = match command {
             Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) => return Ok(()),
             Command::CreateTable(_) | Command::DropTables { .. } | Command::CopyFrom(_) | Command::Insert(_) => {
-                Some(Kind::Table)
+                (true, true)
             }
-            Command::CreateCapture(create) if !create.explain => Some(Kind::Capture),
-            Command::DropCaptures { .. } => Some(Kind::Capture),
-            _ => None,
+            Command::CreateCapture(create) => (!create.explain, false),
+            Command::DropCaptures { .. } | Command::User(_) => (true, false),
+            _ => (false, false),
         };
-        match (self.transaction(), written) {
-            (Transaction::Failed, _) => Err(Error::new(
+        match self.transaction() {
+            Transaction::Failed => Err(Error::new(
                 Code::new(b"25P02"),
                 "current transaction is aborted, commands ignored until end of transaction block",
             )),
-            (Transaction::Open, Some(_)) => {
+            Transaction::Open if writes => {
                 Err(Error::new(Code::IN_TRANSACTION, "a write cannot run inside a transaction block")
                     .with_hint("Each write is atomic and commits by itself. Turn on autocommit in your driver."))
             }
-            (_, Some(Kind::Table)) if self.user.role != Role::Administrator => {
+            _ if is_for_administrators && self.user.role != Role::Administrator => {
                 Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, load or drop a table")
                     .with_hint("To try out a change, capture a query and ask WHAT IF."))
             }

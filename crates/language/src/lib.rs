@@ -20,6 +20,7 @@ pub use query::{Field, Query};
 pub use scenario::{Change, Edit, Scenario};
 pub use statement::{
     Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateTable, Format, Layout, Statement, Transaction,
+    UserAction, UserChange,
 };
 pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote};
 pub use table::{Table, TableColumn};

@@ -48,6 +48,7 @@ pub enum Command {
         condition: Option<Condition>,
         limit: Option<u64>,
     },
+    User(UserChange),
     Transaction(Transaction),
     /// The name is in lower case, and a list of values is joined by commas. No value means `DEFAULT`.
     Set {
@@ -65,6 +66,22 @@ pub enum Command {
     Discard {
         all: bool,
     },
+}
+
+/// `CREATE USER name [WITH] PASSWORD '…' [ADMINISTRATOR | ANALYST]`, and likewise `ALTER` and `DROP`.
+#[derive(Clone, Debug)]
+pub struct UserChange {
+    pub action: UserAction,
+    pub name: Name,
+    pub password: Option<String>,
+    pub is_administrator: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum UserAction {
+    Create,
+    Alter,
+    Drop { if_exists: bool },
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -42,7 +42,9 @@ impl Tls {
         use std::io::Error;
         let chain = CertificateDer::pem_slice_iter(&certificate_pem).collect::<Result<_, _>>().map_err(Error::other)?;
         let key = PrivateKeyDer::from_pem_slice(key_pem).map_err(|_| Error::other("the key is not in PEM format"))?;
-        let config = rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        #[expect(deprecated, reason = "it is the provider that every other crate here is built with")]
+        let provider = rustls::crypto::ring::default_provider();
+        let config = rustls::ServerConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(Error::other)?;

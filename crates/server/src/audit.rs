@@ -7,6 +7,8 @@ use exact::{Code, Error, Result};
 use language::{Command, Statement};
 use tracing::Span;
 
+use crate::users;
+
 const TARGET: &str = "audit";
 const LOGGED_BYTES_MAX: usize = 4096;
 
@@ -80,6 +82,11 @@ fn kind(command: &Command) -> &'static str {
 
 fn loggable(statement: &Statement) -> String {
     match &statement.command {
+        Command::User(change) => {
+            let role = change.is_administrator.map_or("", |is| if is { " ADMINISTRATOR" } else { " ANALYST" });
+            let password = if change.password.is_some() { " PASSWORD (withheld)" } else { "" };
+            format!("{} {}{role}{password}", users::tag(change.action), change.name.text)
+        }
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)
         }

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::Cluster;
 use engine::Engine;
 use exact::{Code, Error, Result};
 use tokio::net::{TcpListener, TcpStream};
@@ -27,7 +26,6 @@ pub struct Options {
 
 pub struct Server {
     pub(crate) engine: Engine,
-    pub(crate) cluster: Cluster,
     pub(crate) access: Access,
     pub(crate) pg_catalog: PgCatalog,
     pub(crate) cancellers: Cancellers,
@@ -40,10 +38,9 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(engine: Engine, cluster: Cluster, options: Options) -> Arc<Server> {
+    pub fn new(engine: Engine, options: Options) -> Arc<Server> {
         Arc::new(Server {
             engine,
-            cluster,
             access: options.access,
             pg_catalog: PgCatalog::default(),
             cancellers: Cancellers::default(),
@@ -80,13 +77,7 @@ impl Server {
         listener: TcpListener,
         serve: impl Fn(Arc<Server>, TcpStream, SocketAddr) -> F,
     ) {
-        let next = async || {
-            let socket = self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed");
-            let (stream, client) = listener.accept().await?;
-            stream.set_nodelay(true)?;
-            std::io::Result::Ok((socket, stream, client))
-        };
-        while let Some(accepted) = self.draining.run_until_cancelled(next()).await {
+        while let Some(accepted) = self.draining.run_until_cancelled(self.next_socket(&listener)).await {
             match accepted {
                 Ok((socket, stream, client)) => {
                     let serving = serve(self.clone(), stream, client);
@@ -101,6 +92,16 @@ impl Server {
                 }
             }
         }
+    }
+
+    async fn next_socket(
+        &self,
+        listener: &TcpListener,
+    ) -> std::io::Result<(OwnedSemaphorePermit, TcpStream, SocketAddr)> {
+        let socket = self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (stream, client) = listener.accept().await?;
+        stream.set_nodelay(true)?;
+        Ok((socket, stream, client))
     }
 
     /// One of the places for clients, for as long as the permit lives.

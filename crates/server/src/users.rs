@@ -1,15 +1,18 @@
-//! Accounts, which live in the catalog.
+//! Accounts, which live in the catalog, and the statements that change them.
 
 use cluster::Cluster;
-use engine::{Role, User};
-use exact::{Error, Result};
+use engine::{Role, User, from_cluster};
+use exact::{Code, Error, Result};
+use language::{UserAction, UserChange};
 use serde::{Deserialize, Serialize};
 
+use crate::limits;
 use crate::verifier::Verifier;
 
 /// The user that every cluster has.
 pub const ADMINISTRATOR: &str = "whatif";
 const KEY_PREFIX: &str = "user/";
+const NAME_BYTES_MAX: usize = 63;
 
 #[derive(Serialize, Deserialize)]
 pub struct Account {
@@ -28,6 +31,62 @@ pub fn administrator() -> User {
 }
 
 pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
-    let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(engine::from_cluster)?;
+    let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
     stored.map(|bytes| postcard::from_bytes(&bytes).map_err(Error::internal)).transpose()
+}
+
+pub fn tag(action: UserAction) -> &'static str {
+    match action {
+        UserAction::Create => "CREATE USER",
+        UserAction::Alter => "ALTER USER",
+        UserAction::Drop { .. } => "DROP USER",
+    }
+}
+
+pub async fn change(cluster: &Cluster, by: &User, change: &UserChange) -> Result<()> {
+    permit(by, change)?;
+    let name = &change.name.text;
+    let current = find(cluster, name).await?;
+    let account = match (change.action, current.is_some() || name == ADMINISTRATOR) {
+        (UserAction::Create, true) => {
+            return Err(Error::new(Code::new(b"42710"), format!("user \"{name}\" already exists")));
+        }
+        (UserAction::Create, false) | (UserAction::Alter, true) => Some(changed(current, change)?),
+        (UserAction::Drop { .. }, true) => None,
+        (UserAction::Drop { if_exists: true }, false) => return Ok(()),
+        (_, false) => return Err(Error::new(Code::UNKNOWN_OBJECT, format!("user \"{name}\" does not exist"))),
+    };
+    let bytes = account.map(|account| postcard::to_stdvec(&account)).transpose().map_err(Error::internal)?;
+    cluster.set_value(&format!("{KEY_PREFIX}{name}"), bytes.map(Into::into)).await.map_err(from_cluster)
+}
+
+fn permit(by: &User, change: &UserChange) -> Result<()> {
+    let name = &change.name.text;
+    let is_own_password = change.action == UserAction::Alter && *name == by.name && change.is_administrator.is_none();
+    let removes_rights = matches!(change.action, UserAction::Drop { .. }) || change.is_administrator == Some(false);
+    if by.role != Role::Administrator && !is_own_password {
+        Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a user")
+            .with_hint("Anyone can change their own password."))
+    } else if name == ADMINISTRATOR && removes_rights {
+        Err(Error::new(Code::NOT_PERMITTED, format!("\"{ADMINISTRATOR}\" is always an administrator")))
+    } else if name.len() > NAME_BYTES_MAX {
+        Err(limits::exceeded(format!("a user's name can have at most {NAME_BYTES_MAX} bytes")))
+    } else {
+        Ok(())
+    }
+}
+
+fn changed(current: Option<Account>, change: &UserChange) -> Result<Account> {
+    let was_administrator =
+        current.as_ref().map_or(change.name.text == ADMINISTRATOR, |account| account.is_administrator);
+    let verifier = match change.password.as_deref() {
+        None => current.map(|account| account.verifier),
+        Some("") => None,
+        Some(password) => Some(Verifier::from_statement(password)?),
+    };
+    let needed = || Error::new(Code::BAD_ARGUMENT, "a user needs a password").with_hint("Add PASSWORD '…'.");
+    Ok(Account {
+        is_administrator: change.is_administrator.unwrap_or(was_administrator),
+        verifier: verifier.ok_or_else(needed)?,
+    })
 }

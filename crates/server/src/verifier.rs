@@ -1,9 +1,13 @@
 //! What is kept of a password: SCRAM-SHA-256's verifier (RFC 5802), which can check it but not stand in for it.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use exact::{Code, Error, Result};
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 use serde::{Deserialize, Serialize};
 
 const SALT_BYTES: usize = 16;
+/// Each request over HTTP pays for them.
+const ITERATIONS_MAX: usize = 16 * SCRAM_ITERATIONS;
 
 /// It has no `Debug`, so that it cannot stray into a log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -17,6 +21,25 @@ pub struct Verifier {
 impl Verifier {
     pub fn new(password: &str) -> Verifier {
         Verifier::derive(password, rand::random::<[u8; SALT_BYTES]>().to_vec(), SCRAM_ITERATIONS)
+    }
+
+    /// From what follows `PASSWORD`. psql's `\password` sends a verifier there, so that the password never travels.
+    pub fn from_statement(text: &str) -> Result<Verifier> {
+        let Some(fields) = text.strip_prefix("SCRAM-SHA-256$") else { return Ok(Verifier::new(text)) };
+        let read = || {
+            let [iterations, salt, stored_key, server_key] = fields.split([':', '$']).collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let bytes = |text| BASE64_STANDARD.decode(text).ok().filter(|bytes| (1..=64).contains(&bytes.len()));
+            let iterations = iterations.parse().ok().filter(|count| (1..=ITERATIONS_MAX).contains(count))?;
+            Some(Verifier {
+                salt: bytes(salt)?,
+                iterations,
+                stored_key: bytes(stored_key)?,
+                server_key: bytes(server_key)?,
+            })
+        };
+        read().ok_or_else(|| Error::new(Code::BAD_ARGUMENT, "invalid SCRAM verifier"))
     }
 
     /// One that no password matches, with the same salt each time for the same name.
@@ -33,7 +56,7 @@ impl Verifier {
     }
 
     fn derive(password: &str, salt: Vec<u8>, iterations: usize) -> Verifier {
-        let salted = gen_salted_password(password, &salt, iterations).expect("the count of iterations is our own");
+        let salted = gen_salted_password(password, &salt, iterations).expect("the count of iterations is in range");
         match ScramSecret::verifier_from_salted_password(salt, salted, iterations) {
             ScramSecret::Verifier { salt, iterations, stored_key, server_key } => {
                 Verifier { salt, iterations, stored_key, server_key }

@@ -53,7 +53,6 @@ pub fn run(flags: &NodeFlags) -> Result<()> {
 
 pub struct Node {
     pub engine: Engine,
-    cluster: Cluster,
     server: Arc<Server>,
     drain: Duration,
 }
@@ -63,16 +62,16 @@ impl Node {
         let (sql, http) = (resolve(Some(&flags.sql)).await?, resolve(flags.http.as_ref()).await?);
         let access = access(flags, &[&sql[..], &http].concat())?;
         let cluster = Cluster::open(cluster_config(flags)).await?;
-        let engine = Engine::open(cluster.clone(), engine_options(flags, larkspur))?;
+        let engine = Engine::open(cluster, engine_options(flags, larkspur))?;
         let options = server::Options { access, connections_max: flags.connections };
-        let server = Server::new(engine.clone(), cluster.clone(), options);
+        let server = Server::new(engine.clone(), options);
         // Last, because a port that accepts is taken for a node that serves.
         if flags.http.is_some() {
             server.serve_http(listen(&http).await?);
         }
         server.serve_sql(listen(&sql).await?);
         tracing::info!(sql = flags.sql, http = flags.http, "serving");
-        Ok(Node { engine, cluster, server, drain: Duration::from_secs(flags.drain_s) })
+        Ok(Node { engine, server, drain: Duration::from_secs(flags.drain_s) })
     }
 
     pub async fn serve_until_stopped(self) -> Result<()> {
@@ -82,7 +81,7 @@ impl Node {
             is_clean = self.server.drain(self.drain) => tracing::info!(is_clean, "drained"),
             again = process::stop_signal() => again?,
         }
-        self.cluster.close().await;
+        self.engine.cluster().close().await;
         Ok(())
     }
 }

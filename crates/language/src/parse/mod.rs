@@ -5,6 +5,7 @@ mod dialect;
 mod session;
 mod table;
 mod tokens;
+mod user;
 mod what_if;
 
 use std::ops::ControlFlow;
@@ -52,6 +53,9 @@ struct Reader<'a> {
 impl<'a> Reader<'a> {
     fn command(&mut self) -> Result<Command> {
         let position = self.position();
+        if let Some(command) = self.user_command()? {
+            return Ok(command);
+        }
         let explain = self.word("explain");
         if self.word("create") {
             let or_replace = self.words(&["or", "replace"]);

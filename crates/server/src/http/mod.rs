@@ -47,9 +47,9 @@ pub async fn serve(server: Arc<Server>, routes: Router, stream: TcpStream, clien
     let mut builder = Builder::new(TokioExecutor::new()).http1_only();
     builder.http1().timer(TokioTimer::new()).header_read_timeout(SIGN_IN_TIMEOUT);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let served = match server.draining.run_until_cancelled(connection.as_mut()).await {
-        Some(served) => served,
-        None => {
+    let served = tokio::select! {
+        served = connection.as_mut() => served,
+        () = server.draining.cancelled() => {
             connection.as_mut().graceful_shutdown();
             connection.await
         }

@@ -38,7 +38,7 @@ impl Metrics {
 }
 
 pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle)): Extension<Metrics>) -> String {
-    let health = tokio::time::timeout(PROBE_TIMEOUT, server.cluster.health()).await.ok().and_then(Result::ok);
+    let health = tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().health()).await.ok().and_then(Result::ok);
     metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
     if let Some(health) = health {
         metrics::gauge!("whatif_nodes").set(health.nodes as f64);
@@ -63,7 +63,7 @@ fn resident_bytes() -> Option<f64> {
 
 /// A node is ready if it can read the catalog. One that is draining has closed its listener.
 pub async fn readiness(State(server): State<Arc<Server>>) -> Result<&'static str, Refusal> {
-    match tokio::time::timeout(PROBE_TIMEOUT, users::find(&server.cluster, ADMINISTRATOR)).await {
+    match tokio::time::timeout(PROBE_TIMEOUT, users::find(server.engine.cluster(), ADMINISTRATOR)).await {
         Ok(Ok(_)) => Ok("ready\n"),
         _ => Err(Error::new(Code::UNREACHABLE, "the catalog is unreachable").into()),
     }

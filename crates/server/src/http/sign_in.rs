@@ -38,7 +38,7 @@ async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> R
     let Some((name, password)) = credentials else {
         return Err(Error::new(Code::new(b"28000"), "sign in first").with_hint("Use HTTP's Basic authentication."));
     };
-    let account = server.access.account(&server.cluster, &name).await?;
+    let account = server.access.account(server.engine.cluster(), &name).await?;
     if account.verifier.matches(&password) { Ok(account.user(&name)) } else { Err(access::refuse(&name, client)) }
 }
 

@@ -11,9 +11,9 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::{Extension, Json};
 use engine::{Notices, Outcome, Rows, User};
-use exact::{Code, Error, Result, Value};
+use exact::{Code, Error, Result};
 use futures::TryStreamExt;
-use language::Statement;
+use language::{Argument, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::Instrument;
@@ -67,13 +67,14 @@ pub async fn run(
     let _room = server.admit_statement(bytes_max).await?;
     let request = read(&headers, body, bytes_max).await?;
 
+    let arguments: Vec<_> = request.parameters.into_iter().map(Argument::Untyped).collect();
     let started = Instant::now();
     let heard = Arc::new(Mutex::new(vec![]));
     let notices = collect_into(heard.clone());
     let (mut results, mut bytes) = (vec![], 0);
     for statement in &conversation.parse(&request.sql)? {
         let entry = conversation.record(statement);
-        let answering = answer(&mut conversation, statement, &request.parameters, &notices, &mut bytes);
+        let answering = answer(&mut conversation, statement, &arguments, &notices, &mut bytes);
         let answer = answering.instrument(entry.span()).await;
         entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));
         results.push(answer?);
@@ -104,17 +105,11 @@ fn collect_into(heard: Arc<Mutex<Vec<String>>>) -> Notices {
 async fn answer(
     conversation: &mut Conversation,
     statement: &Statement,
-    texts: &[Option<String>],
+    arguments: &[Argument],
     notices: &Notices,
     bytes: &mut usize,
 ) -> Result<Answer> {
-    let mut parameters = vec![];
-    if statement.placeholders > 0 {
-        for (text, ty) in texts.iter().zip(conversation.describe(statement, &[]).await?.parameters) {
-            parameters.push((text.as_ref().map_or(Ok(Value::Null), |text| Value::parse(text, ty))?, ty));
-        }
-    }
-    match conversation.execute(statement, &parameters, notices).await? {
+    match conversation.execute(statement, arguments, notices).await? {
         Outcome::Rows(rows) => collect(rows, bytes).await,
         Outcome::Done(tag) => Ok(Answer { tag, ..Answer::default() }),
         Outcome::CopyIn(_) | Outcome::CopyOut(_) => {

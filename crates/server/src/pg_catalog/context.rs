@@ -179,7 +179,7 @@ impl Context {
         for function in functions::for_query(query, &self.identities) {
             self.session.register_udf(function);
         }
-        collect(&self.session, &rewrite(&self.parser, &query.text, &query.parameters)?).await
+        collect(&self.session, &rewrite(&self.parser, &query.text, &query.arguments)?).await
     }
 }
 

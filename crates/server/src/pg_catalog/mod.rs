@@ -18,9 +18,9 @@ use std::time::Duration;
 
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use engine::{Listed, Rows};
-use exact::{Error, Result, Type, Value};
+use exact::{Error, Result};
 use futures::FutureExt;
-use language::{Command, Statement};
+use language::{Argument, Command, Statement};
 use tokio::sync::{mpsc, oneshot};
 
 use self::context::Context;
@@ -74,7 +74,7 @@ pub fn mention(statement: &Statement) -> Mention {
 
 pub struct Query {
     pub text: String,
-    pub parameters: Vec<(Value, Type)>,
+    pub arguments: Vec<Argument>,
     pub user: String,
     pub settings: Vec<(String, String)>,
     pub listing: Vec<Listed>,

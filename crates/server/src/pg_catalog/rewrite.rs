@@ -2,18 +2,19 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::common::{Result, plan_datafusion_err};
+use datafusion::common::{Result, plan_err};
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
-use exact::{Type, Value};
+use exact::Type;
+use language::Argument;
 use sqlparser::ast::{self, Expr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-pub fn rewrite(parser: &PostgresCompatibilityParser, text: &str, parameters: &[(Value, Type)]) -> Result<String> {
+pub fn rewrite(parser: &PostgresCompatibilityParser, text: &str, arguments: &[Argument]) -> Result<String> {
     let mut statements = parser.parse(text)?;
     let filled = visit_expressions_mut(&mut statements, |expr| {
         if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr {
-            match parameter(name, parameters) {
+            match parameter(name, arguments) {
                 Ok(literal) => *expr = literal,
                 Err(error) => return ControlFlow::Break(error),
             }
@@ -26,11 +27,14 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, text: &str, parameters: &[(
     }
 }
 
-fn parameter(name: &str, parameters: &[(Value, Type)]) -> Result<Expr> {
+fn parameter(name: &str, arguments: &[Argument]) -> Result<Expr> {
     let number = name.strip_prefix('$').and_then(|number| number.parse::<usize>().ok());
-    let parameter = number.and_then(|number| parameters.get(number.checked_sub(1)?));
-    let (value, ty) = parameter.ok_or_else(|| plan_datafusion_err!("there is no parameter {name}"))?;
-    let literal = Expr::value(value.to_text(*ty).map_or(ast::Value::Null, ast::Value::SingleQuotedString));
+    let quoted = |text: Option<String>| Expr::value(text.map_or(ast::Value::Null, ast::Value::SingleQuotedString));
+    let (literal, ty) = match number.and_then(|number| arguments.get(number.checked_sub(1)?)) {
+        Some(Argument::Untyped(text)) => return Ok(quoted(text.clone())),
+        Some(Argument::Typed(value, ty)) => (quoted(value.to_text(*ty)), ty),
+        Some(Argument::Pending(_)) | None => return plan_err!("there is no parameter {name}"),
+    };
     let ty = if ty.is_integer() || *ty == Type::Bool { *ty } else { Type::Text };
     let data_type = Parser::new(&PostgreSqlDialect {}).try_with_sql(ty.name())?.parse_data_type()?;
     Ok(Expr::Cast { kind: ast::CastKind::Cast, expr: Box::new(literal), data_type, array: false, format: None })

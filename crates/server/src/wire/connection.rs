@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use engine::{CopyIn, CopyOut, Notices, Outcome, Transaction};
-use exact::{Code, Error, Type, Value};
+use exact::{Code, Error};
 use futures::StreamExt;
-use language::{Command, Statement};
+use language::{Argument, Command, Statement};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
@@ -186,13 +186,13 @@ impl Connection {
     pub(super) async fn start(
         &mut self,
         statement: &Statement,
-        parameters: &[(Value, Type)],
+        arguments: &[Argument],
         formats: &Formats,
         preface: Preface,
     ) -> Result<Option<Running>> {
         let entry = self.conversation.record(statement);
         let started = async {
-            let outcome = self.socket.attend(self.conversation.execute(statement, parameters, &self.notices)).await??;
+            let outcome = self.socket.attend(self.conversation.execute(statement, arguments, &self.notices)).await??;
             if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
                 self.socket.send(NoData::new());
             }

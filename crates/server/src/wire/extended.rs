@@ -1,16 +1,15 @@
 //! The extended protocol: prepared statements, parameters and portals.
 //!
 //! Most drivers send `Parse`, `Bind`, `Describe` and `Execute` together, for every statement. Answering each on its own
-//! would check the statement three times, so it is checked only when the answer needs it: an unnamed statement whose
-//! parameters all have types is not checked until it runs, and a `Describe` with its `Execute` right behind it is
-//! answered from the outcome.
+//! would check the statement three times, so it is checked only when the answer needs it: an unnamed statement is not
+//! checked until it runs, and a `Describe` with its `Execute` right behind it is answered from the outcome.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use engine::Description;
 use exact::{Code, Error, Type, Value};
-use language::{Field, Statement};
+use language::{Argument, Field, Statement};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
@@ -38,7 +37,7 @@ pub struct PreparedStatements(HashMap<String, Arc<Prepared>>);
 
 pub struct Portal {
     prepared: Arc<Prepared>,
-    parameters: Vec<(Value, Type)>,
+    arguments: Vec<Argument>,
     formats: Formats,
     /// What an earlier `Describe` has left for `Execute` to send.
     preface: Preface,
@@ -139,22 +138,20 @@ impl Connection {
         if self.portals.len() >= PORTALS_MAX {
             return Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")).into());
         }
-        let types = match prepared.declared.iter().copied().collect::<Option<Vec<Type>>>() {
-            Some(types) => types,
-            None => self.description(&prepared).await?.parameters.clone(),
-        };
-        let parameter_formats = Formats::new(bind.parameter_format_codes)?;
-        parameter_formats.check_count(given)?;
-        let parameters = bind.parameters.iter().zip(types).enumerate().map(|(index, (bytes, ty))| match bytes {
-            None => Ok((Value::Null, ty)),
-            Some(bytes) if parameter_formats.is_binary(index) => Ok((Value::from_binary(bytes, ty)?, ty)),
-            Some(bytes) if bytes.contains(&0) => Err(not_utf8()),
-            Some(bytes) => Ok((Value::parse(str::from_utf8(bytes).map_err(|_| not_utf8())?, ty)?, ty)),
-        });
-        let parameters = parameters.collect::<exact::Result<_>>()?;
+        let formats = Formats::new(bind.parameter_format_codes)?;
+        formats.check_count(given)?;
+        let mut arguments = Vec::with_capacity(given);
+        for (index, bytes) in bind.parameters.iter().enumerate() {
+            let is_binary = formats.is_binary(index);
+            let ty = match prepared.declared[index] {
+                None if is_binary && bytes.is_some() => Some(self.description(&prepared).await?.parameters[index]),
+                declared => declared,
+            };
+            arguments.push(argument(bytes.as_deref(), is_binary, ty)?);
+        }
         let formats = Formats::new(bind.result_column_format_codes)?;
         self.portals
-            .insert(name, Portal { prepared, parameters, formats, preface: Preface::Nothing, state: State::Bound });
+            .insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state: State::Bound });
         self.socket.send(BindComplete::new());
         Ok(())
     }
@@ -197,7 +194,7 @@ impl Connection {
         let mut portal = self.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
         let running = match (portal.state, &portal.prepared.statement) {
             (State::Bound, Some(statement)) => {
-                let running = self.start(statement, &portal.parameters, &portal.formats, portal.preface).await?;
+                let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
                 if let Some(running) = &running {
                     portal.formats.check_count(running.cursor.rows.fields.len())?;
                     check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;
@@ -236,6 +233,16 @@ impl Connection {
         self.socket.send(CloseComplete::new());
         Ok(())
     }
+}
+
+fn argument(bytes: Option<&[u8]>, is_binary: bool, ty: Option<Type>) -> exact::Result<Argument> {
+    let text = |bytes| str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(not_utf8);
+    Ok(match (bytes, ty) {
+        (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
+        (None, Some(ty)) => Argument::Typed(Value::Null, ty),
+        (Some(bytes), Some(ty)) if is_binary => Argument::Typed(Value::from_binary(bytes, ty)?, ty),
+        (Some(bytes), Some(ty)) => Argument::Typed(Value::parse(text(bytes)?, ty)?, ty),
+    })
 }
 
 /// A capture may have been replaced since its columns were described, and the client would misread the new ones.

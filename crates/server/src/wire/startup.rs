@@ -141,7 +141,7 @@ async fn authenticate(
     is_encrypted: bool,
     client: SocketAddr,
 ) -> Result<User> {
-    let account = server.access.account(&server.cluster, name).await?;
+    let account = server.access.account(server.engine.cluster(), name).await?;
     let user = account.user(name);
     let mut scram = ScramServerAuth::new();
     // Some kinds of certificate have no hash to bind the channel with.
