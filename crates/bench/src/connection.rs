@@ -52,10 +52,8 @@ impl Login {
         for certificate in CertificateDer::pem_file_iter(authority)? {
             roots.add(certificate?)?;
         }
-        let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        #[expect(deprecated, reason = "ring is the one provider that the workspace builds")]
+        let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
         Ok(Login { tls: Some((Arc::new(config), server_name)), ..self })
     }
 }

@@ -2,8 +2,11 @@
 //! with what it checks.
 
 mod connection;
+pub mod fuzz;
 mod outcome;
+pub mod random;
 mod service;
+pub mod sql;
 
 pub use connection::{Connection, Login};
 pub use outcome::{Agreement, Answer, Failure, Outcome};

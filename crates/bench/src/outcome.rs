@@ -57,6 +57,16 @@ impl Answer {
         self.rows.first()?.first()?.as_deref()
     }
 
+    /// The rows as sqllogictest scripts spell them.
+    pub fn golden_rows(&self) -> Vec<Vec<String>> {
+        let cell = |cell: &Option<String>| match cell.as_deref() {
+            None => "NULL".to_owned(),
+            Some("") => "(empty)".to_owned(),
+            Some(text) => text.to_owned(),
+        };
+        self.rows.iter().map(|row| row.iter().map(cell).collect()).collect()
+    }
+
     fn comparable(&self, ordered: bool, by_value: bool) -> Vec<Vec<Option<&str>>> {
         fn without_trailing_zeros(number: &str) -> &str {
             if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }

@@ -1,0 +1,80 @@
+//! One seed's worth of work: tables, a capture, and what is asked of them.
+
+use itertools::Itertools;
+
+use crate::random::Random;
+use crate::sql::{Capture, Query, Statement, Table};
+
+const SCENARIOS_A_CASE: usize = 20;
+
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub tables: Vec<Table>,
+    pub capture: Capture,
+    pub requests: Vec<Request>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// The capture's query, run on the tables.
+    Plain,
+    /// `WHAT IF (statements) outer`. No statements is the baseline, and no outer query is `SELECT *`.
+    Scenario { statements: Vec<Statement>, outer: Option<Query> },
+}
+
+impl Case {
+    pub fn new(seed: u64) -> Case {
+        let mut random = Random::new(seed);
+        let tables = random.tables();
+        let capture = random.capture(&tables);
+        let mut requests = vec![Request::Plain, Request::BASELINE];
+        for _ in 0..SCENARIOS_A_CASE {
+            let statements = random.scenario(&tables, &capture);
+            let outer = if random.chance(8) { random.query_over(&capture) } else { None };
+            requests.push(Request::Scenario { statements, outer });
+        }
+        Case { tables, capture, requests }
+    }
+
+    /// The statements that make the tables in whatif.
+    pub fn load(&self) -> impl Iterator<Item = String> {
+        self.tables.iter().flat_map(|table| std::iter::once(table.create()).chain(table.inserts()))
+    }
+
+    /// What whatif is sent.
+    pub fn sql(&self, request: &Request) -> String {
+        let Request::Scenario { statements, outer } = request else {
+            let mut query = self.capture.query.clone();
+            self.capture.fill_parameters(&mut query, &[]);
+            return query.to_string();
+        };
+        let select = outer.as_ref().map_or(format!("SELECT * FROM {}", self.capture.name), Query::to_string);
+        if statements.is_empty() { select } else { format!("WHAT IF ({}) {select}", statements.iter().format("; ")) }
+    }
+
+    /// What PostgreSQL runs after the request's statements, with its parameters still to be filled.
+    pub fn rerun(&self, request: &Request) -> Query {
+        let mut query = self.capture.query.clone();
+        query.break_ties();
+        let Request::Scenario { outer: Some(outer), .. } = request else { return query };
+        let mut outer = outer.clone();
+        outer.break_ties();
+        outer.with.insert(0, (self.capture.name.clone(), query));
+        outer
+    }
+
+    pub fn is_ordered(&self, request: &Request) -> bool {
+        !self.rerun(request).order_by.is_empty()
+    }
+}
+
+impl Request {
+    pub const BASELINE: Request = Request::Scenario { statements: Vec::new(), outer: None };
+
+    pub fn statements(&self) -> &[Statement] {
+        match self {
+            Request::Plain => &[],
+            Request::Scenario { statements, .. } => statements,
+        }
+    }
+}

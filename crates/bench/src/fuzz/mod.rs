@@ -1,0 +1,132 @@
+//! The differential fuzzer. A seed makes a [`Case`]; whatif and PostgreSQL each run it; every outcome gets a
+//! [`Verdict`]; and a case with a difference is shrunk to a script that a person can read.
+
+mod case;
+mod judge;
+mod plans;
+mod reference;
+mod script;
+mod shrink;
+#[cfg(test)]
+mod tests;
+mod trial;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+pub use case::{Case, Request};
+pub use judge::Verdict;
+use oracle::Oracle;
+use parking_lot::Mutex;
+pub use trial::Step;
+use trial::{Check, Trial};
+
+pub struct Options {
+    pub binary: PathBuf,
+    /// The size of each thread's service.
+    pub nodes: usize,
+    pub threads: usize,
+    pub seeds: Range<u64>,
+    /// Whether refusals, trailing zeros and outcomes that depend on the plan are shrunk too.
+    pub picky: bool,
+    /// After this many findings with one verdict at one step, more are only counted.
+    pub max_alike: usize,
+}
+
+/// A small case that shows a difference.
+pub struct Finding {
+    pub seed: u64,
+    pub psql_script: String,
+    pub sqllogictest_script: String,
+}
+
+#[derive(Default)]
+pub struct Report {
+    pub cases: u64,
+    /// How often each verdict was given, and the first seed that got it.
+    pub verdicts: BTreeMap<(Step, Verdict), (u64, u64)>,
+    shrunk: BTreeMap<(Step, Verdict), usize>,
+}
+
+/// Runs every seed, and passes each finding to `found` as soon as it is shrunk.
+pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> Result<Report> {
+    let oracle = Oracle::start()?;
+    let (seeds, report) = (Mutex::new(options.seeds.clone()), Mutex::new(Report::default()));
+    let work = || {
+        let mut trial = Trial::new(&options.binary, options.nodes, &oracle)?;
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let case = Case::new(seed);
+            let checks = trial.run(&case).with_context(|| format!("seed {seed}"))?;
+            let shown = report.lock().record(seed, checks, options);
+            if let Some(check) = shown {
+                found(finding(&mut trial, seed, case, check)?)?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..options.threads).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a fuzzing thread panicked"))
+    })?;
+    Ok(report.into_inner())
+}
+
+fn finding(trial: &mut Trial, seed: u64, case: Case, mut check: Check) -> Result<Finding> {
+    let case = shrink::shrink(Case { requests: vec![check.request.clone()], ..case }, |smaller| {
+        let alike = trial.run(smaller)?.into_iter().find(|new| new.verdict == check.verdict);
+        Ok(alike.map(|alike| check = alike).is_some())
+    })?;
+    Ok(Finding {
+        seed,
+        psql_script: script::for_psql(&case, &check),
+        sqllogictest_script: script::for_sqllogictest(&case, &check),
+    })
+}
+
+impl Report {
+    pub fn count(&self, test: impl Fn(Step, &Verdict) -> bool) -> u64 {
+        self.verdicts.iter().filter(|((step, verdict), _)| test(*step, verdict)).map(|(_, (count, _))| count).sum()
+    }
+
+    pub fn differences(&self) -> u64 {
+        self.count(|_, verdict| matches!(verdict, Verdict::Difference(_)))
+    }
+
+    /// Counts a case's checks, and returns the first that should be shrunk.
+    fn record(&mut self, seed: u64, checks: Vec<Check>, options: &Options) -> Option<Check> {
+        self.cases += 1;
+        for check in &checks {
+            self.verdicts.entry((check.step, check.verdict.clone())).or_insert((0, seed)).0 += 1;
+        }
+        let first = checks.into_iter().find(|check| match check.verdict {
+            Verdict::Difference(_) => true,
+            Verdict::Unsupported(_) | Verdict::EqualButForTrailingZeros | Verdict::PlanDependent(_) => options.picky,
+            _ => false,
+        })?;
+        let alike = self.shrunk.entry((first.step, first.verdict.clone())).or_default();
+        *alike += 1;
+        (*alike <= options.max_alike).then_some(first)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for ((step, verdict), (count, seed)) in &self.verdicts {
+            writeln!(f, "{count:>8}  {:<11} {verdict:?}  (first at seed {seed})", format!("{step:?}"))?;
+        }
+        let unsupported = |at| self.count(|step, verdict| step == at && matches!(verdict, Verdict::Unsupported(_)));
+        let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
+        let scenarios = self.count(|step, verdict| step == Step::Scenario && !matches!(verdict, Verdict::Unjudged(_)));
+        write!(
+            f,
+            "{} cases, {scenarios} scenarios, {} differences. Unsupported: {:.2}% of captures, {:.2}% of scenarios.",
+            self.cases,
+            self.differences(),
+            percent(unsupported(Step::Capture), self.cases),
+            percent(unsupported(Step::Scenario), scenarios),
+        )
+    }
+}

@@ -1,0 +1,220 @@
+//! Outcomes that depend on PostgreSQL's plan. The promise is that any outcome it could give is right.
+//!
+//! In `WHERE b <> 0 AND a / b > 1` one plan divides by zero and another does not. So a mismatch is put to PostgreSQL as
+//! a further question, and is a difference unless PostgreSQL itself excuses it:
+//!
+//! - **PostgreSQL failed and we did not.** A plan can skip a computation only if the answer does not depend on it. The
+//!   query is run again with each failing value replaced by a *stand-in*: NULL, then 0, then 1, then a large negative
+//!   number. Our answer must equal every one of those. A statement's assignments, and the outputs of a query that has
+//!   neither `HAVING` nor `LIMIT`, are computed by every plan and get no stand-ins.
+//! - **We failed and PostgreSQL did not.** A plan may test a condition before any other, but computes an output or an
+//!   aggregate's argument only on rows that passed its own `WHERE`. *Probes* evaluate each condition on the unfiltered
+//!   rows of the relations that it reads, and each `SELECT`'s outputs without what comes after them. One of them must
+//!   raise an error of the class that we raised. So `SELECT sum(a / b) … WHERE b <> 0` may never fail.
+//! - **Both answered**, differently. Which of 1.0 and 1.00 `min` keeps depends on the order of rows, and shows once it
+//!   is divided or printed. One of [`OTHER_PLANS`] must give our answer.
+//!
+//! The first two are necessary conditions, not proofs that such a plan exists, so the report counts them apart.
+
+use itertools::Itertools;
+
+use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source, Statement};
+
+pub const OTHER_PLANS: &[&str] = &[
+    "SET LOCAL enable_hashagg = off",
+    "SET LOCAL enable_sort = off",
+    "SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off",
+    "SET LOCAL enable_hashjoin = off; SET LOCAL enable_nestloop = off",
+    "SET LOCAL enable_mergejoin = off; SET LOCAL enable_nestloop = off; SET LOCAL join_collapse_limit = 1",
+];
+
+const STAND_INS: usize = 4;
+
+pub const FUNCTIONS: &str = "
+CREATE FUNCTION pg_temp.spelled(anyelement) RETURNS text STABLE LANGUAGE sql
+  AS $$ SELECT 'CAST(' || quote_nullable($1) || ' AS ' || pg_typeof($1) || ')' $$;
+CREATE FUNCTION pg_temp.stand_in(sample anyelement) RETURNS anyelement STABLE LANGUAGE plpgsql AS $$
+  BEGIN
+    RETURN (CASE WHEN pg_typeof(sample)::text ~ 'date|time' THEN ARRAY[NULL, '1900-01-01', '2024-01-01', '2100-01-01']
+                 WHEN pg_typeof(sample)::text = 'boolean' THEN ARRAY[NULL, 'f', 't', 'f']
+                 ELSE ARRAY[NULL, '0', '1', '-30000'] END)[current_setting('fuzz.stand_in')::integer];
+  END $$;
+CREATE FUNCTION pg_temp.attempt(sql text, sample anyelement) RETURNS anyelement STABLE LANGUAGE plpgsql AS $$
+  DECLARE result ALIAS FOR $0;
+  BEGIN
+    EXECUTE 'SELECT ' || sql INTO result;
+    RETURN result;
+  EXCEPTION WHEN data_exception THEN
+    RETURN pg_temp.stand_in(sample);
+  END $$";
+
+/// The setting that chooses each stand-in.
+pub fn stand_in_settings() -> impl Iterator<Item = String> {
+    (1..=STAND_INS).map(|number| format!("SET LOCAL fuzz.stand_in = {number}"))
+}
+
+pub fn forgive_query(query: &mut Query) {
+    let original = query.clone();
+    query.rewrite(&mut forgive_call);
+    for (select, original) in query.selects.iter_mut().zip(original.selects) {
+        if query.limit.is_none()
+            && select.having.is_empty()
+            && select.group_by.iter().all(|key| key.arguments().is_empty())
+        {
+            for (item, original) in select.items.iter_mut().zip(original.items) {
+                // A constant fails while planning, whether or not there are rows. A parameter need not.
+                if !original.expr.has(|form| matches!(form, Form::Subquery { .. } | Form::Parameter(_))) {
+                    *item = original;
+                }
+            }
+        }
+    }
+}
+
+pub fn forgive(expr: &mut Expr) {
+    expr.rewrite(&mut forgive_call);
+}
+
+fn forgive_call(expr: &mut Expr) {
+    let kind = expr.kind;
+    match &mut expr.form {
+        Form::Subquery { template, .. } if template == "({query})" => {
+            *template = "(SELECT CASE WHEN count(*) > 1 THEN pg_temp.stand_in((array_agg(v))[1]) \
+                         ELSE (array_agg(v))[1] END FROM ({query}) scalar(v))"
+                .into();
+        }
+        Form::Call { template, arguments } if can_fail(kind, template) => {
+            let mut values = arguments.iter();
+            let quoted = |text: &str| format!("'{}'", text.replace('\'', "''"));
+            let text = Expr::pieces(template).map(|(text, hole)| match hole.and_then(|_| values.next()) {
+                Some(Expr { form: Form::Literal(literal), .. }) => quoted(&format!("{text}{literal}")),
+                Some(_) => format!("{} || pg_temp.spelled({{x}})", quoted(text)),
+                None => quoted(text),
+            });
+            // The branch that is never taken gives the function its type.
+            let template = format!("pg_temp.attempt({}, CASE WHEN false THEN {template} END)", text.format(" || "));
+            let spelled = arguments.iter().filter(|argument| !matches!(argument.form, Form::Literal(_)));
+            *expr = Expr::call(kind, template, spelled.chain(&*arguments).cloned().collect_vec());
+        }
+        _ => {}
+    }
+}
+
+fn can_fail(kind: Kind, template: &str) -> bool {
+    matches!(kind, Kind::Integer | Kind::Number) && !is_lazy(template) && !template.starts_with("nullif")
+}
+
+/// Whether it evaluates an argument only on the rows that need it.
+fn is_lazy(template: &str) -> bool {
+    template.starts_with("CASE") || template.starts_with("coalesce")
+}
+
+pub fn statement_probes(statement: &Statement) -> Vec<String> {
+    let table = statement.table().unwrap_or_default();
+    statement.filter().iter().flat_map(eager_parts).map(|part| format!("SELECT count({part}) FROM {table}")).collect()
+}
+
+pub fn query_probes(query: &Query) -> Vec<String> {
+    let mut probes = Probes::default();
+    probes.query(query);
+    probes.found.into_iter().unique().collect()
+}
+
+#[derive(Default)]
+struct Probes {
+    with: Vec<(String, Query)>,
+    /// The relations of the enclosing queries.
+    visible: Vec<Relation>,
+    found: Vec<String>,
+}
+
+impl Probes {
+    fn query(&mut self, query: &Query) {
+        for (name, definition) in &query.with {
+            let outer = self.with.len();
+            self.query(definition);
+            self.with.truncate(outer);
+            self.with.push((name.clone(), definition.clone()));
+        }
+        query.selects.iter().for_each(|select| self.select(select));
+    }
+
+    fn select(&mut self, select: &Select) {
+        for relation in &select.from {
+            if let Source::Query(query) = &relation.source {
+                self.query(query);
+            }
+        }
+        let tested = select.having.iter().flat_map(eager_parts).map(|expr| Item { expr: expr.clone(), alias: None });
+        for item in select.items.iter().cloned().chain(tested) {
+            self.evaluate(Select { distinct: false, items: vec![item], having: Vec::new(), ..select.clone() }, false);
+        }
+
+        let enclosing = self.visible.len();
+        self.visible.extend(select.from.iter().cloned());
+        // A condition of HAVING that has no aggregate may be moved to WHERE.
+        let moved = select.having.iter().filter(|expr| !expr.has(|form| matches!(form, Form::Aggregate { .. })));
+        for part in select.conditions().chain(moved).flat_map(eager_parts) {
+            let alone = Select { items: vec![Item { expr: part.clone(), alias: None }], ..Select::default() };
+            self.evaluate(alone.clone(), false);
+            self.evaluate(alone, true);
+        }
+        select.exprs().flat_map(Expr::subqueries).for_each(|query| self.query(query));
+        self.visible.truncate(enclosing);
+    }
+
+    /// Adds a probe that runs `select` for every combination of rows of the visible relations that it reads. If
+    /// `pushed_down`, those that are subqueries lose their conditions, as when a condition is moved into them.
+    fn evaluate(&mut self, select: Select, pushed_down: bool) {
+        let text = select.to_string();
+        let loosen = |query: &Query| if pushed_down { unfiltered(query) } else { query.clone() };
+        let read = self.visible.iter().filter(|relation| text.contains(&format!("{}.", relation.alias)));
+        let from = read.map(|Relation { join, source, alias, .. }| {
+            let source = match source {
+                Source::Query(query) => format!("({})", loosen(query)),
+                named => named.to_string(),
+            };
+            match join {
+                Join::Left => {
+                    format!("(VALUES (true), (false)) {alias}_(kept) LEFT JOIN {source} {alias} ON {alias}_.kept, ")
+                }
+                _ => format!("{source} {alias}, "),
+            }
+        });
+        let with = self.with.iter().map(|(name, query)| format!("{name} AS ({}), ", loosen(query)));
+        let (with, from) = (with.format(""), from.format(""));
+        let probe =
+            format!("WITH {with}nothing AS (SELECT) SELECT count(v) FROM {from}LATERAL ({text} OFFSET 0) probe(v)");
+        self.found.push(probe);
+    }
+}
+
+/// The query without the conditions that one from outside can overtake.
+fn unfiltered(query: &Query) -> Query {
+    let mut query = query.clone();
+    for select in query.selects.iter_mut().filter(|_| query.limit.is_none()) {
+        select.filter.clear();
+        select.having.clear();
+        for relation in &mut select.from {
+            if relation.join == Join::Inner {
+                relation.on.clear();
+            }
+            if let Source::Query(inner) = &mut relation.source {
+                *inner = unfiltered(inner);
+            }
+        }
+    }
+    query
+}
+
+/// The parts of a condition that a plan may evaluate first: the operands of its logic and its comparisons.
+fn eager_parts(condition: &Expr) -> Vec<&Expr> {
+    match &condition.form {
+        Form::Call { template, arguments } if condition.kind == Kind::Boolean && !is_lazy(template) => {
+            arguments.iter().flat_map(eager_parts).collect()
+        }
+        Form::Literal(_) => Vec::new(),
+        Form::Subquery { arguments, .. } => arguments.iter().flat_map(eager_parts).chain([condition]).collect(),
+        _ => vec![condition],
+    }
+}

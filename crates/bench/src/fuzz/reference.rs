@@ -1,0 +1,221 @@
+//! The right answer: PostgreSQL runs a scenario's statements and then the query, in a transaction that it rolls back.
+//!
+//! Whether the scenario is admitted is decided here too, from the interface's words and nothing else. Each row carries
+//! a hidden number, and for each class a hidden flag that says whether it met the scope when captured. A statement
+//! fits a class if its text does, and if the rows that it really changes are flagged and get values in the domain.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use itertools::Itertools;
+use oracle::Oracle;
+
+use super::case::{Case, Request};
+use super::plans;
+use crate::sql::{Action, Class, Expr, Form, Query, Statement};
+use crate::{Connection, Failure, Outcome};
+
+/// A rerun that takes longer is given up, and counted.
+const SETTINGS: &str = "SET statement_timeout = '10s'; SET client_min_messages = error";
+
+/// Whether a scenario is inside the declared classes. The order is from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Admission {
+    Admitted,
+    /// The interface allows both: say, a value outside the domain is assigned, but to no row that it changes.
+    Either,
+    Refused,
+}
+
+pub struct Expected {
+    pub admission: Admission,
+    pub outcome: Outcome,
+    /// Whether the outcome is the error of a statement, before the query ran.
+    pub statement_failed: bool,
+}
+
+pub struct Reference {
+    connection: Connection,
+}
+
+impl Reference {
+    pub fn new(oracle: &Oracle) -> Result<Reference> {
+        let mut connection = Connection::to_oracle(oracle)?;
+        connection.execute(SETTINGS)?;
+        Ok(Reference { connection })
+    }
+
+    /// Replaces the tables with those of `case`.
+    pub fn load(&mut self, case: &Case) -> Result<Result<(), Failure>> {
+        let mut sql = vec!["DISCARD TEMP".to_owned(), plans::FUNCTIONS.to_owned()];
+        for table in &case.tables {
+            sql.push(format!("CREATE TEMP TABLE {}", table.definition()));
+            sql.extend(table.inserts());
+            sql.push(format!("ALTER TABLE {0} ADD row_number serial; ANALYZE {0}", table.name));
+        }
+        for (number, Class { table, scope, .. }) in case.capture.classes.iter().enumerate() {
+            sql.push(format!("ALTER TABLE {table} ADD in_scope_{number} boolean DEFAULT true"));
+            sql.extend(scope.iter().map(|scope| format!("UPDATE {table} SET in_scope_{number} = {scope} IS TRUE")));
+        }
+        Ok(self.connection.run(&sql.join("; "))?.map(drop))
+    }
+
+    pub fn expect(&mut self, case: &Case, request: &Request) -> Result<Expected> {
+        self.rerun(case, request.statements(), case.rerun(request), "")
+    }
+
+    /// What the request gives when each value that cannot be computed is replaced by one stand-in after another.
+    pub fn with_stand_ins(&mut self, case: &Case, request: &Request) -> Result<Vec<Expected>> {
+        let (mut statements, mut query) = (request.statements().to_vec(), case.rerun(request));
+        statements.iter_mut().filter_map(Statement::filter_mut).flatten().for_each(plans::forgive);
+        plans::forgive_query(&mut query);
+        plans::stand_in_settings().map(|settings| self.rerun(case, &statements, query.clone(), &settings)).collect()
+    }
+
+    /// What the request gives when the planner is made to choose otherwise.
+    pub fn with_other_plans(&mut self, case: &Case, request: &Request) -> Result<Vec<Expected>> {
+        let rerun = |settings: &&str| self.rerun(case, request.statements(), case.rerun(request), settings);
+        plans::OTHER_PLANS.iter().map(rerun).collect()
+    }
+
+    /// The codes of the errors that some order of evaluation meets.
+    pub fn reachable_errors(&mut self, case: &Case, request: &Request) -> Result<BTreeSet<String>> {
+        let mut codes = BTreeSet::new();
+        let mut query = case.rerun(request);
+        case.capture.fill_parameters(&mut query, request.statements());
+        self.connection.execute("BEGIN")?;
+        for statement in request.statements().iter().filter(|statement| statement.table().is_some()) {
+            for probe in plans::statement_probes(statement) {
+                codes.extend(self.probe(&probe)?);
+            }
+            if let Err(failure) = self.connection.run(&statement.to_string())? {
+                self.connection.execute("ROLLBACK")?;
+                codes.insert(failure.code);
+                return Ok(codes);
+            }
+        }
+        for probe in plans::query_probes(&query) {
+            codes.extend(self.probe(&probe)?);
+        }
+        self.connection.execute("ROLLBACK")?;
+        Ok(codes)
+    }
+
+    fn probe(&mut self, sql: &str) -> Result<Option<String>> {
+        self.connection.execute("SAVEPOINT probe")?;
+        let outcome = self.connection.run(sql)?;
+        self.connection.execute("ROLLBACK TO probe; RELEASE probe")?;
+        Ok(outcome.err().map(|failure| failure.code))
+    }
+
+    fn rerun(&mut self, case: &Case, statements: &[Statement], mut query: Query, settings: &str) -> Result<Expected> {
+        self.connection.execute(&format!("BEGIN; {settings}"))?;
+        let (mut admission, mut failed) = (Admission::Admitted, None);
+        for statement in statements {
+            let applied = if failed.is_none() { Some(self.apply(case, statement)?) } else { None };
+            admission = admission.max(match applied {
+                Some(Ok(admission)) => admission,
+                _ => admission_of_unfinished(case, statement),
+            });
+            failed = failed.or(applied.and_then(Result::err));
+        }
+        case.capture.fill_parameters(&mut query, statements);
+        let statement_failed = failed.is_some();
+        let outcome = match failed {
+            Some(failure) => Err(failure),
+            None => self.connection.run(&query.to_string())?,
+        };
+        self.connection.execute("ROLLBACK")?;
+        Ok(Expected { admission, outcome, statement_failed })
+    }
+
+    /// Runs one statement. Each class that its text fits gives a column of the reply, with its verdict.
+    fn apply(&mut self, case: &Case, statement: &Statement) -> Result<Result<Admission, Failure>> {
+        let verdicts = fitting(case, statement).map(|(number, class)| verdict(statement, number, class));
+        let verdicts = std::iter::once("count(*)".to_owned()).chain(verdicts).join(", ");
+        let sql = match statement {
+            Statement::Set { parameter, value } => {
+                let Some(declared) = case.capture.parameters.iter().find(|declared| declared.name == *parameter) else {
+                    return Ok(Ok(Admission::Refused));
+                };
+                let domain = declared.domain.as_deref().unwrap_or("IS NULL OR true");
+                format!("SELECT CASE WHEN CAST({value} AS {}) {domain} THEN 'admitted' END", declared.ty)
+            }
+            // The outer query still sees the table as it was before the statement.
+            Statement::Update { table, .. } | Statement::Delete { table, .. } | Statement::Insert { table, .. } => {
+                format!(
+                    "WITH new AS ({statement} RETURNING *) SELECT {verdicts} FROM new LEFT JOIN {table} old USING (row_number)"
+                )
+            }
+        };
+        Ok(self.connection.run(&sql)?.map(|reply| {
+            let says = |word: &str| reply.rows[0].contains(&Some(word.to_owned()));
+            match () {
+                _ if says("admitted") => Admission::Admitted,
+                _ if says("either") => Admission::Either,
+                _ => Admission::Refused,
+            }
+        }))
+    }
+}
+
+/// The classes that a statement's text fits, with their numbers.
+fn fitting<'a>(case: &'a Case, statement: &'a Statement) -> impl Iterator<Item = (usize, &'a Class)> {
+    case.capture.classes.iter().enumerate().filter(move |(_, class)| {
+        let settable = match (&class.action, statement) {
+            (Action::Update(columns), Statement::Update { .. }) => columns.iter().map(|(name, _)| name).collect(),
+            (Action::Delete, Statement::Delete { .. }) | (Action::Insert, Statement::Insert { .. }) => Vec::new(),
+            _ => return false,
+        };
+        let forbidden = |form: &Form| match form {
+            Form::Column { name, .. } => {
+                !settable.contains(&name) && class.by.as_ref().is_some_and(|by| !by.contains(name))
+            }
+            form => matches!(form, Form::Subquery { .. }),
+        };
+        let values = statement.assignments().iter().map(|(_, value)| value);
+        statement.table() == Some(&class.table)
+            && statement.assignments().iter().all(|(name, _)| settable.contains(&name))
+            && !values.chain(statement.filter()).any(|expr| expr.has(forbidden))
+    })
+}
+
+/// SQL for whether a statement kept to a class, as an aggregate over each row that it touched: `old` and `new`.
+fn verdict(statement: &Statement, number: usize, class: &Class) -> String {
+    let changed = |name: &str| format!("new.{name} IS DISTINCT FROM old.{name}");
+    let outside = format!("NOT old.in_scope_{number}");
+    let (mut refused, mut doubtful) = (vec!["false".to_owned()], vec!["false".to_owned()]);
+    if matches!(statement, Statement::Delete { .. }) {
+        refused.push(outside.clone());
+    }
+    for (name, value) in statement.assignments() {
+        refused.push(format!("{outside} AND {}", changed(name)));
+        if let Some(domain) = domain(class, name) {
+            let strays = |value: &str| format!("({value} IN ({})) IS NOT TRUE", domain.join(", "));
+            refused.push(format!("{} AND {}", changed(name), strays(&format!("new.{name}"))));
+            doubtful.push(format!("bool_or({})", strays(&format!("new.{name}"))));
+            doubtful.extend(is_constant(value).then(|| strays(&value.to_string())));
+        }
+    }
+    let (refused, doubtful) = (refused.join(" OR "), doubtful.join(" OR "));
+    format!("CASE WHEN bool_or({refused}) THEN 'refused' WHEN {doubtful} THEN 'either' ELSE 'admitted' END")
+}
+
+/// For a statement that failed or was never reached, only its text can be judged.
+fn admission_of_unfinished(case: &Case, statement: &Statement) -> Admission {
+    let limited = |class: &Class| {
+        class.scope.is_some() || statement.assignments().iter().any(|(name, _)| domain(class, name).is_some())
+    };
+    let verdicts =
+        fitting(case, statement).map(|(_, class)| if limited(class) { Admission::Either } else { Admission::Admitted });
+    verdicts.min().unwrap_or(if statement.table().is_some() { Admission::Refused } else { Admission::Either })
+}
+
+fn domain<'a>(class: &'a Class, column: &str) -> Option<&'a Vec<String>> {
+    let Action::Update(columns) = &class.action else { return None };
+    columns.iter().find(|(name, _)| name == column)?.1.as_ref()
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    !expr.has(|form| matches!(form, Form::Column { .. }))
+}

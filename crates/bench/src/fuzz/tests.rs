@@ -1,0 +1,91 @@
+//! The fuzzer against PostgreSQL alone: that its cases are worth running, and that its judge is not fooled.
+
+use oracle::Oracle;
+
+use super::judge::judge;
+use super::reference::{Admission, Reference};
+use super::{Case, Request, Verdict};
+use crate::sql::{Capture, Column, Expr, Item, Kind, Query, Relation, Select, Source, Table, Type};
+use crate::{Answer, Failure, Outcome};
+
+fn small_cases(count: usize) -> impl Iterator<Item = Case> {
+    (0..).map(Case::new).filter(|case| case.tables.iter().all(|table| table.rows.len() < 50)).take(count)
+}
+
+#[test]
+fn cases_are_valid_and_mostly_have_rows() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let (mut all, mut with_rows, mut failed, mut refused, mut invalid) = (0, 0, 0, 0, Vec::new());
+    for case in small_cases(150) {
+        reference.load(&case).unwrap().unwrap();
+        for request in &case.requests {
+            let expected = reference.expect(&case, request).unwrap();
+            all += 1;
+            match &expected.outcome {
+                Err(failure) if !failure.is_about_data() => invalid.push(format!("{failure}\n{}", case.sql(request))),
+                _ if expected.admission == Admission::Refused => refused += 1,
+                Err(_) => failed += 1,
+                Ok(answer) => with_rows += usize::from(!answer.rows.is_empty()),
+            }
+        }
+    }
+    println!("{all} requests: {with_rows} with rows, {failed} failed, {refused} refused, {} invalid", invalid.len());
+    assert!(invalid.len() * 100 <= all, "{}", invalid.join("\n\n"));
+    assert!(with_rows * 2 > all && failed * 50 > all && refused * 50 > all);
+}
+
+#[test]
+fn stand_ins_and_probes_are_valid_and_change_nothing_that_works() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    for case in small_cases(100) {
+        reference.load(&case).unwrap().unwrap();
+        let request = &case.requests[2];
+        let Ok(answer) = reference.expect(&case, request).unwrap().outcome else { continue };
+        for rerun in reference.with_stand_ins(&case, request).unwrap() {
+            let same = rerun.outcome.as_ref().is_ok_and(|forgiven| forgiven.rows.len() == answer.rows.len());
+            assert!(same, "{:?}\n{}", rerun.outcome, case.rerun(request));
+        }
+        let codes = reference.reachable_errors(&case, request).unwrap();
+        assert!(codes.iter().all(|code| code.starts_with('2')), "{codes:?}\n{}", case.rerun(request));
+    }
+}
+
+#[test]
+fn only_outcomes_that_some_plan_gives_are_excused() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let n = || Expr::column(Kind::Integer, "r1", "n");
+    let quotient = || Expr::call(Kind::Integer, "(6 / {i})", [n()]);
+    let positive = |expr| Expr::call(Kind::Boolean, "({i} > 0)", [expr]);
+    let nonzero = || Expr::call(Kind::Boolean, "(abs(abs({i})) <> 0)", [n()]);
+    let failed: Outcome = Err(Failure { code: "22012".into(), ..Failure::default() });
+    let three: Outcome =
+        Ok(Answer { names: vec!["c".into()], type_oids: vec![23], rows: vec![vec![Some("3".into())]] });
+
+    let mut excused = |expr, filter, got: &Outcome| {
+        let case = over_zero_and_three(expr, filter);
+        reference.load(&case).unwrap().unwrap();
+        match judge(&mut reference, &case, &Request::Plain, got).unwrap().0 {
+            Verdict::PlanDependent(_) => true,
+            Verdict::Difference(_) => false,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(!excused(quotient(), vec![positive(n())], &failed), "an output is computed only after its filter");
+    assert!(excused(n(), vec![positive(n()), positive(quotient())], &failed), "conjuncts run in any order");
+    assert!(excused(n(), vec![positive(quotient()), nonzero()], &three), "the guard could have run first");
+    assert!(!excused(n(), vec![positive(quotient())], &three), "nothing else decides the row");
+}
+
+fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
+    let columns = vec![Column { name: "n".into(), ty: Type::Integer, not_null: false, samples: Vec::new() }];
+    let table =
+        Table { name: "t".into(), columns, key: None, rows: vec![vec!["0".into()], vec!["3".into()]], loads: 1 };
+    let from = vec![Relation::new(Source::Named("t".into()), "r1".into())];
+    let query =
+        Query::of(Select { items: vec![Item { expr, alias: Some("c".into()) }], from, filter, ..Select::default() });
+    let capture = Capture { name: "capture".into(), query, classes: Vec::new(), parameters: Vec::new() };
+    Case { tables: vec![table], capture, requests: Vec::new() }
+}

@@ -1,0 +1,128 @@
+//! Runs a case on whatif and on PostgreSQL.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use oracle::Oracle;
+
+use super::case::{Case, Request};
+use super::judge::{Verdict, judge};
+use super::reference::{Expected, Reference};
+use crate::{Connection, Failure, Outcome, Service};
+
+/// Cases are small, so a node that takes this long is stuck.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// PostgreSQL's code for a broken connection. It stands for a crash or a hang.
+const CONNECTION_LOST: &str = "08006";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    Load,
+    PlainQuery,
+    /// Judged only if it fails, and then as the baseline would be.
+    Capture,
+    Baseline,
+    Scenario,
+}
+
+pub struct Check {
+    pub step: Step,
+    pub request: Request,
+    pub got: Outcome,
+    pub expected: Expected,
+    pub verdict: Verdict,
+}
+
+/// A service of its own, so that a crash is blamed on the right case, and a connection to PostgreSQL.
+pub struct Trial {
+    binary: PathBuf,
+    service: Service,
+    /// One to each node, and statements take turns. None are left once one is lost.
+    connections: Vec<Connection>,
+    reference: Reference,
+}
+
+impl Trial {
+    pub fn new(binary: &Path, nodes: usize, oracle: &Oracle) -> Result<Trial> {
+        let (service, connections) = start(binary, nodes)?;
+        Ok(Trial { binary: binary.into(), service, connections, reference: Reference::new(oracle)? })
+    }
+
+    /// Every check of the case, or none if PostgreSQL cannot load it.
+    pub fn run(&mut self, case: &Case) -> Result<Vec<Check>> {
+        if self.reference.load(case)?.is_err() {
+            return Ok(Vec::new());
+        }
+        let checks = self.ask(case)?;
+        if self.connections.is_empty() {
+            (self.service, self.connections) = start(&self.binary, self.service.node_count())?;
+        } else {
+            let tables = case.tables.iter().map(|table| format!("DROP TABLE IF EXISTS {}", table.name));
+            for sql in tables.chain([format!("DROP CAPTURE IF EXISTS {}", case.capture.name)]) {
+                self.send(&sql)?;
+            }
+        }
+        Ok(checks)
+    }
+
+    fn ask(&mut self, case: &Case) -> Result<Vec<Check>> {
+        for sql in case.load() {
+            if let Err(failure) = self.send(&sql) {
+                let expected = self.reference.expect(case, &Request::Plain)?;
+                let verdict = Verdict::Difference(format!("error {}", failure.code));
+                return Ok(vec![Check {
+                    step: Step::Load,
+                    request: Request::Plain,
+                    got: Err(failure),
+                    expected,
+                    verdict,
+                }]);
+            }
+        }
+        let (mut checks, mut captured) = (Vec::new(), false);
+        for request in &case.requests {
+            let step = match request {
+                Request::Plain => Step::PlainQuery,
+                _ if request.statements().is_empty() => Step::Baseline,
+                _ => Step::Scenario,
+            };
+            if step != Step::PlainQuery && !std::mem::replace(&mut captured, true) {
+                let got = self.send(&case.capture.create());
+                if got.is_err() {
+                    checks.push(self.check(case, Step::Capture, &Request::BASELINE, got)?);
+                    break;
+                }
+            }
+            let got = self.send(&case.sql(request));
+            let check = self.check(case, step, request, got)?;
+            let hopeless = step != Step::Scenario && matches!(check.verdict, Verdict::Unjudged(_));
+            checks.push(check);
+            if hopeless || self.connections.is_empty() {
+                break;
+            }
+        }
+        Ok(checks)
+    }
+
+    fn check(&mut self, case: &Case, step: Step, request: &Request, got: Outcome) -> Result<Check> {
+        let (verdict, expected) = judge(&mut self.reference, case, request, &got)?;
+        Ok(Check { step, request: request.clone(), got, expected, verdict })
+    }
+
+    fn send(&mut self, sql: &str) -> Outcome {
+        self.connections.rotate_left(1);
+        self.connections[0].run(sql).unwrap_or_else(|error| {
+            self.connections.clear();
+            let message = format!("{error:#}\n{}", self.service.log_tail());
+            Err(Failure { code: CONNECTION_LOST.into(), message, hint: None })
+        })
+    }
+}
+
+fn start(binary: &Path, nodes: usize) -> Result<(Service, Vec<Connection>)> {
+    let service = Service::start(binary, nodes)?;
+    let mut connections = (0..nodes).map(|node| service.connect(node)).collect::<Result<Vec<_>>>()?;
+    connections.iter_mut().try_for_each(|connection| connection.set_patience(PATIENCE))?;
+    Ok((service, connections))
+}

@@ -1,0 +1,83 @@
+//! Random tables, queries, classes and scenarios, all drawn from one seed.
+//!
+//! Blind randomness gives empty joins and errors, which test little. So every column has a small pool of sample
+//! values, from which its data, the constants that it is compared with and the values assigned to it are all drawn;
+//! and only one case in a few is *harsh*, with values at the edges of their types and unguarded divisions.
+
+mod data;
+mod expr;
+mod query;
+mod scenario;
+mod templates;
+
+use std::ops::RangeInclusive;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::sql::{Capture, Parameter, Table};
+
+pub struct Random {
+    rng: StdRng,
+    /// Ends the names of tables and captures, so that cases can share a server.
+    seed: u64,
+    harsh: bool,
+    /// Keys run from 1 to this, give or take the dangling ones.
+    key_count: i64,
+    names_given: usize,
+    /// What the query being written may read.
+    sources: Vec<query::Readable>,
+    /// The parameters that the query being written uses, or none if it may not have any.
+    parameters: Option<Vec<Parameter>>,
+}
+
+impl Random {
+    pub fn new(seed: u64) -> Random {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (harsh, key_count) = (rng.random_ratio(1, 5), rng.random_range(3..=9));
+        Random { rng, seed, harsh, key_count, names_given: 0, sources: Vec::new(), parameters: None }
+    }
+
+    /// A query over `tables`, with classes on those that it reads.
+    pub fn capture(&mut self, tables: &[Table]) -> Capture {
+        self.sources = tables.iter().map(query::Readable::table).collect();
+        self.parameters = self.chance(50).then(Vec::new);
+        let query = self.outermost_query();
+        let read: Vec<_> = tables.iter().filter(|table| query.reads(&table.name)).collect();
+        let parameters = self.parameters.take().unwrap_or_default();
+        Capture { name: format!("capture_{}", self.seed), classes: self.classes(&read), query, parameters }
+    }
+
+    pub fn chance(&mut self, percent: u32) -> bool {
+        self.rng.random_ratio(percent, 100)
+    }
+
+    pub fn between(&mut self, range: RangeInclusive<usize>) -> usize {
+        self.rng.random_range(range)
+    }
+
+    pub fn pick<'a, T>(&mut self, options: &'a [T]) -> &'a T {
+        options.choose(&mut self.rng).expect("something to pick")
+    }
+
+    /// One of `options`, each as likely as its weight.
+    fn weighted<T: Clone>(&mut self, options: &[(u32, T)]) -> T {
+        options.choose_weighted(&mut self.rng, |option| option.0).expect("a positive weight").1.clone()
+    }
+
+    /// Different members of `options`, as many as drawn from `count` if there are that many.
+    fn subset<T: Clone>(&mut self, options: &[T], count: RangeInclusive<usize>) -> Vec<T> {
+        let count = self.between(count);
+        options.choose_multiple(&mut self.rng, count).cloned().collect()
+    }
+
+    fn several<T>(&mut self, count: RangeInclusive<usize>, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.between(count)).map(|_| make(self)).collect()
+    }
+
+    fn fresh_name(&mut self, prefix: &str) -> String {
+        self.names_given += 1;
+        format!("{prefix}{}", self.names_given)
+    }
+}

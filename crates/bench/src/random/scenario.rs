@@ -1,0 +1,163 @@
+//! Classes, and statements that mostly fit them. Whether one really does is decided elsewhere, from the data.
+
+use itertools::Itertools;
+
+use super::Random;
+use super::expr::Operand;
+use crate::sql::{
+    Action, Capture, Class, Column, Expr, Form, Item, Kind, Query, Relation, Select, Source, Statement, Table,
+};
+
+/// The share of statements written for a class that nobody declared.
+const UNDECLARED_PERCENT: u32 = 4;
+
+impl Random {
+    pub(super) fn classes(&mut self, tables: &[&Table]) -> Vec<Class> {
+        let count = self.weighted(&[(4, 1), (5, 2), (5, 3), (3, 4), (2, 6)]);
+        self.several(count..=count, |this| {
+            let table = *this.pick(tables);
+            this.class(table)
+        })
+    }
+
+    /// One to five statements.
+    pub fn scenario(&mut self, tables: &[Table], capture: &Capture) -> Vec<Statement> {
+        let count = self.weighted(&[(8, 1), (6, 2), (4, 3), (2, 5)]);
+        self.several(count..=count, |this| {
+            if !capture.parameters.is_empty() && this.chance(30) {
+                let parameter = this.pick(&capture.parameters);
+                let value = if this.chance(4) { "NULL".into() } else { this.pick(&parameter.samples).clone() };
+                return Statement::Set { parameter: parameter.name.clone(), value };
+            }
+            let class = this.pick(&capture.classes);
+            let table = tables.iter().find(|table| table.name == class.table).expect("a class names a table");
+            let class = if this.chance(UNDECLARED_PERCENT) { this.loosened(class, table) } else { class.clone() };
+            this.statement(&class, table)
+        })
+    }
+
+    fn class(&mut self, table: &Table) -> Class {
+        let mut class = Class { table: table.name.clone(), action: Action::Insert, by: None, scope: None };
+        let mut set = Vec::new();
+        class.action = match self.between(0..=9) {
+            0..=1 => return class,
+            2..=3 => Action::Delete,
+            _ => {
+                set = self.subset(&table.columns, 1..=3);
+                let domain = |c: &Column| (c.name.clone(), self.chance(18).then(|| self.subset(&c.samples, 1..=4)));
+                Action::Update(set.iter().map(domain).collect())
+            }
+        };
+        let mut by = self.subset(&table.columns, 1..=2);
+        if self.chance(25) {
+            let subject = self.pick(&table.columns);
+            class.scope = Some(self.condition(&[operand(subject)], 0));
+            by.extend(self.chance(85).then(|| subject.clone()));
+        }
+        let by = by.into_iter().map(|column| column.name).unique();
+        let by: Vec<_> = by.filter(|name| set.iter().all(|column| column.name != *name)).collect();
+        class.by = (!by.is_empty() && self.chance(60)).then_some(by);
+        class
+    }
+
+    /// A class near `class` that allows more.
+    fn loosened(&mut self, class: &Class, table: &Table) -> Class {
+        match self.between(0..=2) {
+            0 => Class { by: None, ..class.clone() },
+            1 => Class { scope: None, ..class.clone() },
+            _ => self.class(table),
+        }
+    }
+
+    fn statement(&mut self, class: &Class, table: &Table) -> Statement {
+        let settable = match &class.action {
+            Action::Insert => return self.insert(table),
+            Action::Delete => &[][..],
+            Action::Update(columns) => columns,
+        };
+        let may_read = |name: &String| {
+            class.by.as_ref().is_none_or(|by| by.contains(name)) || settable.iter().any(|(set, _)| set == name)
+        };
+        let scope: Vec<_> = table.columns.iter().filter(|column| may_read(&column.name)).map(operand).collect();
+        let conjuncts = self.weighted(&[(if settable.is_empty() { 1 } else { 7 }, 0), (12, 1), (3, 2)]);
+        let mut filter = self.several(conjuncts..=conjuncts, |this| this.condition(&scope, 1));
+        if self.chance(1) && self.chance(30) {
+            filter.push(any_row_of(table));
+        }
+
+        let readable = |bound: &Expr| !bound.has(|form| matches!(form, Form::Column { name, .. } if !may_read(name)));
+        let mut bound = class.scope.clone().filter(|bound| readable(bound) && self.chance(92));
+        // A statement is in scope however it is phrased: by its WHERE, or by leaving other rows as they are.
+        if settable.is_empty() || self.chance(80) {
+            filter.extend(bound.take());
+        }
+        if settable.is_empty() {
+            return Statement::Delete { table: table.name.clone(), filter };
+        }
+        let set = self.subset(settable, 1..=2).into_iter().map(|(name, domain)| {
+            let column = table.columns.iter().find(|column| column.name == name).expect("a class names a column");
+            let value = match domain {
+                Some(values) if self.chance(92) => Expr::literal(column.ty.kind(), self.pick(&values)),
+                _ => self.new_value(column, &scope),
+            };
+            let template = "CASE WHEN {b} THEN {x} ELSE {x} END";
+            match bound.clone() {
+                Some(bound) => (name, Expr::call(value.kind, template, [bound, value, column.unqualified()])),
+                None => (name, value),
+            }
+        });
+        Statement::Update { table: table.name.clone(), set: set.collect(), filter }
+    }
+
+    fn new_value(&mut self, column: &Column, scope: &[Operand]) -> Expr {
+        let kind = column.ty.kind();
+        let numeric = matches!(kind, Kind::Integer | Kind::Number);
+        match self.between(0..=19) {
+            0 => Expr::literal(kind, "NULL"),
+            1..=6 if numeric => {
+                let template = self.weighted(&[
+                    (6, "({x} + 1)"),
+                    (3, "({x} * 2)"),
+                    (6, "({x} * 0.9)"),
+                    (4, "({x} * 1.005)"),
+                    (3, "({x} / 3)"),
+                    (3, "({x} - 0.5)"),
+                    (3, "(1 + {x} % 4)"),
+                    (1, "({x} * 100000000)"),
+                    (1, "(100 / {x})"),
+                ]);
+                Expr::call(kind, template, [column.unqualified()])
+            }
+            7..=11 => self.expr(scope, kind, 2),
+            12 => Expr::literal(kind, self.value(column.ty)),
+            _ => Expr::literal(kind, self.pick(&column.samples)),
+        }
+    }
+
+    fn insert(&mut self, table: &Table) -> Statement {
+        let listed = self.chance(25).then(|| self.subset(&table.columns, 2..=table.columns.len()));
+        let rows = self.several(1..=3, |this| {
+            let cell = |column: &Column| match this.between(0..=19) {
+                0..=1 if !column.not_null || this.harsh => "NULL".into(),
+                2..=4 => this.value(column.ty),
+                5 if column.ty.kind() == Kind::Number => "0.4449995".into(),
+                _ => this.pick(&column.samples).clone(),
+            };
+            listed.as_ref().unwrap_or(&table.columns).iter().map(cell).collect()
+        });
+        let columns = listed.map(|columns| columns.into_iter().map(|column| column.name).collect());
+        Statement::Insert { table: table.name.clone(), columns, rows }
+    }
+}
+
+fn operand(column: &Column) -> Operand {
+    Operand { expr: column.unqualified(), samples: column.samples.clone() }
+}
+
+/// A subquery, which no class allows.
+fn any_row_of(table: &Table) -> Expr {
+    let items = vec![Item { expr: Expr::literal(Kind::Integer, "1"), alias: None }];
+    let from = vec![Relation::new(Source::Named(table.name.clone()), "r".into())];
+    let query = Query::of(Select { items, from, ..Select::default() }).into();
+    Expr { kind: Kind::Boolean, form: Form::Subquery { template: "EXISTS ({query})".into(), arguments: vec![], query } }
+}

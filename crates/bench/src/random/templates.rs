@@ -1,0 +1,192 @@
+//! The operators, functions and aggregates that queries are made of, each with its weight.
+//!
+//! A hole's letter gives its argument's kind: `b`oolean, `i`nteger, `n`umber, `t`ext, `d`ate, time`s`tamp, or `x` for
+//! the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
+
+use crate::sql::Kind;
+
+pub(super) type Templates = &'static [(u32, &'static str)];
+
+pub(super) const ANY: Templates = &[
+    (6, "CASE WHEN {b} THEN {x} ELSE {x} END"),
+    (2, "CASE WHEN {b} THEN {x} END"),
+    (1, "CASE WHEN {b} THEN {x} WHEN {b} THEN {x} ELSE {x} END"),
+    (1, "CASE {i} WHEN 1 THEN {x} WHEN 2 THEN {x} END"),
+    (4, "coalesce({x}, {x})"),
+    (2, "nullif({x}, {x})"),
+    (2, "greatest({x}, {x})"),
+    (2, "least({x}, {x})"),
+    (1, "least({x}, {x}, {x})"),
+];
+
+const BOOLEAN: Templates = &[
+    (8, "({b} OR {b})"),
+    (4, "({b} AND {b})"),
+    (4, "(NOT {b})"),
+    (1, "({b} IS TRUE)"),
+    (1, "({b} IS NOT TRUE)"),
+    (1, "({b} IS NOT FALSE)"),
+    (1, "({t} LIKE 'a%')"),
+    (1, "({t} NOT LIKE '%b_')"),
+    (1, "({t} LIKE {t})"),
+    (1, "({t} ILIKE '%A%')"),
+    (1, "({i} < {n})"),
+    (1, "({n} = {i})"),
+    (1, "({d} <= {s})"),
+    (2, "({i} % 2 = 0)"),
+];
+
+const INTEGER: Templates = &[
+    (10, "({i} + {i})"),
+    (6, "({i} - {i})"),
+    (8, "({i} * {i})"),
+    (4, "({i} / {I})"),
+    (4, "({i} % {I})"),
+    (1, "mod({i}, {I})"),
+    (2, "(- {i})"),
+    (2, "abs({i})"),
+    (2, "CAST({n} AS integer)"),
+    (1, "({n})::bigint"),
+    (1, "CAST({i} AS bigint)"),
+    (1, "CAST({i} AS smallint)"),
+    (1, "CAST({b} AS integer)"),
+    (1, "length({t})"),
+    (1, "position('b' IN {t})"),
+    (1, "({d} - {d})"),
+];
+
+const NUMBER: Templates = &[
+    (10, "({n} + {n})"),
+    (6, "({n} - {n})"),
+    (14, "({n} * {n})"),
+    (10, "({i} * {n})"),
+    (3, "({n} + {i})"),
+    (4, "({n} * (1 - {n}))"),
+    (4, "({n} / {N})"),
+    (2, "({n} / {I})"),
+    (2, "({i} / 60.0)"),
+    (2, "({n} % {N})"),
+    (2, "(- {n})"),
+    (2, "abs({n})"),
+    (5, "round({n}, 2)"),
+    (1, "round({n}, 1)"),
+    (1, "round({n}, -1)"),
+    (2, "round({n})"),
+    (1, "trunc({n}, 1)"),
+    (2, "ceil({n})"),
+    (2, "floor({n})"),
+    (1, "sign({n})"),
+    (2, "CAST({n} AS numeric(12,2))"),
+    (1, "({i})::numeric"),
+    (1, "coalesce({n}, 0)"),
+    (1, "greatest(0, {n})"),
+    (1, "extract(year FROM {d})"),
+    (1, "extract(month FROM {s})"),
+    (1, "extract(dow FROM {d})"),
+    (1, "extract(second FROM {s})"),
+];
+
+const TEXT: Templates = &[
+    (4, "({t} || {t})"),
+    (1, "({t} || {i})"),
+    (2, "upper({t})"),
+    (2, "lower({t})"),
+    (2, "substring({t} FROM 1 FOR 2)"),
+    (1, "substr({t}, 2)"),
+    (1, "left({t}, 1)"),
+    (1, "right({t}, -1)"),
+    (1, "trim({t})"),
+    (1, "replace({t}, 'a', 'xy')"),
+    (1, "concat({t}, '-', {i})"),
+    (1, "split_part({t}, ' ', 1)"),
+    (1, "CAST({t} AS varchar(2))"),
+    (1, "CAST({i} AS text)"),
+    (1, "CAST({n} AS text)"),
+    (1, "CAST({d} AS text)"),
+    (1, "to_char({s}, 'YYYY-MM')"),
+];
+
+const DATE: Templates = &[
+    (3, "date_trunc('month', {s})::date"),
+    (1, "date_trunc('year', {d})::date"),
+    (2, "CAST({s} AS date)"),
+    (2, "({d} + CAST({i} % 400 AS integer))"),
+    (1, "({d} - 30)"),
+    (1, "CAST({d} + INTERVAL '1 month' AS date)"),
+];
+
+const TIMESTAMP: Templates = &[
+    (2, "date_trunc('day', {s})"),
+    (1, "date_trunc('week', {s})"),
+    (1, "date_trunc('quarter', {s})"),
+    (1, "date_trunc('hour', {s})"),
+    (1, "({s} + INTERVAL '1 month')"),
+    (1, "({s} - INTERVAL '90 minutes')"),
+    (1, "({d} + INTERVAL '36 hours')"),
+    (1, "({d} - INTERVAL '1' YEAR)"),
+    (1, "CAST({d} AS timestamp)"),
+];
+
+pub(super) const COMPARISONS: Templates = &[
+    (5, "({x} = {x})"),
+    (5, "({x} <> {x})"),
+    (4, "({x} < {x})"),
+    (5, "({x} <= {x})"),
+    (4, "({x} > {x})"),
+    (5, "({x} >= {x})"),
+    (2, "({x} BETWEEN {x} AND {x})"),
+    (1, "({x} NOT BETWEEN {x} AND {x})"),
+    (3, "({x} IN ({x}, {x}, {x}))"),
+    (1, "({x} NOT IN ({x}, {x}))"),
+    (1, "({x} IS NULL)"),
+    (2, "({x} IS NOT NULL)"),
+    (1, "({x} IS DISTINCT FROM {x})"),
+    (1, "({x} IS NOT DISTINCT FROM {x})"),
+];
+
+pub(super) const AGGREGATES: &[(u32, (Kind, &str))] = &[
+    (14, (Kind::Integer, "count(*)")),
+    (2, (Kind::Integer, "count({n})")),
+    (2, (Kind::Integer, "count({t})")),
+    (3, (Kind::Integer, "count(DISTINCT {i})")),
+    (1, (Kind::Integer, "count(DISTINCT {t})")),
+    (1, (Kind::Integer, "count(DISTINCT {n})")),
+    (10, (Kind::Integer, "sum({i})")),
+    (1, (Kind::Integer, "sum(DISTINCT {i})")),
+    (2, (Kind::Integer, "min({i})")),
+    (2, (Kind::Integer, "max({i})")),
+    (30, (Kind::Number, "sum({n})")),
+    (1, (Kind::Number, "sum(DISTINCT {n})")),
+    (5, (Kind::Number, "avg({n})")),
+    (3, (Kind::Number, "avg({i})")),
+    (1, (Kind::Number, "avg(DISTINCT {i})")),
+    (3, (Kind::Number, "min({n})")),
+    (3, (Kind::Number, "max({n})")),
+    (1, (Kind::Text, "min({t})")),
+    (1, (Kind::Text, "max(DISTINCT {t})")),
+    (1, (Kind::Date, "max({d})")),
+    (1, (Kind::Timestamp, "min({s})")),
+];
+
+pub(super) fn returning(kind: Kind) -> Templates {
+    match kind {
+        Kind::Boolean => BOOLEAN,
+        Kind::Integer => INTEGER,
+        Kind::Number => NUMBER,
+        Kind::Text => TEXT,
+        Kind::Date => DATE,
+        Kind::Timestamp => TIMESTAMP,
+    }
+}
+
+pub(super) fn kind_of_hole(hole: &str, result: Kind) -> Kind {
+    match hole {
+        "b" => Kind::Boolean,
+        "i" | "I" => Kind::Integer,
+        "n" | "N" => Kind::Number,
+        "t" => Kind::Text,
+        "d" => Kind::Date,
+        "s" => Kind::Timestamp,
+        _ => result,
+    }
+}

@@ -1,0 +1,92 @@
+//! Tables with their rows.
+
+use std::fmt;
+
+use itertools::Itertools;
+
+use super::{Expr, Kind};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Type {
+    Boolean,
+    Smallint,
+    Integer,
+    Bigint,
+    Numeric { precision: usize, scale: usize },
+    Text,
+    Varchar(usize),
+    Date,
+    Timestamp,
+}
+
+#[derive(Clone, Debug)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub not_null: bool,
+    /// Literals of the kind that the column holds, so that comparisons and assignments meet the data.
+    pub samples: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// The distribution key, or none for a replicated table.
+    pub key: Option<String>,
+    /// Each cell is a literal.
+    pub rows: Vec<Vec<String>>,
+    /// How many `INSERT`s load the rows.
+    pub loads: usize,
+}
+
+impl Type {
+    pub fn kind(self) -> Kind {
+        match self {
+            Type::Boolean => Kind::Boolean,
+            Type::Smallint | Type::Integer | Type::Bigint => Kind::Integer,
+            Type::Numeric { .. } => Kind::Number,
+            Type::Text | Type::Varchar(_) => Kind::Text,
+            Type::Date => Kind::Date,
+            Type::Timestamp => Kind::Timestamp,
+        }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Type::Numeric { precision, scale } => write!(f, "numeric({precision},{scale})"),
+            Type::Varchar(chars) => write!(f, "varchar({chars})"),
+            other => f.write_str(&format!("{other:?}").to_lowercase()),
+        }
+    }
+}
+
+impl Column {
+    /// The column as a statement on its table names it.
+    pub fn unqualified(&self) -> Expr {
+        Expr::column(self.ty.kind(), "", &self.name)
+    }
+}
+
+impl Table {
+    /// `CREATE TABLE` for whatif.
+    pub fn create(&self) -> String {
+        let placement = self.key.as_ref().map_or("REPLICATED".into(), |key| format!("BY ({key})"));
+        format!("CREATE TABLE {} DISTRIBUTED {placement}", self.definition())
+    }
+
+    /// `name (column type, …)`.
+    pub fn definition(&self) -> String {
+        let column = |c: &Column| format!("{} {}{}", c.name, c.ty, if c.not_null { " NOT NULL" } else { "" });
+        format!("{} ({})", self.name, self.columns.iter().map(column).format(", "))
+    }
+
+    pub fn inserts(&self) -> impl Iterator<Item = String> {
+        self.rows.chunks(self.rows.len().div_ceil(self.loads).max(1)).map(|rows| {
+            let rows = rows.iter().map(|row| format!("({})", row.join(", ")));
+            format!("INSERT INTO {} VALUES {}", self.name, rows.format(", "))
+        })
+    }
+}
