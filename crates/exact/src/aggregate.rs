@@ -2,7 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Expr, Result, Type, Vector};
+use crate::signature::floats;
+use crate::{Code, Error, Expr, Result, Type};
+
+/// How many more digits a sum has room for than its values. No query gets through 10^15 rows.
+const SUM_DIGITS: u32 = 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fold {
@@ -24,7 +28,18 @@ pub struct Aggregate {
 impl Aggregate {
     /// Types an aggregate by PostgreSQL's rules.
     pub fn new(fold: Fold, argument: Expr, distinct: bool) -> Result<Aggregate> {
-        todo!("{fold:?} {argument} {distinct}")
+        let (name, of) = (format!("{fold:?}").to_lowercase(), argument.ty());
+        let ty = match (fold, of.as_numeric()) {
+            (Fold::Count, _) => Type::Int8,
+            (Fold::Min | Fold::Max, _) | (_, Type::Numeric | Type::Interval) => of,
+            _ if of.is_float() => return Err(floats(&name)),
+            _ if matches!(of, Type::Int2 | Type::Int4) => Type::Int8,
+            (_, Type::Decimal { precision, scale }) => {
+                Type::decimal(precision.map(|digits| u32::from(digits) + SUM_DIGITS), scale)
+            }
+            _ => return Err(Error::new(Code::UNKNOWN_FUNCTION, format!("function {name}({of}) does not exist"))),
+        };
+        Ok(Aggregate { fold, argument, distinct, ty })
     }
 
     pub fn count_rows() -> Aggregate {
@@ -37,28 +52,5 @@ impl Aggregate {
         assert!(!self.distinct, "distinct aggregates have no partial results");
         let fold = if self.fold == Fold::Count { Fold::Sum } else { self.fold };
         Aggregate { fold, argument: partial, distinct: false, ty: self.ty }
-    }
-}
-
-/// One aggregate's state for many groups. It does not remove duplicates: for `DISTINCT`, the caller does.
-pub struct Accumulator {}
-
-impl Accumulator {
-    pub fn new(aggregate: &Aggregate) -> Accumulator {
-        todo!("{aggregate:?}")
-    }
-
-    /// Folds each of `values` into the group at the same place in `groups`, all of which are below `group_count`.
-    pub fn update(&mut self, values: &Vector, groups: &[u32], group_count: usize) -> Result<()> {
-        todo!("{values:?} {groups:?} {group_count}")
-    }
-
-    /// The results of the first `group_count` groups, which are forgotten: later groups move down.
-    pub fn take(&mut self, group_count: usize) -> Result<Vector> {
-        todo!("{group_count}")
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        todo!()
     }
 }

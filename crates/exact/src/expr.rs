@@ -1,10 +1,12 @@
 //! Typed expressions.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Function, Result, Type, Value, Vector};
+use crate::{Function, Type, Value};
 
 /// A column of a plan. Its number is unique in the plan, so expressions keep their meaning wherever they are moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,16 +41,6 @@ impl From<bool> for Expr {
 }
 
 impl Expr {
-    /// Types a call by PostgreSQL's rules, casting the arguments as it would. Casts are made by [`Expr::cast`].
-    pub fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
-        todo!("{function:?} {args:?}")
-    }
-
-    /// The expression as a value of `ty`; itself, if it is one.
-    pub fn cast(self, ty: Type) -> Result<Expr> {
-        todo!("{ty}")
-    }
-
     pub fn null(ty: Type) -> Expr {
         Expr::Literal(Value::Null, ty)
     }
@@ -76,6 +68,15 @@ impl Expr {
             Expr::Column(column) => column.ty,
             Expr::Literal(_, ty) | Expr::Parameter(_, ty) | Expr::Call { ty, .. } => *ty,
         }
+    }
+
+    /// Its value, if it is a literal.
+    pub fn literal(&self) -> Option<&Value> {
+        if let Expr::Literal(value, _) = self { Some(value) } else { None }
+    }
+
+    pub(crate) fn literal_text(&self) -> Option<&str> {
+        if let Expr::Literal(Value::Text(text), _) = self { Some(text) } else { None }
     }
 
     pub fn args(&self) -> &[Expr] {
@@ -116,31 +117,48 @@ impl Expr {
         }
     }
 
-    /// Whether the outermost call can raise an error for some values of its arguments' types.
-    pub fn call_can_fail(&self) -> bool {
-        todo!()
-    }
-
     /// Whether some row could make it raise an error.
     pub fn can_fail(&self) -> bool {
         self.contains(&Expr::call_can_fail)
     }
-
-    /// Computes its constant parts, and drops the branches that they decide. A part that fails is an error, as it is
-    /// in PostgreSQL's planner, whether or not a row would reach it.
-    pub fn simplify(self) -> Result<Expr> {
-        todo!()
-    }
-
-    /// Its value for each of `rows` rows, whose columns `input` supplies.
-    pub fn evaluate(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vector> {
-        todo!("{rows} {:?}", input as *const _)
-    }
 }
 
+/// The most members of an `IN` list that are shown.
+const MAX_MEMBERS_SHOWN: usize = 8;
+
 /// SQL for a person to read, with columns as `#id`.
-impl std::fmt::Display for Expr {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{self:?}")
+impl fmt::Display for Expr {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (function, args, ty) = match self {
+            Expr::Column(column) => return write!(f, "#{}", column.id),
+            Expr::Literal(Value::Null, _) => return f.write_str("NULL"),
+            Expr::Literal(value, ty) if ty.is_number() => return f.write_str(&value.to_text(*ty).unwrap_or_default()),
+            Expr::Literal(value, ty) => return f.write_str(&value.to_sql(*ty)),
+            Expr::Parameter(index, _) => return write!(f, "${}", index + 1),
+            Expr::Call { function, args, ty } => (function, args, ty),
+        };
+        let operand = |arg: &Expr| match arg {
+            Expr::Call { function, .. } if function.is_infix() => format!("({arg})"),
+            _ => arg.to_string(),
+        };
+        match (function, function.operator()) {
+            (_, Some(symbol)) => write!(f, "{}", args.iter().map(operand).format(&format!(" {symbol} "))),
+            (Function::Not, _) => write!(f, "NOT {}", operand(&args[0])),
+            (Function::Negate, _) => write!(f, "-{}", operand(&args[0])),
+            (Function::IsNull, _) => write!(f, "{} IS NULL", operand(&args[0])),
+            (Function::Cast, _) => write!(f, "{}::{ty}", operand(&args[0])),
+            (Function::In(members), _) => {
+                let shown =
+                    members.iter().take(MAX_MEMBERS_SHOWN).map(|value| Expr::Literal(value.clone(), args[0].ty()));
+                let more = if members.len() > MAX_MEMBERS_SHOWN { ", …" } else { "" };
+                write!(f, "{} IN ({}{more})", operand(&args[0]), shown.format(", "))
+            }
+            (Function::Case, _) => {
+                f.write_str("CASE")?;
+                args.chunks_exact(2).try_for_each(|branch| write!(f, " WHEN {} THEN {}", branch[0], branch[1]))?;
+                write!(f, " ELSE {} END", args[args.len() - 1])
+            }
+            _ => write!(f, "{}({})", function.name(), args.iter().format(", ")),
+        }
     }
 }

@@ -241,6 +241,12 @@ impl Function {
         })
     }
 
+    /// Whether it needs brackets to be an operand.
+    pub(crate) fn is_infix(&self) -> bool {
+        self.operator().is_some()
+            || matches!(self, Function::Not | Function::Negate | Function::IsNull | Function::In(_))
+    }
+
     /// Whether it is one of the six comparisons.
     pub fn is_comparison(&self) -> bool {
         use Function::*;

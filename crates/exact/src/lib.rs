@@ -2,23 +2,40 @@
 //!
 //! Loads, plain queries, captures and scenarios all compute through [`Expr::evaluate`], so they cannot disagree with
 //! each other, and this crate alone has to agree with PostgreSQL.
+//!
+//! `signature` types a call, `scalar` defines what it computes, and `kernel` computes the same faster.
 
+mod accumulator;
 mod aggregate;
+mod bounds;
+mod calendar;
 mod error;
+mod evaluate;
 mod expr;
 mod function;
+mod hash;
+mod interval;
+mod kernel;
 mod members;
-mod pending;
+mod moment;
+mod numeric;
+mod scalar;
+mod signature;
+mod simplify;
 mod types;
 mod value;
 mod vector;
+mod wire;
 
-pub use aggregate::{Accumulator, Aggregate, Fold};
+pub use accumulator::Accumulator;
+pub use aggregate::{Aggregate, Fold};
+pub use bounds::Bounds;
 pub use error::{Code, Error, Result};
 pub use expr::{Column, Expr};
 pub use function::Function;
+pub use interval::Interval;
 pub use members::Members;
-pub use pending::{Bounds, Builder};
+pub use numeric::{Numeric, Rounding};
 pub use types::{Coercion, Type};
-pub use value::{Interval, Numeric, Value};
-pub use vector::{Data, Scaled, Vector};
+pub use value::Value;
+pub use vector::{Builder, Data, Scaled, Vector};

@@ -1,8 +1,12 @@
 //! The types of columns and expressions.
 
+use std::ops::RangeInclusive;
+
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::calendar::{DATES, TIMESTAMPS};
+use crate::numeric::TENS;
 use crate::{Code, Error, Result};
 
 /// The most digits that always fit 128 bits.
@@ -36,7 +40,8 @@ pub enum Type {
 }
 
 impl Type {
-    /// How values of this type travel in Arrow. Equal bytes mean identical values, and byte order is SQL's order.
+    /// How values of this type travel in Arrow. Equal bytes mean identical values, and byte order is SQL's order
+    /// (for intervals, once they are canonical).
     pub fn arrow(self) -> DataType {
         match self {
             Type::Bool => DataType::Boolean,
@@ -48,6 +53,7 @@ impl Type {
             Type::Text | Type::Json => DataType::Utf8View,
             Type::Date => DataType::Date32,
             Type::Timestamp | Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, None),
+            // The nanoseconds' field holds microseconds, or long intervals would not fit.
             Type::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Type::Float4 => DataType::Float32,
             Type::Float8 => DataType::Float64,
@@ -148,6 +154,22 @@ impl Type {
     /// The places of a decimal; 0 for any other type.
     pub fn scale(self) -> u16 {
         if let Type::Decimal { scale, .. } = self { scale } else { 0 }
+    }
+
+    /// For a bounded type that vectors hold as integers, those that stand for its values.
+    pub fn digit_range(self) -> Option<RangeInclusive<i128>> {
+        let widen = |range: RangeInclusive<i64>| Some((*range.start()).into()..=(*range.end()).into());
+        match self {
+            Type::Int2 => widen(i16::MIN.into()..=i16::MAX.into()),
+            Type::Int4 => widen(i32::MIN.into()..=i32::MAX.into()),
+            Type::Int8 => widen(i64::MIN..=i64::MAX),
+            Type::Decimal { precision: Some(digits), .. } => {
+                Some(1 - TENS[digits as usize]..=TENS[digits as usize] - 1)
+            }
+            Type::Date => widen(DATES),
+            Type::Timestamp | Type::Timestamptz => widen(TIMESTAMPS),
+            _ => None,
+        }
     }
 
     /// PostgreSQL's identifier for the type, and the size of its values, which is -1 if it varies.

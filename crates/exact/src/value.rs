@@ -1,25 +1,14 @@
-//! Single values.
+//! Single values, and their text.
 
+use std::cmp::Ordering;
+use std::num::IntErrorKind;
 use std::sync::Arc;
 
-use num_bigint::BigInt;
+use num_traits::{Signed, ToPrimitive};
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Type};
-
-/// `digits` × 10^-`scale`, shown with `scale` places.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Numeric {
-    pub digits: BigInt,
-    pub scale: u16,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Interval {
-    pub months: i32,
-    pub days: i32,
-    pub micros: i64,
-}
+use crate::numeric::{Rounding, write_decimal};
+use crate::{Code, Error, Interval, Numeric, Result, Type, calendar, moment};
 
 /// `==` is identity: 1.0 and 1.00 differ. [`Value::compare`] is SQL's comparison.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,24 +27,292 @@ pub enum Value {
     Float(u64),
 }
 
+/// Without the white space that input functions ignore.
+pub(crate) fn trim(text: &str) -> &str {
+    text.trim_matches([' ', '\t', '\n', '\r', '\x0b', '\x0c'])
+}
+
+fn bad_encoding() -> Error {
+    Error::new(Code::new(b"22021"), "invalid byte sequence for encoding \"UTF8\"")
+}
+
+/// PostgreSQL's text holds no NUL.
+pub(crate) fn without_nul(text: &str) -> Result<()> {
+    if text.as_bytes().contains(&0) { Err(bad_encoding()) } else { Ok(()) }
+}
+
+/// Bytes from outside, as text.
+pub(crate) fn utf8(bytes: &[u8]) -> Result<&str> {
+    let text = std::str::from_utf8(bytes).map_err(|_| bad_encoding())?;
+    without_nul(text).map(|()| text)
+}
+
 impl Value {
     /// PostgreSQL's input function for the type, rounding and range checks included.
     pub fn parse(text: &str, ty: Type) -> Result<Value> {
-        todo!("{text} {ty}")
+        let invalid = || Error::new(Code::BAD_TEXT, format!("invalid input syntax for type {ty}: \"{text}\""));
+        let beyond = || Error::new(Code::OUT_OF_RANGE, format!("value \"{text}\" is out of range for type {ty}"));
+        match ty {
+            Type::Bool => parse_bool(&trim(text).to_ascii_lowercase()).map(Value::Bool).ok_or_else(invalid),
+            Type::Int2 | Type::Int4 | Type::Int8 => match trim(text).parse::<i64>() {
+                Ok(number) => Value::integer(number.into(), ty).map_err(|_| beyond()),
+                Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+                    Err(beyond())
+                }
+                Err(_) => Err(invalid()),
+            },
+            Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
+            Type::Text | Type::Json => Ok(Value::Text(text.into())),
+            Type::Date => Ok(Value::Date(moment::parse(text, ty)? as i32)),
+            Type::Timestamp | Type::Timestamptz => moment::parse(text, ty).map(Value::Timestamp),
+            Type::Interval => Interval::parse(text).map(Value::Interval),
+            Type::Float4 | Type::Float8 => {
+                let parsed =
+                    if ty == Type::Float4 { trim(text).parse::<f32>().map(f64::from) } else { trim(text).parse() };
+                let number = parsed.map_err(|_| invalid())?;
+                let nonzero = text.chars().take_while(|c| !"eE".contains(*c)).any(|c| ('1'..='9').contains(&c));
+                if nonzero && (number.is_infinite() || number == 0.0) {
+                    Err(beyond())
+                } else {
+                    Ok(Value::Float(number.to_bits()))
+                }
+            }
+        }
+    }
+
+    /// An integer of this type, or error 22003.
+    pub(crate) fn integer(number: i128, ty: Type) -> Result<Value> {
+        match ty.digit_range() {
+            Some(range) if range.contains(&number) => Ok(Value::Int(number as i64)),
+            _ => Err(Error::new(Code::OUT_OF_RANGE, format!("{ty} out of range"))),
+        }
+    }
+
+    /// The value of a type that vectors hold as integers.
+    pub(crate) fn from_digits(digits: i128, ty: Type) -> Value {
+        match ty {
+            Type::Decimal { scale, .. } => Value::Numeric(Numeric::new(digits, scale)),
+            Type::Date => Value::Date(digits as i32),
+            Type::Timestamp | Type::Timestamptz => Value::Timestamp(digits as i64),
+            _ => Value::Int(digits as i64),
+        }
+    }
+
+    /// The integer that stands for it in a vector, if there is one.
+    pub fn digits(&self) -> Option<i128> {
+        match self {
+            Value::Int(number) | Value::Timestamp(number) => Some((*number).into()),
+            Value::Date(days) => Some((*days).into()),
+            Value::Numeric(number) => number.digits.to_i128(),
+            _ => None,
+        }
+    }
+
+    pub fn is_null(&self) -> bool {
+        matches!(self, Value::Null)
+    }
+
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Value>()
+            + match self {
+                Value::Numeric(number) => number.digits.bits().div_ceil(8) as usize,
+                Value::Text(text) => text.len(),
+                _ => 0,
+            }
+    }
+
+    /// An integer or a numeric, as a numeric.
+    pub fn to_numeric(&self) -> Option<Numeric> {
+        match self {
+            Value::Int(number) => Some(Numeric::new(*number, 0)),
+            Value::Numeric(number) => Some(number.clone()),
+            _ => None,
+        }
+    }
+
+    /// Appends what PostgreSQL's output function gives. False, and nothing appended, for NULL.
+    pub fn write_text(&self, ty: Type, out: &mut Vec<u8>) -> bool {
+        match self {
+            Value::Null => return false,
+            Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
+            Value::Int(number) => out.extend_from_slice(itoa::Buffer::new().format(*number).as_bytes()),
+            Value::Numeric(Numeric { digits, scale }) => {
+                write_decimal(digits.is_negative(), &digits.magnitude().to_string(), *scale, out);
+            }
+            Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Value::Date(days) => moment::write_date((*days).into(), out),
+            Value::Timestamp(micros) => {
+                moment::write_timestamp(*micros, b' ', if ty == Type::Timestamptz { "+00" } else { "" }, out);
+            }
+            Value::Interval(interval) => out.extend_from_slice(interval.to_string().as_bytes()),
+            Value::Float(bits) => out.extend_from_slice(float_text(f64::from_bits(*bits), ty).as_bytes()),
+        }
+        true
     }
 
     /// PostgreSQL's output function for the type. NULL has no text.
     pub fn to_text(&self, ty: Type) -> Option<String> {
-        todo!("{ty}")
+        let mut text = Vec::new();
+        self.write_text(ty, &mut text).then(|| String::from_utf8(text).expect("values are written in UTF-8"))
     }
 
     /// A literal that PostgreSQL reads back as this value of this type.
     pub fn to_sql(&self, ty: Type) -> String {
-        todo!("{ty}")
+        let name = match ty {
+            Type::Timestamp => "timestamp",
+            Type::Timestamptz => "timestamptz",
+            _ => ty.name(),
+        };
+        let Some(text) = self.to_text(ty) else { return format!("NULL::{name}") };
+        // In brackets, a negative number is safe after a minus and before a cast.
+        let number = || if text.starts_with('-') { format!("({text})") } else { text.clone() };
+        match self {
+            Value::Bool(truth) => truth.to_string(),
+            Value::Int(_) if ty == Type::Int4 => number(),
+            Value::Numeric(Numeric { scale: 1.., .. }) => number(),
+            Value::Int(_) | Value::Numeric(_) => format!("{}::{name}", number()),
+            Value::Text(_) if ty == Type::Text => format!("'{}'", text.replace('\'', "''")),
+            Value::Date(_) => format!("DATE '{text}'"),
+            _ => format!("'{}'::{name}", text.replace('\'', "''")),
+        }
+    }
+
+    /// The text of what PostgreSQL's `to_jsonb` gives.
+    pub fn to_json(&self, ty: Type) -> String {
+        let Some(text) = self.to_text(ty) else { return "null".into() };
+        match self {
+            Value::Bool(truth) => truth.to_string(),
+            Value::Int(_) | Value::Numeric(_) => text,
+            Value::Text(_) if ty == Type::Json => text,
+            Value::Float(_) => Numeric::parse(&text).map_or_else(|_| json_string(&text), |number| number.to_string()),
+            Value::Timestamp(micros) => {
+                let mut iso = Vec::new();
+                moment::write_timestamp(*micros, b'T', if ty == Type::Timestamptz { "+00:00" } else { "" }, &mut iso);
+                json_string(&String::from_utf8_lossy(&iso))
+            }
+            _ => json_string(&text),
+        }
     }
 
     /// SQL's order, for values of comparable types. NULL is the greatest.
-    pub fn compare(&self, other: &Value) -> std::cmp::Ordering {
-        todo!("{other:?}")
+    pub fn compare(&self, other: &Value) -> Ordering {
+        match (self, other) {
+            (Value::Null, _) | (_, Value::Null) => self.is_null().cmp(&other.is_null()),
+            (Value::Bool(a), Value::Bool(b)) => a.cmp(b),
+            (Value::Int(a), Value::Int(b)) | (Value::Timestamp(a), Value::Timestamp(b)) => a.cmp(b),
+            (Value::Numeric(a), Value::Numeric(b)) => a.compare(b),
+            (Value::Int(a), Value::Numeric(b)) => Numeric::new(*a, 0).compare(b),
+            (Value::Date(a), Value::Timestamp(b)) => calendar::midnight((*a).into()).cmp(&(*b).into()),
+            (Value::Numeric(_), Value::Int(_)) | (Value::Timestamp(_), Value::Date(_)) => other.compare(self).reverse(),
+            (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            (Value::Date(a), Value::Date(b)) => a.cmp(b),
+            (Value::Interval(a), Value::Interval(b)) => a.span().cmp(&b.span()),
+            (Value::Float(a), Value::Float(b)) => {
+                let (a, b) = (f64::from_bits(*a), f64::from_bits(*b));
+                a.partial_cmp(&b).unwrap_or(a.is_nan().cmp(&b.is_nan()))
+            }
+            _ => panic!("{self:?} and {other:?} are not comparable"),
+        }
     }
+
+    /// The one value of its type that stands for all equal ones.
+    pub fn canonical(&self) -> Value {
+        match self {
+            Value::Numeric(number) => Value::Numeric(number.normalized()),
+            Value::Interval(interval) => Value::Interval(interval.canonical()),
+            _ => self.clone(),
+        }
+    }
+
+    /// PostgreSQL's cast, which must exist: see [`Type::coercion`].
+    pub fn cast(&self, from: Type, to: Type) -> Result<Value> {
+        let text = || self.to_text(from).unwrap_or_default();
+        match (self, to) {
+            _ if from == to => Ok(self.clone()),
+            (Value::Null, _) => Ok(Value::Null),
+            (Value::Text(text), _) => Value::parse(text, to),
+            (Value::Bool(truth), Type::Text) => Ok(Value::Text(truth.to_string().into())),
+            (_, Type::Text) => Ok(Value::Text(text().into())),
+            (Value::Bool(truth), Type::Int4) => Ok(Value::Int((*truth).into())),
+            (Value::Int(number), Type::Bool) => Ok(Value::Bool(*number != 0)),
+            (Value::Int(number), _) if to.is_integer() => Value::integer((*number).into(), to),
+            (Value::Int(number), _) if to.is_numeric() => Numeric::new(*number, 0).fit(to).map(Value::Numeric),
+            (Value::Numeric(number), _) if to.is_numeric() => number.fit(to).map(Value::Numeric),
+            (Value::Numeric(number), _) if to.is_integer() => {
+                Value::integer(number.round(0, Rounding::Nearest).digits.to_i128().unwrap_or(i128::MAX), to)
+            }
+            (Value::Int(_) | Value::Numeric(_), _) if to.is_float() => Value::parse(&text(), to),
+            (Value::Float(bits), _) => cast_float(f64::from_bits(*bits), from, to),
+            (Value::Date(days), _) if to.is_moment() => {
+                calendar::timestamp(calendar::midnight((*days).into())).map(Value::Timestamp)
+            }
+            (Value::Timestamp(micros), Type::Date) => Ok(Value::Date(micros.div_euclid(calendar::DAY) as i32)),
+            (Value::Timestamp(_), _) if to.is_moment() => Ok(self.clone()),
+            _ => Err(no_cast(from, to)),
+        }
+    }
+}
+
+pub(crate) fn no_cast(from: Type, to: Type) -> Error {
+    Error::new(Code::new(b"42846"), format!("cannot cast type {} to {}", from.name(), to.name()))
+}
+
+fn parse_bool(word: &str) -> Option<bool> {
+    let abbreviates = |full: &str| !word.is_empty() && full.starts_with(word);
+    match word {
+        "on" | "1" => Some(true),
+        "off" | "of" | "0" => Some(false),
+        _ if abbreviates("true") || abbreviates("yes") => Some(true),
+        _ if abbreviates("false") || abbreviates("no") => Some(false),
+        _ => None,
+    }
+}
+
+/// The decimal digits that a float type always preserves.
+fn float_digits(ty: Type) -> usize {
+    (if ty == Type::Float4 { f32::DIGITS } else { f64::DIGITS }) as usize
+}
+
+fn cast_float(number: f64, from: Type, to: Type) -> Result<Value> {
+    match to {
+        Type::Float8 => Ok(Value::Float(number.to_bits())),
+        Type::Float4 if number.is_finite() && (number as f32).is_infinite() => {
+            Err(Error::new(Code::OUT_OF_RANGE, "value out of range: overflow"))
+        }
+        Type::Float4 => Ok(Value::Float(f64::from(number as f32).to_bits())),
+        _ if to.is_integer() => {
+            Value::integer(if number.is_nan() { i128::MAX } else { number.round_ties_even() as i128 }, to)
+        }
+        _ if to.is_numeric() => {
+            let rounded = Numeric::parse(&format!("{number:.*e}", float_digits(from) - 1))?;
+            rounded.normalized().fit(to).map(Value::Numeric)
+        }
+        _ => Err(no_cast(from, to)),
+    }
+}
+
+/// The shortest text that reads back as the same float.
+fn float_text(number: f64, ty: Type) -> String {
+    let (plain, scientific) = match ty {
+        Type::Float4 => (format!("{}", number as f32), format!("{:e}", number as f32)),
+        _ => (format!("{number}"), format!("{number:e}")),
+    };
+    match scientific.split_once('e').and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?))) {
+        Some((_, exponent)) if (-4..float_digits(ty) as i32).contains(&exponent) => plain,
+        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
+        None => plain.replace("inf", "Infinity"),
+    }
+}
+
+fn json_string(text: &str) -> String {
+    let mut quoted = String::from('"');
+    for c in text.chars() {
+        match "\"\\\x08\x0c\n\r\t".find(c) {
+            Some(place) => quoted.extend(['\\', b"\"\\bfnrt"[place].into()]),
+            None if c < ' ' => quoted += &format!("\\u{:04x}", c as u32),
+            None => quoted.push(c),
+        }
+    }
+    quoted + "\""
 }

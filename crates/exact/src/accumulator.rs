@@ -1,0 +1,240 @@
+//! The running state of an aggregate, for many groups at once.
+//!
+//! Numbers are folded as 128-bit digits at one scale. A bound on their magnitude grows with each batch, and while it
+//! fits, no addition needs a check. When it no longer does, the state becomes plain values, of any size.
+
+use arrow::buffer::NullBuffer;
+
+use crate::kernel::{Digits, Number, lanes};
+use crate::numeric::TENS;
+use crate::{Aggregate, Data, Fold, Function, Result, Type, Value, Vector, scalar};
+
+/// One aggregate's state for many groups. It does not remove duplicates: for `DISTINCT`, the caller does.
+pub struct Accumulator {
+    fold: Fold,
+    ty: Type,
+    state: State,
+}
+
+enum State {
+    Counts(Vec<i64>),
+    Numbers(Numbers),
+    Values(Vec<Value>),
+}
+
+#[derive(Default)]
+struct Numbers {
+    digits: Vec<i128>,
+    /// The places that each group shows, or `EMPTY`.
+    places: Vec<i16>,
+    scale: u16,
+    /// No group's digits are larger.
+    magnitude: u128,
+}
+
+/// The places of a group that has had no value.
+const EMPTY: i16 = -1;
+
+impl Accumulator {
+    pub fn new(aggregate: &Aggregate) -> Accumulator {
+        let Aggregate { fold, ty, .. } = *aggregate;
+        let state = match fold {
+            Fold::Count => State::Counts(Vec::new()),
+            _ if ty.is_number() || ty.is_moment() => {
+                State::Numbers(Numbers { scale: ty.scale(), ..Numbers::default() })
+            }
+            _ => State::Values(Vec::new()),
+        };
+        Accumulator { fold, ty, state }
+    }
+
+    /// Folds each of `values` into the group at the same place in `groups`, all of which are below `group_count`.
+    pub fn update(&mut self, values: &Vector, groups: &[u32], group_count: usize) -> Result<()> {
+        assert_eq!(values.len, groups.len());
+        self.grow(group_count);
+        let nulls = values.validity();
+        if nulls.as_ref().map_or(0, NullBuffer::null_count) == values.len {
+            return Ok(());
+        }
+        let rows = Rows { groups, nulls: nulls.as_ref(), one_group: group_count == 1 };
+        match &mut self.state {
+            State::Counts(counts) if rows.one_group => {
+                counts[0] += (values.len - rows.nulls.map_or(0, NullBuffer::null_count)) as i64
+            }
+            State::Counts(counts) => rows.each(|_, group| counts[group] += 1),
+            State::Numbers(numbers) => {
+                if Number::of(values).and_then(|number| numbers.fold(self.fold, &number, rows)).is_none() {
+                    let carrier = if self.ty.is_moment() { self.ty } else { Type::Numeric };
+                    self.state = State::Values(numbers.take(numbers.digits.len(), carrier).values().collect());
+                    return self.update(values, groups, group_count);
+                }
+            }
+            State::Values(states) => return fold_values(self.fold, states, values, groups),
+        }
+        Ok(())
+    }
+
+    fn grow(&mut self, count: usize) {
+        match &mut self.state {
+            State::Counts(counts) => counts.resize(count.max(counts.len()), 0),
+            State::Numbers(Numbers { digits, places, .. }) => {
+                digits.resize(count.max(digits.len()), 0);
+                places.resize(digits.len(), EMPTY);
+            }
+            State::Values(values) => values.resize(count.max(values.len()), Value::Null),
+        }
+    }
+
+    /// The results of the first `group_count` groups, which are forgotten: later groups move down.
+    pub fn take(&mut self, group_count: usize) -> Result<Vector> {
+        self.grow(group_count);
+        // The cast to the result's type is what checks its range.
+        let unchecked = match self.ty {
+            Type::Numeric => Type::Numeric,
+            ty if ty.is_number() => Type::decimal(None, ty.scale()),
+            ty => ty,
+        };
+        match &mut self.state {
+            State::Counts(counts) => Vector::narrow(take_first(counts, group_count).into(), Type::Int8, None),
+            State::Numbers(numbers) => numbers.take(group_count, unchecked),
+            State::Values(values) => Vector::from_values(&take_first(values, group_count), unchecked),
+        }
+        .cast(self.ty)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match &self.state {
+            State::Counts(counts) => counts.capacity() * size_of::<i64>(),
+            State::Numbers(numbers) => numbers.digits.capacity() * (size_of::<i128>() + size_of::<i16>()),
+            // This is asked after every batch, so the last value stands for all.
+            State::Values(values) => values.capacity() * values.last().map_or(size_of::<Value>(), Value::size_bytes),
+        }
+    }
+}
+
+fn take_first<T>(all: &mut Vec<T>, count: usize) -> Vec<T> {
+    let rest = all.split_off(count);
+    std::mem::replace(all, rest)
+}
+
+#[derive(Clone, Copy)]
+struct Rows<'a> {
+    groups: &'a [u32],
+    nulls: Option<&'a NullBuffer>,
+    one_group: bool,
+}
+
+impl Rows<'_> {
+    /// Each row that is not NULL, with its group.
+    #[inline]
+    fn each(self, mut visit: impl FnMut(usize, usize)) {
+        match self.nulls {
+            None => self.groups.iter().enumerate().for_each(|(row, group)| visit(row, *group as usize)),
+            Some(nulls) => nulls.valid_indices().for_each(|row| visit(row, self.groups[row] as usize)),
+        }
+    }
+}
+
+impl Numbers {
+    /// `None`, with no group's value changed, if 128 bits might not do.
+    fn fold(&mut self, fold: Fold, number: &Number, rows: Rows) -> Option<()> {
+        self.rescale(number.scale)?;
+        let digits = number.digits_at(self.scale)?;
+        let largest = digits.magnitude();
+        let growth = largest.checked_mul(rows.groups.len() as u128);
+        self.magnitude = match fold {
+            Fold::Sum => self.room_for(growth?)?,
+            _ => self.magnitude.max(largest),
+        };
+        match (&digits, &number.places) {
+            (Digits::Narrow { values, .. }, &Digits::Constant(places))
+                if rows.one_group && rows.nulls.is_none() && growth? < 1 << 63 =>
+            {
+                let folded = match fold {
+                    Fold::Sum => lanes::total(values),
+                    Fold::Min => lanes::extremes(values).0,
+                    _ => lanes::extremes(values).1,
+                };
+                self.fold_rows(fold, Rows { groups: &[0], ..rows }, |_| (folded.into(), places as i16));
+            }
+            (Digits::Narrow { values, .. }, &Digits::Constant(places)) => {
+                let values = &values[..rows.groups.len()];
+                self.fold_rows(fold, rows, |row| (values[row].into(), places as i16));
+            }
+            _ => self.fold_rows(fold, rows, |row| (digits.at(row), number.places.at(row) as i16)),
+        }
+        Some(())
+    }
+
+    fn fold_rows(&mut self, fold: Fold, rows: Rows, value_of: impl Fn(usize) -> (i128, i16)) {
+        let digits = &mut self.digits[..];
+        let places = &mut self.places[..digits.len()];
+        if fold == Fold::Sum {
+            return rows.each(|row, group| {
+                let (value, shown) = value_of(row);
+                digits[group] += value;
+                if places[group] < shown {
+                    places[group] = shown;
+                }
+            });
+        }
+        // Of equal values PostgreSQL keeps the last, with its scale.
+        rows.each(|row, group| {
+            let (value, shown) = value_of(row);
+            let better = if fold == Fold::Min { value <= digits[group] } else { value >= digits[group] };
+            if better || places[group] == EMPTY {
+                (digits[group], places[group]) = (value, shown);
+            }
+        });
+    }
+
+    /// The bound after this growth, if it fits.
+    fn room_for(&self, growth: u128) -> Option<u128> {
+        let fitting = |magnitude: u128| magnitude.checked_add(growth).filter(|sum| i128::try_from(*sum).is_ok());
+        fitting(self.magnitude).or_else(|| fitting(self.digits.iter().map(|digits| digits.unsigned_abs()).max()?))
+    }
+
+    fn rescale(&mut self, scale: u16) -> Option<()> {
+        if scale > self.scale {
+            let factor = *TENS.get(usize::from(scale - self.scale))?;
+            self.magnitude = i128::try_from(self.magnitude).ok()?.checked_mul(factor)? as u128;
+            self.digits.iter_mut().for_each(|digits| *digits *= factor);
+            self.scale = scale;
+        }
+        Some(())
+    }
+
+    fn take(&mut self, count: usize, ty: Type) -> Vector {
+        let digits = Digits::from_wide(take_first(&mut self.digits, count).into());
+        let places = take_first(&mut self.places, count);
+        let nulls = Some(NullBuffer::new(lanes::test(&places, |places| places != EMPTY)));
+        let mut number = Number::fixed(digits, self.scale);
+        if ty == Type::Numeric {
+            number.places = Digits::from_narrow(lanes::map(&places, |places| i64::from(places.max(0))));
+        }
+        number.into_vector(ty, count, nulls.filter(|nulls| nulls.null_count() > 0))
+    }
+}
+
+fn fold_values(fold: Fold, states: &mut [Value], values: &Vector, groups: &[u32]) -> Result<()> {
+    let stays = if fold == Fold::Min { Function::Less } else { Function::Greater };
+    for (row, group) in groups.iter().enumerate().filter(|(row, _)| !values.is_null(*row)) {
+        let state = &mut states[*group as usize];
+        if let (Value::Text(best), Data::Text(texts)) = (&*state, &values.data)
+            && (**best == *texts.value(row) || stays.holds((**best).cmp(texts.value(row))))
+        {
+            continue;
+        }
+        let value = values.value(row);
+        match fold {
+            _ if state.is_null() => *state = value,
+            Fold::Sum => {
+                let ty = if values.ty.is_number() { Type::Numeric } else { values.ty };
+                *state = scalar::apply(&Function::Add, &[state.clone(), value], &[ty, ty], ty)?;
+            }
+            _ if stays.holds(state.compare(&value)) => {}
+            _ => *state = value,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,171 @@
+//! Expressions over vectors.
+//!
+//! `CASE`, `AND`, `OR` and `COALESCE` are lazy: `CASE WHEN n <> 0 THEN x / n END` raises no error. But picking out
+//! the rows that reach a branch costs more than most branches do. So a branch is first computed for all rows, and
+//! only if that fails is it computed again for just those that matter.
+
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+
+use crate::kernel::{self, lanes};
+use crate::{Column, Data, Expr, Function, Result, Type, Value, Vector, scalar};
+
+impl Expr {
+    /// Its value for each of `rows` rows, whose columns `input` supplies.
+    pub fn evaluate(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vector> {
+        if rows == 0 {
+            return Ok(Vector::from_values(&[], self.ty()));
+        }
+        Batch { rows, input, careful: false }.evaluate(self)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Batch<'a> {
+    rows: usize,
+    input: &'a dyn Fn(Column) -> Vector,
+    /// Set in a second attempt, so that nested branches are not each tried twice again.
+    careful: bool,
+}
+
+impl Batch<'_> {
+    fn evaluate(self, expr: &Expr) -> Result<Vector> {
+        match expr {
+            Expr::Column(column) => Ok((self.input)(*column)),
+            Expr::Literal(value, ty) => Ok(Vector::constant(value.clone(), *ty, self.rows)),
+            Expr::Parameter(index, _) => Err(scalar::unfilled(*index)),
+            Expr::Call { function, args, ty } => match (function, &args[..]) {
+                (Function::And | Function::Or, _) => self.connective(*function == Function::Or, args),
+                (Function::Case, _) => self.case(args, *ty),
+                (Function::Coalesce, _) => self.coalesce(args, *ty),
+                (_, [Expr::Call { function: Function::Divide, args: operands, ty: Type::Numeric }, places @ ..])
+                    if function.rounding().is_some()
+                        || (*function == Function::Cast && ty.is_number() && *ty != Type::Numeric) =>
+                {
+                    let (operands, mut args) = (self.each(operands)?, self.each(places)?);
+                    if let Some(rounded) = kernel::rounded_quotient(function, &operands, &args, *ty) {
+                        return Ok(rounded);
+                    }
+                    args.insert(0, apply(&Function::Divide, &operands, Type::Numeric)?);
+                    apply(function, &args, *ty)
+                }
+                _ => apply(function, &self.each(args)?, *ty),
+            },
+        }
+    }
+
+    fn each(self, exprs: &[Expr]) -> Result<Vec<Vector>> {
+        exprs.iter().map(|expr| self.evaluate(expr)).collect()
+    }
+
+    /// Its values in the `live` rows, of which there are some, and anything in the others.
+    fn branch(self, expr: &Expr, live: &BooleanBuffer) -> Result<Vector> {
+        let all_live = || live.count_set_bits() == self.rows;
+        if !self.careful || all_live() || !expr.can_fail() {
+            match self.evaluate(expr) {
+                Err(_) if !all_live() => {}
+                outcome => return outcome,
+            }
+        }
+        let rows: Vec<u32> = live.set_indices_u32().collect();
+        let input = |column| (self.input)(column).take(&rows);
+        let values = Batch { rows: rows.len(), input: &input, careful: true }.evaluate(expr)?;
+        let mut places = vec![0; self.rows];
+        rows.iter().zip(0..).for_each(|(row, place)| places[*row as usize] = place);
+        Ok(values.take(&places))
+    }
+
+    /// `OR`, which true decides, or `AND`, which false does.
+    fn connective(self, decisive: bool, args: &[Expr]) -> Result<Vector> {
+        let mut open = BooleanBuffer::new_set(self.rows);
+        let mut known: Option<NullBuffer> = None;
+        for arg in args {
+            let values = self.branch(arg, &open)?;
+            let (truths, nulls) = (values.truths(), values.validity());
+            let undecided = match &nulls {
+                _ if decisive => !&truths,
+                Some(nulls) => &truths | &!nulls.inner(),
+                None => truths,
+            };
+            open = &open & &undecided;
+            known = NullBuffer::union(known.as_ref(), nulls.as_ref());
+            if open.count_set_bits() == 0 {
+                return Ok(Vector::constant(Value::Bool(decisive), Type::Bool, self.rows));
+            }
+        }
+        let nulls = known.map(|known| NullBuffer::new(known.inner() | &!&open));
+        Ok(Vector::booleans(if decisive { !&open } else { open }, nulls))
+    }
+
+    fn case(self, args: &[Expr], ty: Type) -> Result<Vector> {
+        let mut open = BooleanBuffer::new_set(self.rows);
+        let mut result = Vector::constant(Value::Null, ty, self.rows);
+        let (mut left, mut taken) = (self.rows, Vec::new());
+        for branch in args.chunks(2) {
+            let chosen = match branch {
+                [when, _] => &self.branch(when, &open)?.truths() & &open,
+                _ => open.clone(),
+            };
+            let count = chosen.count_set_bits();
+            if count == 0 {
+                continue;
+            }
+            let values = self.branch(&branch[branch.len() - 1], &chosen)?;
+            left -= count;
+            if left == 0 {
+                result = values;
+                break;
+            }
+            open = &open ^ &chosen;
+            taken.push((chosen, values));
+        }
+        Ok(taken.iter().fold(result, |result, (chosen, values)| Vector::select(chosen, values, &result)))
+    }
+
+    fn coalesce(self, args: &[Expr], ty: Type) -> Result<Vector> {
+        let mut result = Vector::constant(Value::Null, ty, self.rows);
+        for arg in args {
+            let Some(nulls) = result.validity() else { break };
+            let open = !nulls.inner();
+            result = Vector::select(&open, &self.branch(arg, &open)?, &result);
+        }
+        Ok(result)
+    }
+}
+
+/// A function that needs all its arguments, over at least one row.
+pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Result<Vector> {
+    let len = args[0].len;
+    if args.iter().all(|arg| arg.as_constant().is_some()) {
+        return Ok(Vector::constant(by_rows(function, args, ty, 1)?.remove(0), ty, len));
+    }
+    match kernel::apply(function, args, ty).or_else(|| tabulated(function, args, ty)) {
+        Some(vector) => Ok(vector),
+        None => Ok(Vector::from_values(&by_rows(function, args, ty, len)?, ty)),
+    }
+}
+
+fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result<Vec<Value>> {
+    let types: Vec<Type> = args.iter().map(|arg| arg.ty).collect();
+    let mut values = Vec::with_capacity(args.len());
+    let row = |row| {
+        values.clear();
+        values.extend(args.iter().map(|arg| arg.value(row)));
+        scalar::apply(function, &values, &types, ty)
+    };
+    (0..len).map(row).collect()
+}
+
+/// Where one argument varies, and over a narrow range, computes each value of the range once.
+fn tabulated(function: &Function, args: &[Vector], ty: Type) -> Option<Vector> {
+    let mut varying = args.iter().enumerate().filter(|(_, arg)| arg.as_constant().is_none());
+    let ((place, arg), None) = (varying.next()?, varying.next()) else { return None };
+    let Data::Narrow { values, min, max } = arg.data.clone() else { return None };
+    if max.abs_diff(min) >= arg.len as u64 / 2 || !function.is_strict() {
+        return None;
+    }
+    let range = Vector::narrow((min..=max).collect(), arg.ty, None);
+    let (size, mut args) = (range.len, args.to_vec());
+    args[place] = range;
+    let table = Vector::from_values(&by_rows(function, &args, ty, size).ok()?, ty);
+    Some(table.take(&lanes::map(&values, |value| value.wrapping_sub(min) as u32)).masked(arg.nulls.as_ref()))
+}

@@ -1,0 +1,72 @@
+//! A hash on which equal values agree, whatever their types, on every machine and in every release.
+//!
+//! It places rows in shards, so changing it would lose stored data's rows.
+
+use num_traits::ToPrimitive;
+
+use crate::calendar::DAY;
+use crate::{Data, Value, Vector};
+
+/// 2^64 over the golden ratio.
+pub(crate) const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// SplitMix64's step.
+#[inline]
+fn scramble(word: u64) -> u64 {
+    let word = word.wrapping_add(GOLDEN);
+    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
+}
+
+fn hash_bytes(bytes: &[u8], seed: u64) -> u64 {
+    bytes.chunks(8).fold(scramble(seed ^ bytes.len() as u64), |hash, chunk| {
+        let mut word = [0; 8];
+        word[..chunk.len()].copy_from_slice(chunk);
+        scramble(hash ^ u64::from_le_bytes(word))
+    })
+}
+
+impl Value {
+    pub fn stable_hash(&self) -> u64 {
+        match self {
+            Value::Null => 0,
+            Value::Bool(truth) => scramble((*truth).into()),
+            Value::Int(number) | Value::Timestamp(number) => scramble(*number as u64),
+            Value::Date(days) => scramble(i64::from(*days).wrapping_mul(DAY) as u64),
+            Value::Numeric(number) => {
+                let number = number.normalized();
+                match number.digits.to_i64() {
+                    Some(whole) if number.scale == 0 => scramble(whole as u64),
+                    _ => hash_bytes(&number.digits.to_signed_bytes_le(), u64::from(number.scale) << 32),
+                }
+            }
+            Value::Text(text) => hash_bytes(text.as_bytes(), 0),
+            Value::Interval(interval) => hash_bytes(&interval.span().to_le_bytes(), 0),
+            // Adding zero turns a negative zero into a positive one.
+            Value::Float(bits) => scramble((f64::from_bits(*bits) + 0.0).to_bits()),
+        }
+    }
+}
+
+impl Vector {
+    /// Mixes each row's [`Value::stable_hash`] into `hashes`. From zeros, one column gives its values' own hashes.
+    pub fn mix_hashes(&self, hashes: &mut [u64]) {
+        assert_eq!(hashes.len(), self.len);
+        match &self.data {
+            Data::Narrow { values, .. } if self.ty.scale() == 0 => {
+                let unit = if self.ty == crate::Type::Date { DAY } else { 1 };
+                self.mix_each(hashes, |row| scramble(values[row].wrapping_mul(unit) as u64));
+            }
+            Data::Text(texts) => self.mix_each(hashes, |row| hash_bytes(texts.value(row).as_bytes(), 0)),
+            _ => self.mix_each(hashes, |row| self.value(row).stable_hash()),
+        }
+    }
+
+    fn mix_each(&self, hashes: &mut [u64], hash_of: impl Fn(usize) -> u64) {
+        for (row, hash) in hashes.iter_mut().enumerate() {
+            let null = self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+            *hash = hash.wrapping_mul(GOLDEN).wrapping_add(if null { 0 } else { hash_of(row) });
+        }
+    }
+}

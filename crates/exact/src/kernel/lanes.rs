@@ -1,0 +1,168 @@
+//! The few loops that all kernels are made of.
+//!
+//! Each is compiled once for each level of x86's vector instructions, with the closure inlined, and the best that the
+//! machine has is chosen at run time. A closure must be free of branches and panics for the loop to be vectorised.
+
+use arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
+use arrow::datatypes::ArrowNativeType;
+
+macro_rules! vectorised {
+    ($($function:item)*) => {$(
+        #[multiversion::multiversion(targets(
+            "x86_64+avx2+bmi1+bmi2+fma+lzcnt+popcnt+avx512f+avx512bw+avx512dq+avx512vl",
+            "x86_64+avx2+bmi1+bmi2+fma+lzcnt+popcnt",
+        ))]
+        $function
+    )*};
+}
+
+/// One side of a loop over two.
+#[derive(Clone, Copy)]
+pub(crate) enum Lane<'a, T> {
+    Constant(T),
+    Each(&'a [T]),
+}
+
+/// The rows in a word of a mask.
+const WORD: usize = 64;
+
+/// `collect`, which would not be inlined, and so would be compiled for the oldest machine.
+#[inline(always)]
+fn gather<T: ArrowNativeType>(items: impl ExactSizeIterator<Item = T>) -> ScalarBuffer<T> {
+    let mut out = Vec::with_capacity(items.len());
+    let mut written = 0;
+    for (slot, item) in out.spare_capacity_mut().iter_mut().zip(items) {
+        slot.write(item);
+        written += 1;
+    }
+    // SAFETY: that many slots were written, from the first.
+    unsafe { out.set_len(written) };
+    out.into()
+}
+
+#[inline(always)]
+fn pack(len: usize, truth: impl Fn(usize) -> bool) -> u64 {
+    let mut word = 0;
+    for bit in 0..len {
+        word |= u64::from(truth(bit)) << bit;
+    }
+    word
+}
+
+#[inline(always)]
+fn blend_into<T: ArrowNativeType>(out: &mut [T], mask: &BooleanBuffer, other: Lane<T>, flip: u64) {
+    let words = mask.bit_chunks();
+    for (index, (out, word)) in out.chunks_mut(WORD).zip(words.iter_padded()).enumerate() {
+        let word = word ^ flip;
+        match other {
+            _ if word == 0 => {}
+            Lane::Constant(value) => {
+                for (bit, slot) in out.iter_mut().enumerate() {
+                    *slot = if word >> (bit % WORD) & 1 == 1 { value } else { *slot };
+                }
+            }
+            Lane::Each(values) => {
+                for (bit, (slot, value)) in out.iter_mut().zip(&values[index * WORD..]).enumerate() {
+                    *slot = if word >> (bit % WORD) & 1 == 1 { *value } else { *slot };
+                }
+            }
+        }
+    }
+}
+
+vectorised! {
+    pub(crate) fn map<T: Copy, U: ArrowNativeType>(values: &[T], f: impl Fn(T) -> U) -> ScalarBuffer<U> {
+        gather(values.iter().map(|value| f(*value)))
+    }
+
+    fn map_pairs<T: Copy, U: ArrowNativeType>(a: &[T], b: &[T], f: impl Fn(T, T) -> U) -> ScalarBuffer<U> {
+        gather(a.iter().zip(b).map(|(a, b)| f(*a, *b)))
+    }
+
+    pub(crate) fn test<T: Copy>(values: &[T], f: impl Fn(T) -> bool) -> BooleanBuffer {
+        let (chunks, rest) = values.as_chunks::<WORD>();
+        let mut words = Vec::with_capacity(chunks.len() + 1);
+        for chunk in chunks {
+            words.push(pack(WORD, |bit| f(chunk[bit])));
+        }
+        words.push(pack(rest.len(), |bit| f(rest[bit])));
+        BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+    }
+
+    fn test_pairs<T: Copy>(a: &[T], b: &[T], f: impl Fn(T, T) -> bool) -> BooleanBuffer {
+        let ((chunks, rest), (others, other_rest)) = (a.as_chunks::<WORD>(), b.as_chunks::<WORD>());
+        let mut words = Vec::with_capacity(chunks.len() + 1);
+        for (chunk, other) in chunks.iter().zip(others) {
+            words.push(pack(WORD, |bit| f(chunk[bit], other[bit])));
+        }
+        words.push(pack(rest.len(), |bit| f(rest[bit], other_rest[bit])));
+        BooleanBuffer::new(Buffer::from_vec(words), 0, a.len())
+    }
+
+    /// `yes` where the mask is set, and `no` elsewhere.
+    pub(crate) fn blend<T: ArrowNativeType>(mask: &BooleanBuffer, yes: Lane<T>, no: Lane<T>) -> ScalarBuffer<T> {
+        let (mut out, other, flip) = match (yes, no) {
+            (_, Lane::Each(values)) => (values.to_vec(), yes, 0),
+            (Lane::Each(values), _) => (values.to_vec(), no, u64::MAX),
+            (_, Lane::Constant(value)) => (vec![value; mask.len()], yes, 0),
+        };
+        blend_into(&mut out, mask, other, flip);
+        out.into()
+    }
+
+    /// The least and the greatest; zeros, if there are none.
+    pub(crate) fn extremes<T: Copy + Ord + Default>(values: &[T]) -> (T, T) {
+        let first = values.first().copied().unwrap_or_default();
+        let (mut min, mut max) = (first, first);
+        for value in values {
+            (min, max) = (min.min(*value), max.max(*value));
+        }
+        (min, max)
+    }
+
+    /// The caller has ruled out overflow.
+    pub(crate) fn total(values: &[i64]) -> i64 {
+        let mut sum = 0i64;
+        for value in values {
+            sum = sum.wrapping_add(*value);
+        }
+        sum
+    }
+}
+
+pub(crate) fn zip<T: Copy, U: ArrowNativeType>(
+    a: Lane<T>,
+    b: Lane<T>,
+    len: usize,
+    f: impl Fn(T, T) -> U,
+) -> ScalarBuffer<U> {
+    match (a, b) {
+        (Lane::Each(a), Lane::Each(b)) => map_pairs(a, b, f),
+        (Lane::Each(a), Lane::Constant(b)) => map(a, move |a| f(a, b)),
+        (Lane::Constant(a), Lane::Each(b)) => map(b, move |b| f(a, b)),
+        (Lane::Constant(a), Lane::Constant(b)) => vec![f(a, b); len].into(),
+    }
+}
+
+pub(crate) fn test_both<T: Copy>(a: Lane<T>, b: Lane<T>, len: usize, f: impl Fn(T, T) -> bool) -> BooleanBuffer {
+    match (a, b) {
+        (Lane::Each(a), Lane::Each(b)) => test_pairs(a, b, f),
+        (Lane::Each(a), Lane::Constant(b)) => test(a, move |a| f(a, b)),
+        (Lane::Constant(a), Lane::Each(b)) => test(b, move |b| f(a, b)),
+        (Lane::Constant(a), Lane::Constant(b)) => uniform(f(a, b), len),
+    }
+}
+
+pub(crate) fn uniform(truth: bool, len: usize) -> BooleanBuffer {
+    if truth { BooleanBuffer::new_set(len) } else { BooleanBuffer::new_unset(len) }
+}
+
+/// The values at these rows, and `absent` for a row past the end.
+pub(crate) fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
+    gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))
+}
+
+/// The bits at these rows, and false for a row past the end.
+pub(crate) fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
+    test(rows, |row| (row as usize) < bits.len() && bits.value(row as usize))
+}

@@ -1,0 +1,88 @@
+//! `LIKE` patterns.
+//!
+//! The `%`s cut a pattern into pieces of fixed length. The first must match at the start and the last at the end.
+//! Each of the others may as well match as early as it can, so nothing is ever tried twice.
+
+use memchr::memmem::Finder;
+
+use crate::{Code, Error, Result};
+
+pub(crate) struct Pattern {
+    pieces: Vec<Piece>,
+    ignores_case: bool,
+}
+
+struct Piece {
+    /// `None` is `_`.
+    characters: Vec<Option<char>>,
+    /// For a piece without `_`.
+    literal: Option<Finder<'static>>,
+}
+
+impl Piece {
+    fn new(characters: Vec<Option<char>>) -> Piece {
+        let literal = characters.iter().copied().collect::<Option<String>>();
+        Piece { characters, literal: literal.map(|literal| Finder::new(&literal).into_owned()) }
+    }
+
+    /// What follows it, if the text starts with it.
+    fn strip<'a>(&self, text: &'a str) -> Option<&'a str> {
+        let mut rest = text.chars();
+        let fits = |wanted: &Option<char>| rest.next().is_some_and(|found| wanted.is_none_or(|wanted| wanted == found));
+        self.characters.iter().all(fits).then(|| rest.as_str())
+    }
+
+    /// What follows its first match.
+    fn find<'a>(&self, text: &'a str) -> Option<&'a str> {
+        match &self.literal {
+            Some(finder) => finder.find(text.as_bytes()).map(|at| &text[at + finder.needle().len()..]),
+            None => text.char_indices().find_map(|(at, _)| self.strip(&text[at..])),
+        }
+    }
+
+    fn ends(&self, text: &str) -> bool {
+        let mut rest = text.chars().rev();
+        self.characters
+            .iter()
+            .rev()
+            .all(|wanted| rest.next().is_some_and(|found| wanted.is_none_or(|wanted| wanted == found)))
+    }
+}
+
+impl Pattern {
+    pub fn new(pattern: &str, escape: &str, ignores_case: bool) -> Result<Pattern> {
+        let invalid = |message| Error::new(Code::new(b"22025"), message);
+        if escape.chars().count() > 1 {
+            return Err(invalid("invalid escape string").with_hint("Escape string must be empty or one character."));
+        }
+        let fold = |c: char| Some(if ignores_case { c.to_ascii_lowercase() } else { c });
+        let (mut pieces, mut piece, mut rest) = (Vec::new(), Vec::new(), pattern.chars());
+        while let Some(c) = rest.next() {
+            match c {
+                _ if escape.starts_with(c) => {
+                    piece.push(fold(
+                        rest.next().ok_or_else(|| invalid("LIKE pattern must not end with escape character"))?,
+                    ));
+                }
+                '%' => pieces.push(Piece::new(std::mem::take(&mut piece))),
+                '_' => piece.push(None),
+                _ => piece.push(fold(c)),
+            }
+        }
+        pieces.push(Piece::new(piece));
+        Ok(Pattern { pieces, ignores_case })
+    }
+
+    pub fn matches(&self, text: &str) -> bool {
+        if self.ignores_case { self.matches_folded(&text.to_ascii_lowercase()) } else { self.matches_folded(text) }
+    }
+
+    fn matches_folded(&self, text: &str) -> bool {
+        match &self.pieces[..] {
+            [first, middle @ .., last] => (first.strip(text))
+                .and_then(|rest| middle.iter().try_fold(rest, |rest, piece| piece.find(rest)))
+                .is_some_and(|rest| last.ends(rest)),
+            only => only[0].strip(text) == Some(""),
+        }
+    }
+}

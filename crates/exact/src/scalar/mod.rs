@@ -1,0 +1,246 @@
+//! Every function, a row at a time. This is the definition: kernels are shortcuts that are tested against it, and any
+//! vector that a kernel declines comes here, so this is also the only place where errors are raised.
+
+pub(crate) mod like;
+mod text;
+pub(crate) mod to_char;
+
+use std::cmp::Ordering;
+
+use num_traits::Signed;
+
+use crate::calendar::{self, Civil, Unit};
+use crate::numeric::{Rounding, division_by_zero};
+use crate::{Code, Column, Error, Expr, Function, Interval, Numeric, Result, Type, Value};
+
+impl Expr {
+    /// Its value for one row. The slow and plain twin of [`Expr::evaluate`].
+    pub fn evaluate_row(&self, input: &dyn Fn(Column) -> Value) -> Result<Value> {
+        let (function, args, ty) = match self {
+            Expr::Column(column) => return Ok(input(*column)),
+            Expr::Literal(value, _) => return Ok(value.clone()),
+            Expr::Parameter(index, _) => return Err(unfilled(*index)),
+            Expr::Call { function, args, ty } => (function, args, *ty),
+        };
+        match function {
+            Function::And | Function::Or => {
+                let decisive = Value::Bool(*function == Function::Or);
+                let mut outcome = Value::Bool(*function == Function::And);
+                for arg in args {
+                    match arg.evaluate_row(input)? {
+                        value if value == decisive => return Ok(value),
+                        Value::Null => outcome = Value::Null,
+                        _ => {}
+                    }
+                }
+                Ok(outcome)
+            }
+            Function::Case => {
+                for branch in args.chunks_exact(2) {
+                    if branch[0].evaluate_row(input)? == Value::Bool(true) {
+                        return branch[1].evaluate_row(input);
+                    }
+                }
+                args[args.len() - 1].evaluate_row(input)
+            }
+            Function::Coalesce => {
+                let mut values = args.iter().map(|arg| arg.evaluate_row(input));
+                values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))
+            }
+            _ => {
+                let values = args.iter().map(|arg| arg.evaluate_row(input)).collect::<Result<Vec<_>>>()?;
+                apply(function, &values, &args.iter().map(Expr::ty).collect::<Vec<_>>(), ty)
+            }
+        }
+    }
+}
+
+pub(crate) fn unfilled(parameter: usize) -> Error {
+    Error::internal(format_args!("parameter {parameter} was given no value"))
+}
+
+fn mistyped(function: &Function, args: &[Value]) -> Error {
+    Error::internal(format_args!("{} does not take {args:?}", function.name()))
+}
+
+impl Function {
+    /// Whether a comparison holds of two values in this order.
+    pub(crate) fn holds(&self, order: Ordering) -> bool {
+        match self {
+            Function::NotEqual => order.is_ne(),
+            Function::Less => order.is_lt(),
+            Function::LessOrEqual => order.is_le(),
+            Function::Greater => order.is_gt(),
+            Function::GreaterOrEqual => order.is_ge(),
+            _ => order.is_eq(),
+        }
+    }
+
+    /// How it rounds, if that is what it is for.
+    pub(crate) fn rounding(&self) -> Option<Rounding> {
+        match self {
+            Function::Round => Some(Rounding::Nearest),
+            Function::Truncate => Some(Rounding::Truncate),
+            Function::Floor => Some(Rounding::Floor),
+            Function::Ceil => Some(Rounding::Ceil),
+            _ => None,
+        }
+    }
+}
+
+/// Any function that needs all its arguments. `types` are theirs, and `ty` is the result's.
+pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Type) -> Result<Value> {
+    use Function::*;
+    if function.is_strict() && args.iter().any(Value::is_null) {
+        return Ok(Value::Null);
+    }
+    Ok(match (function, args) {
+        (Not, [Value::Bool(truth)]) => Value::Bool(!truth),
+        (IsNull, [value]) => Value::Bool(value.is_null()),
+        (_, [a, b]) if function.is_comparison() || *function == Same => Value::Bool(function.holds(a.compare(b))),
+        (In(members), [value]) if members.has(value) => Value::Bool(true),
+        (In(members), _) => {
+            if members.has_null() {
+                Value::Null
+            } else {
+                Value::Bool(false)
+            }
+        }
+        (NullIf, [a, b]) => {
+            if a.compare(b).is_eq() {
+                Value::Null
+            } else {
+                a.clone()
+            }
+        }
+        (Greatest | Least, _) => {
+            // Of equal values the first wins, with its scale.
+            let better = if *function == Greatest { Ordering::Greater } else { Ordering::Less };
+            let present = args.iter().filter(|value| !value.is_null());
+            present
+                .reduce(|best, next| if next.compare(best) == better { next } else { best })
+                .cloned()
+                .unwrap_or(Value::Null)
+        }
+        (Cast, [value]) => value.cast(types[0], ty)?,
+        (Canonical, [value]) => {
+            if ty.has_synonyms() {
+                value.canonical()
+            } else {
+                value.clone()
+            }
+        }
+        (NotNull(column), [Value::Null]) => {
+            let message = format!("null value in column \"{column}\" violates not-null constraint");
+            return Err(Error::new(Code::NOT_NULL, message));
+        }
+        (OnlyRow, [count, _]) if !count.is_null() && count.compare(&Value::Int(1)).is_gt() => {
+            return Err(Error::new(
+                Code::CARDINALITY,
+                "more than one row returned by a subquery used as an expression",
+            ));
+        }
+        (NotNull(_), [value]) | (OnlyRow, [_, value]) => value.clone(),
+        (Concat, _) => Value::Text(texts(args, types).concat().into()),
+        (ConcatWith, [Value::Null, ..]) => Value::Null,
+        (ConcatWith, [Value::Text(separator), rest @ ..]) => {
+            Value::Text(texts(rest, &types[1..]).join(separator).into())
+        }
+        _ if types.iter().any(|ty| ty.is_moment() || *ty == Type::Interval) || *function == MakeDate => {
+            temporal(function, args, types, ty)?
+        }
+        _ if types[0] == Type::Text || *function == Chr => text::apply(function, args)?,
+        _ if ty.is_integer() => Value::integer(integer(function, args)?, ty)?,
+        _ => Value::Numeric(numeric(function, args)?),
+    })
+}
+
+fn texts(values: &[Value], types: &[Type]) -> Vec<String> {
+    values.iter().zip(types).filter_map(|(value, ty)| value.to_text(*ty)).collect()
+}
+
+fn integer(function: &Function, args: &[Value]) -> Result<i128> {
+    let digits = |index: usize| args.get(index).and_then(Value::digits);
+    Ok(match (function, digits(0), digits(1)) {
+        (Function::Negate, Some(a), _) => -a,
+        (Function::Abs, Some(a), _) => a.abs(),
+        (Function::Add, Some(a), Some(b)) => a + b,
+        (Function::Subtract, Some(a), Some(b)) => a - b,
+        (Function::Multiply, Some(a), Some(b)) => a * b,
+        (Function::Divide | Function::Modulo, _, Some(0)) => return Err(division_by_zero()),
+        (Function::Divide, Some(a), Some(b)) => a / b,
+        (Function::Modulo, Some(a), Some(b)) => a % b,
+        _ => return Err(mistyped(function, args)),
+    })
+}
+
+fn numeric(function: &Function, args: &[Value]) -> Result<Numeric> {
+    let number = |index: usize| args.get(index).and_then(Value::to_numeric);
+    if let (Some(rounding), Some(a)) = (function.rounding(), number(0)) {
+        return Ok(a.round(args.get(1).and_then(Value::digits).unwrap_or(0) as i64, rounding));
+    }
+    Ok(match (function, number(0), number(1)) {
+        (Function::Negate, Some(a), _) => a.negated(),
+        (Function::Abs, Some(a), _) => Numeric::new(a.digits.abs(), a.scale),
+        (Function::Sign, Some(a), _) => Numeric::new(a.digits.signum(), 0),
+        (Function::Add, Some(a), Some(b)) => a.plus(&b),
+        (Function::Subtract, Some(a), Some(b)) => a.plus(&b.negated()),
+        (Function::Multiply, Some(a), Some(b)) => a.times(&b),
+        (Function::Divide, Some(a), Some(b)) => a.over(&b)?,
+        (Function::Modulo, Some(a), Some(b)) => a.remainder(&b)?,
+        (Function::Quotient, Some(a), Some(b)) => a.quotient(&b, 0, Rounding::Truncate)?,
+        (Function::Power, Some(a), Some(b)) => a.power(&b)?,
+        _ => return Err(mistyped(function, args)),
+    })
+}
+
+fn temporal(function: &Function, args: &[Value], types: &[Type], ty: Type) -> Result<Value> {
+    use Function::*;
+    use Value::{Date, Int, Interval as Span, Text, Timestamp};
+    let sign = if *function == Add { 1 } else { -1 };
+    let float = |number: &Value| match number.cast(Type::Numeric, Type::Float8)? {
+        Value::Float(bits) => Ok(f64::from_bits(bits)),
+        _ => Err(mistyped(function, args)),
+    };
+    Ok(match (function, args) {
+        (Add | Subtract, [Date(days), Int(more)] | [Int(more), Date(days)]) => {
+            Date(calendar::date(i64::from(*days) + sign * more)?)
+        }
+        (Subtract, [Date(a), Date(b)]) => Int(i64::from(*a) - i64::from(*b)),
+        (Subtract, [Timestamp(a), Timestamp(b)]) => Span(Interval::between(*a, *b)?),
+        (Add | Subtract, [Timestamp(micros), Span(span)] | [Span(span), Timestamp(micros)]) => {
+            Timestamp(calendar::add_interval(*micros, Interval::default().plus(*span, sign.into())?)?)
+        }
+        (Add | Subtract, [Span(a), Span(b)]) => Span(a.plus(*b, sign.into())?),
+        (Negate, [Span(span)]) => Span(Interval::default().plus(*span, -1)?),
+        (Multiply, [Span(span), factor] | [factor, Span(span)]) => {
+            let factor = float(factor)?;
+            Span(span.scale(|field| field * factor)?)
+        }
+        (Divide, [Span(span), divisor]) => match float(divisor)? {
+            0.0 => return Err(division_by_zero()),
+            divisor => Span(span.scale(|field| field / divisor)?),
+        },
+        (DateTrunc, [Text(unit), Timestamp(micros)]) => Timestamp(Unit::to_truncate(unit, ty)?.truncate(*micros)?),
+        (Extract, [Text(unit), source]) => {
+            let unit = Unit::to_extract(unit, types[1])?;
+            Value::Numeric(match source {
+                Date(days) => Numeric::new(unit.of_day((*days).into()), 0),
+                Timestamp(micros) => Numeric::new(unit.of_timestamp(*micros), unit.scale(types[1])),
+                Span(span) => unit.of_interval(*span),
+                _ => return Err(mistyped(function, args)),
+            })
+        }
+        (MakeDate, &[Int(year), Int(month), Int(day)]) => {
+            let date = Civil::new(year + i64::from(year < 0), month, day);
+            if year == 0 || !date.exists() {
+                let message = format!("date field value out of range: {year}-{month:02}-{day:02}");
+                return Err(Error::new(Code::DATETIME_OVERFLOW, message));
+            }
+            Date(calendar::date(date.days())?)
+        }
+        (ToChar, [_, Text(pattern)]) if pattern.is_empty() => Value::Null,
+        (ToChar, [Timestamp(micros), Text(pattern)]) => Text(to_char::format(*micros, pattern)?.into()),
+        _ => return Err(mistyped(function, args)),
+    })
+}

@@ -1,0 +1,289 @@
+//! Which arguments each function takes, and the type of its result, by PostgreSQL's rules.
+//!
+//! Arithmetic and comparisons take any mix of integers and numerics without casts, and comparisons any mix of dates
+//! and timestamps. A decimal result's precision is worked out from the arguments', so that it is a proven bound.
+
+use crate::calendar::Unit;
+use crate::numeric::MAX_SCALE;
+use crate::scalar::to_char;
+use crate::value::no_cast;
+use crate::{Code, Coercion, Error, Expr, Function, Numeric, Result, Type, Value};
+
+impl Function {
+    /// For a function with one signature: its parameters, how many are required, and its result.
+    fn signature(&self) -> Option<(&'static [Type], usize, Type)> {
+        use Function::*;
+        use Type::{Bool, Date, Int4, Text};
+        Some(match self {
+            Not => (&[Bool], 1, Bool),
+            MakeDate => (&[Int4, Int4, Int4], 3, Date),
+            Like | ILike => (&[Text, Text, Text], 2, Bool),
+            StartsWith => (&[Text, Text], 2, Bool),
+            Length | OctetLength | Ascii => (&[Text], 1, Int4),
+            Position => (&[Text, Text], 2, Int4),
+            Lower | Upper | InitCap | Reverse | Varchar { .. } => (&[Text], 1, Text),
+            Substring => (&[Text, Int4, Int4], 2, Text),
+            Left | Right | Repeat => (&[Text, Int4], 2, Text),
+            Trim | TrimLeft | TrimRight => (&[Text, Text], 1, Text),
+            Replace | Translate => (&[Text, Text, Text], 3, Text),
+            SplitPart => (&[Text, Text, Int4], 3, Text),
+            PadLeft | PadRight => (&[Text, Int4, Text], 2, Text),
+            Chr => (&[Int4], 1, Text),
+            _ => return None,
+        })
+    }
+
+    /// The type that a quoted or NULL literal takes as argument `index`. Such arguments are `None` in `args`.
+    pub fn untyped_argument(&self, index: usize, args: &[Option<Type>]) -> Type {
+        use Function::*;
+        let is_condition = |place: usize| *self == Case && place.is_multiple_of(2) && place + 1 < args.len();
+        let peers = args.iter().enumerate().filter(|(place, _)| !is_condition(*place)).filter_map(|(_, ty)| *ty);
+        // A literal keeps its own scale beside a decimal: '1.004' is not rounded to be compared with 1.00.
+        let peer =
+            peers.reduce(|a, b| a.common(b).unwrap_or(a)).map(|ty| if ty.is_numeric() { Type::Numeric } else { ty });
+        match (self, peer) {
+            // PostgreSQL reads it as a regular expression.
+            (Substring, _) if args[1..].iter().all(Option::is_none) => Type::Text,
+            _ if let Some((parameters, ..)) = self.signature() => parameters.get(index).copied().unwrap_or(Type::Text),
+            (And | Or, _) => Type::Bool,
+            _ if is_condition(index) => Type::Bool,
+            (Round | Truncate, _) if index == 1 => Type::Int4,
+            (Round | Truncate | Ceil | Floor | Sign | Abs | Negate | Quotient | Power, _) => Type::Numeric,
+            (DateTrunc | Extract, _) if index == 1 => Type::Timestamptz,
+            (ToChar, _) if index == 0 => Type::Timestamptz,
+            (DateTrunc | Extract | ToChar | Append | Concat | ConcatWith, _) => Type::Text,
+            (Add, Some(Type::Timestamp | Type::Timestamptz)) => Type::Interval,
+            (Multiply | Divide, Some(Type::Interval)) => Type::Numeric,
+            _ => peer.unwrap_or(Type::Text),
+        }
+    }
+}
+
+impl Expr {
+    /// A numeric literal, sign included: an integer, a bigint or a decimal.
+    pub fn number(text: &str) -> Result<Expr> {
+        text.parse().map(Expr::integer).or_else(|_| Expr::quoted(text, Type::Numeric))
+    }
+
+    /// A quoted literal, read as `ty`. Read as [`Type::Numeric`], it gets the decimal type that fits it.
+    pub fn quoted(text: &str, ty: Type) -> Result<Expr> {
+        Ok(match Value::parse(text, ty)? {
+            Value::Numeric(number) if ty == Type::Numeric => number.into(),
+            value => Expr::Literal(value, ty),
+        })
+    }
+
+    /// A literal of the narrower of integer and bigint.
+    pub fn integer(value: i64) -> Expr {
+        Expr::Literal(Value::Int(value), if i32::try_from(value).is_ok() { Type::Int4 } else { Type::Int8 })
+    }
+
+    /// The expression as a value of `ty`; itself, if it is one.
+    pub fn cast(self, ty: Type) -> Result<Expr> {
+        let from = self.ty();
+        match self {
+            _ if from == ty => Ok(self),
+            _ if from.coercion(ty).is_none() => Err(no_cast(from, ty)),
+            Expr::Literal(ref value, _) if let Ok(value) = value.cast(from, ty) => Ok(Expr::Literal(value, ty)),
+            _ if from.is_float() && ty.is_number() => Err(floats("a cast")),
+            _ => Ok(Expr::Call { function: Function::Cast, args: vec![self], ty }),
+        }
+    }
+
+    /// The cast that storing into `column` makes, or error 42804.
+    pub fn assign(self, ty: Type, column: &str) -> Result<Expr> {
+        if self.ty().coercion(ty).is_some_and(|coercion| coercion <= Coercion::Assignment) {
+            return self.cast(ty);
+        }
+        let (to, from) = (ty.name(), self.ty().name());
+        Err(Error::new(
+            Code::TYPE_MISMATCH,
+            format!("column \"{column}\" is of type {to} but expression is of type {from}"),
+        )
+        .with_hint("You will need to rewrite or cast the expression."))
+    }
+
+    /// Types a call by PostgreSQL's rules, casting the arguments as it would. Casts are made by [`Expr::cast`].
+    pub fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
+        let (wanted, ty) = resolve(&function, &args)?;
+        let args = args.into_iter().zip(wanted).map(|(arg, ty)| arg.cast(ty)).collect::<Result<_>>()?;
+        Ok(Expr::Call { function, args, ty })
+    }
+}
+
+impl From<Numeric> for Expr {
+    fn from(number: Numeric) -> Expr {
+        let ty = number.ty();
+        Expr::Literal(Value::Numeric(number), ty)
+    }
+}
+
+pub(crate) fn floats(what: &str) -> Error {
+    Error::unsupported(format_args!("{what} on floating-point values"))
+        .with_hint("Floats are approximate, and every answer here is exact. Store the values as numeric.")
+}
+
+/// The types to cast the arguments to, and the result's.
+fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
+    use Function::*;
+    use Type::{Bool, Date, Int2, Int4, Interval, Text, Timestamp, Timestamptz};
+    let types: Vec<Type> = args.iter().map(Expr::ty).collect();
+    let only_carries =
+        matches!(function, IsNull | Case | Coalesce | Canonical | NotNull(_) | OnlyRow | Concat | ConcatWith | Append);
+    if !only_carries && types.iter().any(|ty| ty.is_float()) {
+        return Err(floats(function.name()));
+    }
+    let unchanged = |ty: Type| (types.clone(), ty);
+    let timestamp = |ty: Type| ty.max(Timestamp);
+    Ok(match (function, &types[..]) {
+        (Substring, [Text, Text, ..]) => return Err(Error::unsupported("substring with a regular expression")),
+        _ if let Some((parameters, required, ty)) = function.signature() => {
+            let fits = |(given, wanted): (&Type, &Type)| given.coercion(*wanted) == Some(Coercion::Implicit);
+            if !(required..=parameters.len()).contains(&types.len()) || !types.iter().zip(parameters).all(fits) {
+                return Err(undefined(function, &types));
+            }
+            (parameters.to_vec(), ty)
+        }
+        (And | Or, _) => {
+            types.iter().try_for_each(|ty| condition(function, *ty))?;
+            unchanged(Bool)
+        }
+        (IsNull | In(_), [_]) => unchanged(Bool),
+        (_, [a, b]) if (function.is_comparison() || *function == Same) && a.common(*b).is_some() => unchanged(Bool),
+        (NullIf, &[a, b]) if a.common(b).is_some() => {
+            let ty = if b.is_numeric() { a.as_numeric() } else { a };
+            (vec![ty, b], ty)
+        }
+        (Case, [branches @ .., otherwise]) if branches.len().is_multiple_of(2) => {
+            branches.iter().step_by(2).try_for_each(|ty| condition(function, *ty))?;
+            let ty = unify(function, *otherwise, branches.iter().skip(1).step_by(2))?;
+            (branches.chunks(2).flat_map(|_| [Bool, ty]).chain([ty]).collect(), ty)
+        }
+        (Coalesce | Greatest | Least, [first, rest @ ..]) => {
+            let ty = unify(function, *first, rest)?;
+            (vec![ty; types.len()], ty)
+        }
+        (Canonical | NotNull(_), [ty]) | (OnlyRow, [_, ty]) | (Negate, [ty @ Interval]) => unchanged(*ty),
+        (Negate | Abs, [ty]) if ty.is_number() => unchanged(*ty),
+        (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {
+            unchanged(arithmetic(function, a, b))
+        }
+        (Round | Truncate | Ceil | Floor | Sign | Power, _) if is_float_call(function, &types) => {
+            let name = function.name();
+            return Err(Error::unsupported(format_args!("{name} of an integer")).with_hint(format!(
+                "PostgreSQL computes it in floats. Write {name}(x::numeric{}).",
+                if *function == Power { ", n" } else { "" }
+            )));
+        }
+        (Round | Truncate | Ceil | Floor, [ty]) if ty.is_numeric() => unchanged(rounded(*ty, 0)),
+        (Round | Truncate, [ty, Int2 | Int4]) if ty.is_number() => match &args[1] {
+            Expr::Literal(Value::Int(places), _) => unchanged(rounded(*ty, *places)),
+            _ => unchanged(Type::Numeric),
+        },
+        (Sign, [ty]) if ty.is_numeric() => unchanged(Type::decimal(Some(1), 0)),
+        (Quotient, [a, b]) if a.is_number() && b.is_number() => {
+            let digits = whole_digits(*a).filter(|_| *b != Type::Numeric).map(|whole| whole + u32::from(b.scale()));
+            unchanged(Type::decimal(digits, 0))
+        }
+        (Power, [a, b]) if a.is_number() && b.is_number() => unchanged(Type::Numeric),
+        (Add | Subtract, [Date, Int2 | Int4]) | (Add, [Int2 | Int4, Date]) => unchanged(Date),
+        (Subtract, [Date, Date]) => unchanged(Int4),
+        (Subtract, &[a, b]) if a.is_moment() && b.is_moment() => (vec![a.max(b); 2], Interval),
+        (Add | Subtract, &[ty, Interval]) if ty.is_moment() => (vec![timestamp(ty), Interval], timestamp(ty)),
+        (Add, &[Interval, ty]) if ty.is_moment() => (vec![Interval, timestamp(ty)], timestamp(ty)),
+        (Add | Subtract, [Interval, Interval]) => unchanged(Interval),
+        (Multiply | Divide, [Interval, ty]) | (Multiply, [ty, Interval]) if ty.is_number() => unchanged(Interval),
+        (DateTrunc, &[Text, ty]) if ty.is_moment() => {
+            let ty = if ty == Date { Timestamptz } else { ty };
+            args[0].literal_text().map(|unit| Unit::to_truncate(unit, ty)).transpose()?;
+            (vec![Text, ty], ty)
+        }
+        (Extract, &[Text, ty]) if ty.is_moment() || ty == Interval => {
+            let unit = args[0].literal_text().map(|unit| Unit::to_extract(unit, ty)).transpose()?;
+            unchanged(unit.map_or(Type::Numeric, |unit| Type::decimal(Some(field_digits(unit)), unit.scale(ty))))
+        }
+        (ToChar, [ty, Text]) if ty.is_moment() => {
+            args[1].literal_text().map(|pattern| to_char::format(0, pattern)).transpose()?;
+            (vec![timestamp(*ty), Text], Text)
+        }
+        (ToChar, [ty, Text]) | (DateTrunc, [Text, ty @ Interval]) if ty.is_number() || *ty == Interval => {
+            return Err(Error::unsupported(format_args!("{} of type {}", function.name(), ty.name())));
+        }
+        (Append, [Text, _] | [_, Text]) => (vec![Text; 2], Text),
+        (Concat, [_, ..]) | (ConcatWith, [Text, _, ..]) => unchanged(Text),
+        _ => return Err(undefined(function, &types)),
+    })
+}
+
+/// Whether PostgreSQL would choose the function's `double precision` form.
+fn is_float_call(function: &Function, types: &[Type]) -> bool {
+    types.len() == 1 + usize::from(*function == Function::Power) && types.iter().all(|ty| ty.is_integer())
+}
+
+fn field_digits(unit: Unit) -> u32 {
+    if unit == Unit::Epoch { 22 } else { 10 }
+}
+
+/// The most digits before the point, if that is known.
+pub(crate) fn whole_digits(ty: Type) -> Option<u32> {
+    match ty.as_numeric() {
+        Type::Decimal { precision, scale } => {
+            precision.map(|precision| u32::from(precision).saturating_sub(scale.into()))
+        }
+        _ => None,
+    }
+}
+
+fn arithmetic(function: &Function, a: Type, b: Type) -> Type {
+    if a.is_integer() && b.is_integer() {
+        return a.max(b);
+    }
+    let scale = if *function == Function::Multiply { a.scale() + b.scale() } else { a.scale().max(b.scale()) };
+    if *function == Function::Divide || a == Type::Numeric || b == Type::Numeric || scale > MAX_SCALE {
+        return Type::Numeric;
+    }
+    let whole = whole_digits(a).zip(whole_digits(b)).map(|(a, b)| match function {
+        Function::Multiply => a + b,
+        Function::Modulo => a.min(b),
+        _ => a.max(b) + 1,
+    });
+    Type::decimal(whole.map(|whole| whole + u32::from(scale)), scale)
+}
+
+fn rounded(ty: Type, places: i64) -> Type {
+    let scale = places.clamp(0, MAX_SCALE.into()) as u16;
+    let may_carry = places < ty.scale().into();
+    Type::decimal(whole_digits(ty).map(|whole| whole + u32::from(may_carry) + u32::from(scale)), scale)
+}
+
+fn unify<'a>(function: &Function, first: Type, rest: impl IntoIterator<Item = &'a Type>) -> Result<Type> {
+    rest.into_iter().try_fold(first, |a, b| {
+        a.common(*b).ok_or_else(|| {
+            let name = function.name().to_uppercase();
+            Error::new(Code::TYPE_MISMATCH, format!("{name} types {} and {} cannot be matched", a.name(), b.name()))
+        })
+    })
+}
+
+fn condition(function: &Function, ty: Type) -> Result<()> {
+    if ty == Type::Bool {
+        return Ok(());
+    }
+    let message = format!("argument of {} must be type boolean, not type {}", function.name(), ty.name());
+    Err(Error::new(Code::TYPE_MISMATCH, message))
+}
+
+fn undefined(function: &Function, types: &[Type]) -> Error {
+    let names: Vec<&str> = types.iter().map(|ty| ty.name()).collect();
+    let message = match (function, function.operator()) {
+        (Function::Not, _)
+            if let [ty] = types
+                && let Err(error) = condition(function, *ty) =>
+        {
+            return error;
+        }
+        (_, Some(symbol)) => format!("operator does not exist: {}", names.join(&format!(" {symbol} "))),
+        _ => format!("function {}({}) does not exist", function.name(), names.join(", ")),
+    };
+    Error::new(Code::UNKNOWN_FUNCTION, message).with_hint("You might need to add explicit type casts.")
+}

@@ -1,0 +1,225 @@
+//! A column's values, in the narrowest form that holds them.
+
+mod arrays;
+mod builder;
+mod key;
+mod rows;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, StringViewArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+
+pub use self::builder::Builder;
+use crate::kernel::{Digits, Number, lanes};
+use crate::numeric::{TENS, write_decimal};
+use crate::{Function, Result, Type, Value};
+
+/// Cheap to clone and to slice.
+#[derive(Clone, Debug)]
+pub struct Vector {
+    pub ty: Type,
+    pub len: usize,
+    pub data: Data,
+    pub nulls: Option<NullBuffer>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Data {
+    /// The same in every row.
+    Constant(Value),
+    Bool(BooleanBuffer),
+    /// Integers, days, microseconds, or the digits of a [`Type::Decimal`]. All lie in `min..=max`, those under NULLs
+    /// too. The bounds need not be tight: they are there to rule out overflow for a whole vector at once.
+    Narrow {
+        values: ScalarBuffer<i64>,
+        min: i64,
+        max: i64,
+    },
+    /// The digits of a [`Type::Decimal`] that may not fit 64 bits.
+    Wide(ScalarBuffer<i128>),
+    /// Values of [`Type::Numeric`].
+    Scaled(Arc<Scaled>),
+    Text(StringViewArray),
+    /// Anything, slowly.
+    Values(Arc<[Value]>),
+}
+
+/// Numerics that each show their own number of places. Neither part has NULLs.
+#[derive(Debug)]
+pub struct Scaled {
+    /// The values, as a [`Type::Decimal`] with places enough for all.
+    pub fixed: Vector,
+    /// How many places each shows, as integers.
+    pub places: Vector,
+}
+
+impl Vector {
+    pub fn constant(value: Value, ty: Type, len: usize) -> Vector {
+        Vector { ty, len, data: Data::Constant(value), nulls: None }
+    }
+
+    /// Finds the bounds itself.
+    pub fn narrow(values: ScalarBuffer<i64>, ty: Type, nulls: Option<NullBuffer>) -> Vector {
+        let (min, max) = lanes::extremes(&values);
+        Vector { ty, len: values.len(), data: Data::Narrow { values, min, max }, nulls }
+    }
+
+    pub fn booleans(bits: BooleanBuffer, nulls: Option<NullBuffer>) -> Vector {
+        Vector { ty: Type::Bool, len: bits.len(), data: Data::Bool(bits), nulls }
+    }
+
+    pub fn from_values(values: &[Value], ty: Type) -> Vector {
+        let len = values.len();
+        let nulls = values.iter().any(Value::is_null).then(|| values.iter().map(|value| !value.is_null()).collect());
+        let numbers = values.iter().map(|value| match value {
+            Value::Null => Some((0, ty.scale())),
+            Value::Numeric(number) => Some((value.digits()?, number.scale)),
+            _ => Some((value.digits()?, 0)),
+        });
+        let data = match ty {
+            Type::Bool => Data::Bool(values.iter().map(|value| matches!(value, Value::Bool(true))).collect()),
+            Type::Text | Type::Json => {
+                Data::Text(StringViewArray::from_iter_values(values.iter().map(|value| match value {
+                    Value::Text(text) => &**text,
+                    _ => "",
+                })))
+            }
+            _ if (ty.is_number() || ty.is_moment())
+                && let Some(number) = from_numerics(numbers, ty) =>
+            {
+                return number.into_vector(ty, len, nulls);
+            }
+            _ => Data::Values(values.into()),
+        };
+        Vector { ty, len, data, nulls }
+    }
+
+    pub fn value(&self, row: usize) -> Value {
+        match &self.data {
+            _ if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => Value::Null,
+            Data::Constant(value) => value.clone(),
+            Data::Bool(bits) => Value::Bool(bits.value(row)),
+            Data::Narrow { values, .. } => Value::from_digits(values[row].into(), self.ty),
+            Data::Wide(values) => Value::from_digits(values[row], self.ty),
+            Data::Scaled(_) => Value::Numeric(Number::of(self).expect("scaled digits fit 128 bits").at(row)),
+            Data::Text(texts) => Value::Text(texts.value(row).into()),
+            Data::Values(values) => values[row].clone(),
+        }
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = Value> {
+        (0..self.len).map(|row| self.value(row))
+    }
+
+    /// The value of every row, if it is held as one.
+    pub fn as_constant(&self) -> Option<&Value> {
+        if let (Data::Constant(value), None) = (&self.data, &self.nulls) { Some(value) } else { None }
+    }
+
+    /// Whether it is the constant NULL.
+    pub(crate) fn is_all_null(&self) -> bool {
+        matches!(self.data, Data::Constant(Value::Null))
+    }
+
+    pub fn is_null(&self, row: usize) -> bool {
+        self.is_all_null()
+            || self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+            || matches!(&self.data, Data::Values(values) if values[row].is_null())
+    }
+
+    /// Its NULLs, however they are held; `None` exactly if it has none.
+    pub fn validity(&self) -> Option<NullBuffer> {
+        let nulls = match &self.data {
+            Data::Constant(Value::Null) => Some(NullBuffer::new_null(self.len)),
+            Data::Values(_) => Some((0..self.len).map(|row| !self.is_null(row)).collect()),
+            _ => self.nulls.clone(),
+        };
+        nulls.filter(|nulls| nulls.null_count() > 0)
+    }
+
+    /// The rows that are not NULL.
+    pub fn present(&self) -> BooleanBuffer {
+        self.validity().map_or_else(|| BooleanBuffer::new_set(self.len), NullBuffer::into_inner)
+    }
+
+    /// A boolean vector's values, without its NULLs.
+    pub(crate) fn bits(&self) -> Option<BooleanBuffer> {
+        match &self.data {
+            Data::Bool(bits) => Some(bits.clone()),
+            Data::Constant(Value::Bool(truth)) => Some(lanes::uniform(*truth, self.len)),
+            _ => None,
+        }
+    }
+
+    /// The rows of a boolean vector that are true: neither false nor NULL.
+    pub fn truths(&self) -> BooleanBuffer {
+        match (self.bits(), &self.nulls) {
+            (Some(bits), None) => bits,
+            (Some(bits), Some(nulls)) => &bits & nulls.inner(),
+            (None, _) if self.is_all_null() => BooleanBuffer::new_unset(self.len),
+            (None, _) => self.values().map(|value| value == Value::Bool(true)).collect(),
+        }
+    }
+
+    /// Appends a row's value as PostgreSQL's output function gives it. False, and nothing appended, for NULL.
+    pub fn write_text(&self, row: usize, out: &mut Vec<u8>) -> bool {
+        let mut buffer = itoa::Buffer::new();
+        match &self.data {
+            _ if self.is_null(row) => return false,
+            Data::Narrow { values, .. } if self.ty.is_number() => {
+                write_decimal(values[row] < 0, buffer.format(values[row].unsigned_abs()), self.ty.scale(), out);
+            }
+            Data::Wide(values) => {
+                write_decimal(values[row] < 0, buffer.format(values[row].unsigned_abs()), self.ty.scale(), out)
+            }
+            Data::Text(texts) => out.extend_from_slice(texts.value(row).as_bytes()),
+            _ => return self.value(row).write_text(self.ty, out),
+        }
+        true
+    }
+
+    /// PostgreSQL's cast, which must exist: see [`Type::coercion`].
+    pub fn cast(&self, ty: Type) -> Result<Vector> {
+        match self.len {
+            _ if self.ty == ty => Ok(self.clone()),
+            0 => Ok(Vector::from_values(&[], ty)),
+            _ => crate::evaluate::apply(&Function::Cast, std::slice::from_ref(self), ty),
+        }
+    }
+
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        let data = match &self.data {
+            Data::Constant(_) => 0,
+            Data::Bool(_) => self.len / 8,
+            Data::Narrow { values, .. } => size_of_val(&values[..]),
+            Data::Wide(values) => size_of_val(&values[..]),
+            Data::Scaled(scaled) => scaled.fixed.size_bytes() + scaled.places.size_bytes(),
+            Data::Text(texts) => texts.get_buffer_memory_size(),
+            Data::Values(values) => values.iter().map(Value::size_bytes).sum(),
+        };
+        size_of::<Vector>() + data + self.nulls.as_ref().map_or(0, |_| self.len / 8)
+    }
+}
+
+/// Digits and scales as a column of this type, if they all fit 128 bits at the largest scale.
+fn from_numerics(numbers: impl Iterator<Item = Option<(i128, u16)>>, ty: Type) -> Option<Number> {
+    let (mut digits, mut places) =
+        (Vec::with_capacity(numbers.size_hint().0), Vec::with_capacity(numbers.size_hint().0));
+    for number in numbers {
+        let (value, scale) = number?;
+        digits.push(value);
+        places.push(i64::from(scale));
+    }
+    let (fewest, most) = lanes::extremes(&places);
+    let scale = if ty == Type::Numeric { most as u16 } else { ty.scale() };
+    assert!(most <= scale.into(), "a value has more places than its type, {ty}");
+    if fewest == i64::from(scale) {
+        return Some(Number::fixed(Digits::from_wide(digits.into()), scale));
+    }
+    for (digits, places) in digits.iter_mut().zip(&places) {
+        *digits = digits.checked_mul(*TENS.get(usize::from(scale) - *places as usize)?)?;
+    }
+    Some(Number { digits: Digits::from_wide(digits.into()), scale, places: Digits::from_narrow(places.into()) })
+}
