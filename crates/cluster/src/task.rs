@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, Shard};
@@ -23,7 +24,12 @@ pub trait Task: Send + Sync + 'static {
 
     async fn run(&self, shard: Shard) -> Result<Self::Output>;
 
-    /// May merge outputs, before they are sent up the tree.
+    /// Runs all of one node's shards. A task that gains from doing them in one go may return fewer outputs.
+    async fn run_all(&self, shards: &[Shard]) -> Result<Vec<Self::Output>> {
+        try_join_all(shards.iter().map(|&shard| self.run(shard))).await
+    }
+
+    /// May merge outputs, before they are sent up the tree. The coordinator does not call it.
     async fn combine(&self, outputs: Vec<Self::Output>) -> Result<Vec<Self::Output>> {
         Ok(outputs)
     }
@@ -54,7 +60,7 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 #[async_trait]
 pub trait AnyTask: Send + Sync {
     fn encode_any(&self) -> Result<Bytes>;
-    async fn run_any(&self, shard: Shard) -> Result<AnyOutput>;
+    async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>>;
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>>;
     fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes>;
     fn decode_any_output(&self, output: Bytes) -> Result<AnyOutput>;
@@ -64,19 +70,22 @@ pub(crate) fn typed<T: Task>(output: AnyOutput) -> T::Output {
     *output.downcast().expect("a task is given only its own outputs")
 }
 
+fn untyped<T: Task>(outputs: Vec<T::Output>) -> Vec<AnyOutput> {
+    outputs.into_iter().map(|output| Box::new(output) as AnyOutput).collect()
+}
+
 #[async_trait]
 impl<T: Task> AnyTask for T {
     fn encode_any(&self) -> Result<Bytes> {
         self.encode()
     }
 
-    async fn run_any(&self, shard: Shard) -> Result<AnyOutput> {
-        Ok(Box::new(self.run(shard).await?))
+    async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>> {
+        Ok(untyped::<T>(self.run_all(shards).await?))
     }
 
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>> {
-        let combined = self.combine(outputs.into_iter().map(typed::<T>).collect()).await?;
-        Ok(combined.into_iter().map(|output| Box::new(output) as AnyOutput).collect())
+        Ok(untyped::<T>(self.combine(outputs.into_iter().map(typed::<T>).collect()).await?))
     }
 
     fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes> {

@@ -1,0 +1,108 @@
+//! The catalog of a node that runs alone: one redb file.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use redb::{Database, Durability, ReadableTable, Table, TableDefinition};
+
+use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
+use crate::disk::{blocking, sync_folder};
+use crate::message::{decode, encode};
+use crate::{Error, Result};
+
+pub(crate) const FILE: &str = "catalog.redb";
+const KEYS: TableDefinition<&str, &[u8]> = TableDefinition::new("keys");
+const CACHE_BYTES: usize = 8 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Embedded(Arc<Mutex<File>>);
+
+struct File {
+    /// `None` once the catalog is closed.
+    path: Option<PathBuf>,
+    /// `None` after an error, which leaves redb unusable until it is opened again.
+    database: Option<Database>,
+}
+
+impl Embedded {
+    pub fn open(folder: &Path) -> Result<Embedded> {
+        let path = folder.join(FILE);
+        if !path.exists() {
+            // A file that a crash left half made would not open again, so it gets its name when it is whole.
+            let unfinished = path.with_extension("unfinished");
+            std::fs::File::create(&unfinished)?;
+            drop(Database::create(&unfinished).map_err(failed)?);
+            std::fs::rename(&unfinished, &path)?;
+        }
+        sync_folder(folder)?;
+        Ok(Embedded(Arc::new(Mutex::new(File { database: Some(open(&path)?), path: Some(path) }))))
+    }
+
+    pub fn close(&self) {
+        *self.0.lock() = File { path: None, database: None };
+    }
+
+    fn run(&self, transaction: &Transaction) -> Result<Outcome> {
+        let mut file = self.0.lock();
+        let database = match (file.database.take(), &file.path) {
+            (Some(database), _) => database,
+            (None, Some(path)) => open(path)?,
+            (None, None) => return Err(Error::Unreachable("the node is shutting down".into())),
+        };
+        let mut write = database.begin_write().map_err(failed)?;
+        // A beat means nothing after a restart, and an idle node should not keep its disk busy.
+        if transaction.changes.iter().all(|(key, _)| key.starts_with(record::BEATS) || key == record::STEWARD) {
+            write.set_durability(Durability::None).map_err(failed)?;
+        }
+        let outcome = write.open_table(KEYS).map_err(failed)?.run(transaction)?;
+        write.commit().map_err(failed)?;
+        file.database = Some(database);
+        Ok(outcome)
+    }
+}
+
+fn open(path: &Path) -> Result<Database> {
+    Database::builder().set_cache_size(CACHE_BYTES).open(path).map_err(failed)
+}
+
+#[async_trait]
+impl Catalog for Embedded {
+    async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        let (catalog, transaction) = (self.clone(), transaction.clone());
+        blocking(move || catalog.run(&transaction)).await
+    }
+}
+
+impl Keys for Table<'_, &str, &[u8]> {
+    fn starting_with(&self, prefix: &str) -> Result<Vec<(String, Stored)>> {
+        let mut found = Vec::new();
+        for entry in self.range(prefix..).map_err(failed)? {
+            let (key, stored) = entry.map_err(failed)?;
+            if !key.value().starts_with(prefix) {
+                break;
+            }
+            found.push((key.value().to_owned(), decode(stored.value())?));
+        }
+        Ok(found)
+    }
+
+    fn get(&self, key: &str) -> Result<Option<Stored>> {
+        ReadableTable::get(self, key).map_err(failed)?.map(|stored| decode(stored.value())).transpose()
+    }
+
+    fn set(&mut self, key: &str, stored: Option<Stored>) -> Result<()> {
+        match stored {
+            Some(stored) => self.insert(key, &encode(&stored)[..]).map(drop).map_err(failed),
+            None => self.remove(key).map(drop).map_err(failed),
+        }
+    }
+}
+
+fn failed(error: impl Into<redb::Error>) -> Error {
+    match error.into() {
+        redb::Error::Io(error) => error.into(),
+        error => Error::Io(format!("the catalog failed: {error}")),
+    }
+}

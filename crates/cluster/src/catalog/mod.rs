@@ -1,0 +1,137 @@
+//! The catalog: a small, linearizable store of keys, with one operation.
+//!
+//! Safety rests on transactions alone. No watch, lease or plain read of etcd is used, and even a
+//! transaction that only reads goes through the voters' log.
+
+pub(crate) mod embedded;
+pub(crate) mod record;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::message::{decode, encode};
+use crate::placement::Map;
+
+/// Grows with every transaction. As the stamp of a key, 0 says that the key is absent.
+pub(crate) type Revision = u64;
+
+#[async_trait]
+pub(crate) trait Catalog: Send + Sync {
+    /// Tries until it has an outcome; the caller bounds the time. The transaction may be run more than
+    /// once, even after this has returned or been dropped. So one that fails its conditions may have been
+    /// beaten by itself, and only what it reads can tell what happened.
+    async fn transact(&self, transaction: &Transaction) -> Result<Outcome>;
+
+    /// `None` unless the nodes run the voters.
+    fn voting(&self) -> Option<Voting> {
+        None
+    }
+
+    /// Tells the catalog which nodes could be voters.
+    fn follow(&self, _map: &Arc<Map>) {}
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Voting {
+    pub voters: usize,
+    pub votes_here: bool,
+}
+
+/// If every key has the stamp expected, makes the changes. Either way it then reads.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Transaction {
+    pub expected: Vec<(String, Revision)>,
+    pub changes: Vec<(String, Option<Bytes>)>,
+    pub reads: Vec<Read>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Read {
+    Key(String),
+    Prefix(String),
+    /// A key without its value.
+    Stamp(String),
+}
+
+impl Transaction {
+    pub fn expect(mut self, key: &str, stamp: Revision) -> Transaction {
+        self.expected.push((key.into(), stamp));
+        self
+    }
+
+    pub fn put(self, key: &str, value: &impl Serialize) -> Transaction {
+        self.set(key, Some(encode(value)))
+    }
+
+    /// A change to the state also stamps [`record::STATE_STAMP`], which is all that an idle node reads.
+    pub fn set(mut self, key: &str, value: Option<Bytes>) -> Transaction {
+        if key.starts_with(record::STATE) && !self.changes.iter().any(|(key, _)| key == record::STATE_STAMP) {
+            self.changes.push((record::STATE_STAMP.into(), Some(Bytes::new())));
+        }
+        self.changes.push((key.into(), value));
+        self
+    }
+
+    pub fn read(mut self, read: fn(String) -> Read, key: &str) -> Transaction {
+        self.reads.push(read(key.into()));
+        self
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub value: Bytes,
+    pub created: Revision,
+    /// The revision of the last change.
+    pub stamp: Revision,
+}
+
+#[derive(Debug)]
+pub(crate) struct Outcome {
+    pub revision: Revision,
+    pub found: BTreeMap<String, Stored>,
+}
+
+impl Outcome {
+    pub fn stamp(&self, key: &str) -> Revision {
+        self.found.get(key).map_or(0, |stored| stored.stamp)
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        self.found.get(key).map(|stored| decode(&stored.value)).transpose()
+    }
+}
+
+/// Keys in order, on which a catalog that is not etcd runs its transactions.
+pub(crate) trait Keys {
+    fn starting_with(&self, prefix: &str) -> Result<Vec<(String, Stored)>>;
+    fn get(&self, key: &str) -> Result<Option<Stored>>;
+    fn set(&mut self, key: &str, stored: Option<Stored>) -> Result<()>;
+
+    fn run(&mut self, transaction: &Transaction) -> Result<Outcome> {
+        let revision = self.get(record::TICK)?.map_or(0, |tick| tick.stamp) + 1;
+        self.set(record::TICK, Some(Stored { value: Bytes::new(), created: 1, stamp: revision }))?;
+        let mut applied = true;
+        for (key, stamp) in &transaction.expected {
+            applied &= self.get(key)?.map_or(0, |stored| stored.stamp) == *stamp;
+        }
+        for (key, value) in transaction.changes.iter().filter(|_| applied) {
+            let created = self.get(key)?.map_or(revision, |stored| stored.created);
+            self.set(key, value.clone().map(|value| Stored { value, created, stamp: revision }))?;
+        }
+        let mut found = BTreeMap::new();
+        for read in &transaction.reads {
+            match read {
+                Read::Key(key) | Read::Stamp(key) => found.extend(self.get(key)?.map(|stored| (key.clone(), stored))),
+                Read::Prefix(prefix) => found.extend(self.starting_with(prefix)?),
+            }
+        }
+        Ok(Outcome { revision, found })
+    }
+}

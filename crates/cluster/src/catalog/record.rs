@@ -1,0 +1,67 @@
+//! What the catalog holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Revision;
+use crate::Segment;
+
+/// The [`crate::placement::Map`].
+pub const MAP: &str = "map";
+/// The steward's address, stamped again at each of its rounds.
+pub const STEWARD: &str = "steward";
+/// Written by every transaction.
+pub const TICK: &str = "tick";
+/// A [`Beat`] for each address.
+pub const BEATS: &str = "beats/";
+
+/// Changes with any key under [`STATE`].
+pub const STATE_STAMP: &str = "stamp";
+/// The keys below, which every node caches.
+pub const STATE: &str = "state/";
+/// For each name, its manifest's [`Segment`].
+pub const NAMES: &str = "state/names/";
+pub const VALUES: &str = "state/values/";
+/// A [`WriteRecord`] for each write that is running, being announced, or has lately failed.
+pub const WRITES: &str = "state/writes/";
+/// A [`Superseded`] for each manifest that a reader may still be using.
+pub const SUPERSEDED: &str = "state/superseded/";
+/// An empty value for each address that is to leave.
+pub const RETIRING: &str = "state/retiring/";
+
+/// What a node says each time that it renews its lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Beat {
+    pub label: String,
+    /// The revision that its cache had reached. The two lists are complete as of then.
+    pub seen: Revision,
+    /// The superseded manifests that its readers hold.
+    pub pinned: Vec<Segment>,
+    /// The keys of the writes that it coordinates, with their progress.
+    pub writes: Vec<(String, f32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteRecord {
+    pub name: String,
+    pub note: Bytes,
+    pub coordinator: String,
+    pub state: WriteState,
+}
+
+/// A write leaves `Running` once, by a compare-and-swap, and never changes after that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WriteState {
+    Running,
+    /// The record is removed once no node can answer as if it had not happened.
+    Committed,
+    Failed(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Superseded {
+    pub name: String,
+    pub manifest: Segment,
+    /// Whether the next manifest of the name lists all its segments too.
+    pub carried: bool,
+}

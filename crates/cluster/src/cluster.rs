@@ -1,0 +1,183 @@
+//! The handle through which the engine uses the cluster.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use store::SegmentWriter;
+
+use crate::catalog::record;
+use crate::copies::unreachable;
+use crate::disk::{Disk, blocking};
+use crate::node::{Node, UNREACHABLE_TIMEOUT};
+use crate::placement::voters_wanted;
+use crate::start::Machine;
+use crate::{
+    Complete, Config, Handler, Health, NodeStatus, Pace, Place, Result, Segment, Shard, Snapshot, Staged, Task, Write,
+    WriteId, WriteStatus,
+};
+
+/// This node's handle on the cluster.
+#[derive(Clone)]
+pub struct Cluster {
+    node: Arc<Node>,
+    machine: Arc<Machine>,
+    timeout: Option<Duration>,
+}
+
+impl Cluster {
+    /// Returns when the node is a member and knows the catalog, however long that takes.
+    pub async fn open(config: Config) -> Result<Cluster> {
+        let (node, machine) = Machine::start(config).await?;
+        Ok(Cluster { node, machine: Arc::new(machine), timeout: None })
+    }
+
+    /// The same cluster, with another bound on the wait for a shard or the catalog.
+    pub fn with_timeout(&self, timeout: Duration) -> Cluster {
+        Cluster { timeout: Some(timeout), ..self.clone() }
+    }
+
+    fn timed<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        UNREACHABLE_TIMEOUT.scope(self.timeout.unwrap_or_else(|| self.node.unreachable_timeout()), work)
+    }
+
+    /// Starts to take tasks from other nodes. Only the first handler counts.
+    pub fn serve(&self, handler: Arc<dyn Handler>) {
+        self.node.handler.get_or_init(|| handler);
+    }
+
+    /// Stops background work and lets go of the folder.
+    pub async fn close(&self) {
+        self.machine.stop().await;
+    }
+
+    /// Returns once this node has been retired and nothing depends on it any more.
+    pub async fn retired(&self) {
+        self.node.repair.drained.cancelled().await;
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.node.view().map.shard_count()
+    }
+
+    /// This node's peer address.
+    pub fn address(&self) -> &str {
+        &self.node.settings.address
+    }
+
+    /// The peer addresses of the nodes that hold a shard, the best to ask first.
+    pub fn holders(&self, shard: Shard) -> Vec<String> {
+        let map = self.node.view().map;
+        let holders = self.node.likeliest_first(&map, map.holders(shard).to_vec());
+        holders.into_iter().map(|node| map.address(node).into()).collect()
+    }
+
+    /// How many nodes have not been retired.
+    pub fn node_count(&self) -> usize {
+        self.node.view().map.node_count()
+    }
+
+    /// How many nodes can be lost at once without losing anything: 2 from five nodes up.
+    pub fn losses_survived(&self) -> usize {
+        voters_wanted(self.node_count()) / 2
+    }
+
+    /// How many more bytes fit, counted for one copy.
+    pub async fn spare_bytes(&self) -> Result<u64> {
+        self.node.spare_bytes().await
+    }
+
+    /// What a name stands for. No I/O in the usual case.
+    pub async fn lookup(&self, name: &str) -> Result<Option<Snapshot>> {
+        self.timed(self.node.lookup(name)).await
+    }
+
+    /// Every name, in order.
+    pub async fn list(&self) -> Result<Vec<(String, Snapshot)>> {
+        let bindings = self.timed(self.node.bindings(record::NAMES)).await?.into_iter();
+        let (names, versions): (Vec<_>, Vec<_>) = bindings.filter_map(|(name, to)| Some((name, to.version?))).unzip();
+        let snapshots = self.timed(try_join_all(versions.into_iter().map(|version| self.node.load(version)))).await?;
+        Ok(names.into_iter().zip(snapshots).collect())
+    }
+
+    /// The snapshot with this id, which the task's coordinator holds.
+    pub async fn snapshot(&self, id: Segment) -> Result<Snapshot> {
+        self.timed(self.node.load(self.node.versions.pin(id))).await
+    }
+
+    /// Drops a name, if `allow` agrees. Tells whether it existed.
+    pub async fn remove(&self, name: &str, allow: impl Fn(&Snapshot) -> Result<()> + Send + Sync) -> Result<bool> {
+        self.timed(self.node.remove(name, &allow)).await
+    }
+
+    /// Registers a write to a name. `note` is kept for [`Cluster::writes`].
+    pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
+        self.timed(self.node.begin(name, note)).await
+    }
+
+    /// Running writes and the latest that failed, oldest first. It reads the catalog, so a [`Cluster::list`]
+    /// that follows has every write that is no longer here.
+    pub async fn writes(&self) -> Result<Vec<WriteStatus>> {
+        self.timed(self.node.write_statuses()).await
+    }
+
+    /// A blocking `std::io::Write` for a segment to be staged.
+    pub fn writer(&self) -> Result<SegmentWriter> {
+        Ok(self.machine.store.writer()?)
+    }
+
+    /// Syncs a segment on three nodes. Any node may stage for any place.
+    pub async fn stage(&self, write: WriteId, place: Place, writer: SegmentWriter) -> Result<Staged> {
+        let segment = Segment(blocking(move || Ok(writer.finish(write.0, place.tag())?)).await?);
+        self.timed(self.node.stage(segment)).await
+    }
+
+    pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
+        self.timed(self.node.stage_bytes(write, place, content)).await
+    }
+
+    /// A segment's content, verified and aligned to 64 bytes; fetched first if need be. Costs one `stat` when warm.
+    pub async fn read(&self, segment: &Segment) -> Result<Bytes> {
+        self.timed(self.node.read(*segment)).await
+    }
+
+    /// A verified local file with the segment; fetched first if need be.
+    pub async fn path(&self, segment: &Segment) -> Result<PathBuf> {
+        let (segment, store) = (*segment, &self.machine.store);
+        self.node.repair.lend(segment);
+        if !store.holds(segment).await? {
+            self.timed(self.node.bring(segment)).await?;
+        }
+        store.path(&segment.0)?.ok_or_else(|| unreachable(segment))
+    }
+
+    /// Runs a task for each of these shards on a node that holds it. Dropping the future cancels it everywhere.
+    pub async fn gather<T: Task>(&self, task: Arc<T>, shards: &[Shard], pace: Pace) -> Result<Complete<T::Output>> {
+        self.timed(self.node.gather(task, shards, pace)).await
+    }
+
+    pub async fn nodes(&self) -> Result<Vec<NodeStatus>> {
+        self.timed(self.node.node_statuses()).await
+    }
+
+    pub async fn health(&self) -> Result<Health> {
+        self.timed(self.node.health()).await
+    }
+
+    /// One of the small values, such as users, which are cached like names.
+    pub async fn value(&self, key: &str) -> Result<Option<Bytes>> {
+        Ok(self.node.binding(&format!("{}{key}", record::VALUES)).await?.map(|binding| binding.value))
+    }
+
+    /// The values whose keys start with a prefix, under their full keys.
+    pub async fn values(&self, prefix: &str) -> Result<Vec<(String, Bytes)>> {
+        let values = self.timed(self.node.bindings(record::VALUES)).await?.into_iter();
+        Ok(values.filter(|(key, _)| key.starts_with(prefix)).map(|(key, binding)| (key, binding.value)).collect())
+    }
+
+    pub async fn set_value(&self, key: &str, value: Option<Bytes>) -> Result<()> {
+        self.timed(self.node.set_value(key, value)).await
+    }
+}

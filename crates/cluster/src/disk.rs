@@ -1,0 +1,112 @@
+//! The node's disk as its logic sees it, so that a simulation can stand in for the store.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use store::{SegmentWriter, Store};
+
+use crate::{Error, Result, Segment};
+
+/// A damaged segment counts as missing.
+#[async_trait]
+pub(crate) trait Disk: Send + Sync {
+    /// Whether the segment is here, synced and intact.
+    async fn holds(&self, segment: Segment) -> Result<bool>;
+    /// The same, by reading it all again.
+    async fn scrub(&self, segment: Segment) -> Result<bool>;
+    async fn read(&self, segment: Segment) -> Result<Option<Bytes>>;
+    async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>>;
+    async fn receive(&self) -> Result<Box<dyn Receiver>>;
+    async fn list(&self) -> Result<Vec<Segment>>;
+    async fn remove(&self, segment: Segment) -> Result<()>;
+    async fn free_bytes(&self) -> Result<u64>;
+}
+
+/// A copy on its way in.
+#[async_trait]
+pub(crate) trait Receiver: Send {
+    async fn append(self: Box<Self>, chunk: Bytes) -> Result<Box<dyn Receiver>>;
+    /// Syncs the copy, or fails if it is not this segment.
+    async fn finish(self: Box<Self>, segment: Segment) -> Result<()>;
+}
+
+#[async_trait]
+impl Disk for Store {
+    async fn holds(&self, segment: Segment) -> Result<bool> {
+        Ok(self.is_verified(&segment.0) || on(self, move |store| store.path(&segment.0)).await?.is_some())
+    }
+
+    async fn scrub(&self, segment: Segment) -> Result<bool> {
+        on(self, move |store| Store::scrub(store, &segment.0)).await
+    }
+
+    async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
+        match self.cached(&segment.0) {
+            Some(content) => Ok(Some(content)),
+            None => on(self, move |store| Store::read(store, &segment.0)).await,
+        }
+    }
+
+    async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>> {
+        on(self, move |store| Store::read_range(store, &segment.0, offset, most_bytes)).await
+    }
+
+    async fn receive(&self) -> Result<Box<dyn Receiver>> {
+        Ok(Box::new(on(self, Store::writer).await?))
+    }
+
+    async fn list(&self) -> Result<Vec<Segment>> {
+        Ok(on(self, Store::list).await?.into_iter().map(Segment).collect())
+    }
+
+    async fn remove(&self, segment: Segment) -> Result<()> {
+        on(self, move |store| Store::remove(store, &segment.0)).await
+    }
+
+    async fn free_bytes(&self) -> Result<u64> {
+        Ok(Store::free_bytes(self)?)
+    }
+}
+
+#[async_trait]
+impl Receiver for SegmentWriter {
+    async fn append(mut self: Box<Self>, chunk: Bytes) -> Result<Box<dyn Receiver>> {
+        blocking(move || Ok(self.write_all(&chunk).map(|()| self as Box<dyn Receiver>)?)).await
+    }
+
+    async fn finish(self: Box<Self>, segment: Segment) -> Result<()> {
+        blocking(move || Ok(self.finish_as(&segment.0)?)).await
+    }
+}
+
+async fn on<T: Send + 'static>(
+    store: &Store,
+    work: impl FnOnce(&Store) -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let store = store.clone();
+    blocking(move || Ok(work(&store)?)).await
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_)) => Err(Error::Unreachable("the node is shutting down".into())),
+    }
+}
+
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    std::fs::File::open(folder)?.sync_all()
+}
+
+/// Replaces a small file, so that a crash leaves the old content or the new.
+pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let unfinished = path.with_extension("unfinished");
+    let mut file = std::fs::File::create(&unfinished)?;
+    file.write_all(content)?;
+    file.sync_all()?;
+    std::fs::rename(&unfinished, path)?;
+    path.parent().map_or(Ok(()), sync_folder)
+}

@@ -1,0 +1,165 @@
+//! How the cluster is, found out afresh each time: an operator acts on "all is well", so it is never stale.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::catalog::{Revision, Transaction, record};
+use crate::message::{Reply, Request};
+use crate::node::Node;
+use crate::peers::Patience;
+use crate::placement::{COPIES, Liveness, NodeId, voters_wanted};
+use crate::view::View;
+use crate::{Error, Result};
+
+/// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
+const AUDIT_FOR: Duration = Duration::from_secs(2);
+/// The share of each disk that is left for spills, repair and the catalog.
+const DISK_RESERVE: f64 = 0.2;
+
+/// What one node says of itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Audit {
+    stored_bytes: u64,
+    free_bytes: u64,
+    votes: bool,
+    missing_copies: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub address: String,
+    pub label: String,
+    pub cell: u32,
+    /// `up`, `down`, `lost` or `draining`.
+    pub state: &'static str,
+    pub voter: bool,
+    pub shards: u64,
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    pub missing_copies: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Health {
+    pub nodes: u64,
+    pub nodes_up: u64,
+    pub missing_copies: u64,
+    pub missing_voters: u64,
+    /// The sum of the two.
+    pub under_replicated: u64,
+}
+
+impl Node {
+    pub async fn audit(self: &Arc<Self>, state: Revision, map: Revision) -> Result<Audit> {
+        let mut view = self.view();
+        if view.state.stamp < state || view.map_stamp < map {
+            view = self.refresh().await?;
+        }
+        let mut audit = Audit {
+            stored_bytes: self.disk.list().await?.iter().map(|segment| segment.bytes()).sum(),
+            free_bytes: self.disk.free_bytes().await?,
+            votes: self.catalog.voting().is_some_and(|voting| voting.votes_here),
+            missing_copies: 1,
+        };
+        let count = async {
+            let named = self.named(&view).await;
+            let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
+            let owed: Vec<_> = named.segments.into_iter().filter(is_owed).collect();
+            audit.missing_copies = owed.len() as u64 + named.unread;
+            for segment in owed {
+                audit.missing_copies -= u64::from(self.disk.holds(segment).await?);
+            }
+            Ok::<_, Error>(())
+        };
+        timeout(AUDIT_FOR, count).await.unwrap_or(Ok(()))?;
+        if audit.missing_copies > 0 {
+            self.repair.wake();
+        }
+        Ok(audit)
+    }
+
+    async fn ask_all(self: &Arc<Self>, view: &View, request: Request) -> BTreeMap<NodeId, Reply> {
+        let requests = view.map.up().map(|node| (node, request.clone())).collect();
+        self.survey(view, requests, Patience::Ordinary.duration()).await
+    }
+
+    pub async fn node_statuses(self: &Arc<Self>) -> Result<Vec<NodeStatus>> {
+        let view = self.refresh().await?;
+        let audits = self.ask_all(&view, Request::Audit { state: view.state.stamp, map: view.map_stamp });
+        let (mut audits, named) = tokio::join!(biased; audits, timeout(AUDIT_FOR, self.named(&view)));
+        let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
+        for node in named.iter().flat_map(|named| &named.segments).flat_map(|segment| view.map.holders_of(segment)) {
+            *owed.entry(*node).or_default() += 1;
+        }
+        for node in (0..view.map.shard_count()).flat_map(|shard| view.map.holders(shard)) {
+            *shards.entry(*node).or_default() += 1;
+        }
+        let statuses = view.map.members.iter().map(|(&id, member)| {
+            let (audit, state) = match (audits.remove(&id), member.liveness) {
+                (Some(Reply::Audit(audit)), _) => (audit, if member.retiring { "draining" } else { "up" }),
+                (_, liveness) => {
+                    let missing_copies = owed.get(&id).copied().unwrap_or(named.is_err().into());
+                    let state = if liveness == Liveness::Lost { "lost" } else { "down" };
+                    (Audit { missing_copies, ..Audit::default() }, state)
+                }
+            };
+            NodeStatus {
+                id,
+                address: member.address.clone(),
+                label: member.label.clone(),
+                cell: member.cell,
+                state,
+                voter: audit.votes,
+                shards: shards.get(&id).copied().unwrap_or_default(),
+                stored_bytes: audit.stored_bytes,
+                free_bytes: audit.free_bytes,
+                missing_copies: audit.missing_copies,
+            }
+        });
+        Ok(statuses.collect())
+    }
+
+    pub async fn health(self: &Arc<Self>) -> Result<Health> {
+        let nodes = self.node_statuses().await?;
+        let wanted = self.catalog.voting().map_or(0, |_| voters_wanted(self.view().map.node_count()));
+        let missing_voters = wanted.saturating_sub(nodes.iter().filter(|node| node.voter).count()) as u64;
+        let missing_copies = nodes.iter().map(|node| node.missing_copies).sum();
+        Ok(Health {
+            nodes: nodes.len() as u64,
+            nodes_up: nodes.iter().filter(|node| matches!(node.state, "up" | "draining")).count() as u64,
+            missing_copies,
+            missing_voters,
+            under_replicated: missing_copies + missing_voters,
+        })
+    }
+
+    /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.
+    pub async fn spare_bytes(self: &Arc<Self>) -> Result<u64> {
+        let view = self.view();
+        let replies = self.ask_all(&view, Request::FreeBytes).await.into_values();
+        let free = replies.filter_map(|reply| if let Reply::FreeBytes(bytes) = reply { Some(bytes) } else { None });
+        let mut free: Vec<_> = free.collect();
+        free.sort_unstable();
+        let median = free.get(free.len() / 2).ok_or_else(|| Error::Unreachable("no node is reachable".into()))?;
+        Ok((*median as f64 * (1.0 - DISK_RESERVE) * free.len() as f64 / view.map.copies() as f64) as u64)
+    }
+
+    pub async fn retire(&self, address: &str) -> Result<()> {
+        let view = self.refresh().await?;
+        if view.map.find(address).is_none() {
+            return Err(Error::Invalid(format!("the cluster has no node {address}")));
+        }
+        let stays = |other: &String| other != address && !view.state.retiring.contains(other);
+        if view.map.members.values().filter(|member| stays(&member.address)).count() < COPIES {
+            return Err(Error::Invalid(format!("fewer than {COPIES} nodes would be left without {address}")));
+        }
+        let key = format!("{}{address}", record::RETIRING);
+        self.transact(&Transaction::default().set(&key, Some(Bytes::new()))).await.map(drop)
+    }
+}

@@ -1,0 +1,245 @@
+//! The read lease: how a node answers from its cache, and how a writer knows that none answers the old way.
+//!
+//! A node beats by writing to the catalog and bringing its view up to date. If the map then has it as up,
+//! it may trust that view for the length of a lease, counted on its own clock from before it sent the beat.
+//!
+//! After a change, the writer sends a notice with the new value to every node that the map has as up,
+//! and acknowledges only when each of them
+//!
+//! - has confirmed the notice, or
+//! - has been marked down, which the steward does only after a whole lease without a beat, or
+//! - has been waited for during a whole lease, after which any lease that it has began after the change.
+//!
+//! So a dead node delays the first write after its death, and no read. Clocks need not agree; they must
+//! only run at about the same rate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Result;
+use crate::catalog::record::{self, Beat};
+use crate::catalog::{Outcome, Read, Revision, Transaction};
+use crate::message::{Reply, Request};
+use crate::node::{Node, RETRY_AFTER};
+use crate::peers::Patience;
+use crate::view::{Binding, State, View};
+
+/// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
+const LEASE_USED: f64 = 0.95;
+
+#[derive(Default)]
+pub(crate) struct Lease {
+    cache: Mutex<Cache>,
+    beats_begun: AtomicU64,
+    /// Held during a beat. The number of the last one that succeeded.
+    beating: tokio::sync::Mutex<u64>,
+}
+
+#[derive(Default)]
+struct Cache {
+    view: View,
+    valid_until: Option<Instant>,
+    /// Changes that are newer than the view.
+    notices: BTreeMap<String, (Revision, Option<Binding>)>,
+    steward: Option<StewardSeen>,
+}
+
+#[derive(Clone)]
+pub(crate) struct StewardSeen {
+    pub address: Option<String>,
+    pub stamp: Revision,
+    /// When a beat first and last found this stamp.
+    pub first: Instant,
+    pub last: Instant,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub key: String,
+    pub revision: Revision,
+    pub value: Option<Bytes>,
+}
+
+impl Cache {
+    fn is_valid(&self) -> bool {
+        self.valid_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn get(&self, key: &str) -> Option<Binding> {
+        match self.notices.get(key) {
+            Some((_, noticed)) => noticed.clone(),
+            None => self.view.state.bindings.get(key).cloned(),
+        }
+    }
+}
+
+impl Node {
+    /// The latest view, which may be stale.
+    pub fn view(&self) -> View {
+        self.lease.cache.lock().view.clone()
+    }
+
+    pub fn steward_seen(&self) -> Option<StewardSeen> {
+        self.lease.cache.lock().steward.clone()
+    }
+
+    /// A key's value, with every change that was acknowledged before the call.
+    pub async fn binding(&self, key: &str) -> Result<Option<Binding>> {
+        let cached = Some(self.lease.cache.lock()).filter(|cache| cache.is_valid()).map(|cache| cache.get(key));
+        match cached {
+            // An unknown name goes to the catalog, so that what one node shows, all do, even if its writer died.
+            Some(binding) if binding.is_some() || !key.starts_with(record::NAMES) => Ok(binding),
+            _ => self.fresh_binding(key).await,
+        }
+    }
+
+    /// A key's value, with every change that was made before the call.
+    pub async fn fresh_binding(&self, key: &str) -> Result<Option<Binding>> {
+        self.refresh().await?;
+        Ok(self.lease.cache.lock().get(key))
+    }
+
+    /// The keys that start with a prefix, without it.
+    pub async fn bindings(&self, prefix: &str) -> Result<Vec<(String, Binding)>> {
+        if !self.lease.cache.lock().is_valid() {
+            self.refresh().await?;
+        }
+        let cache = self.lease.cache.lock();
+        let keys: BTreeSet<_> = cache.view.state.bindings.keys().chain(cache.notices.keys()).collect();
+        Ok(keys.into_iter().filter_map(|key| Some((key.strip_prefix(prefix)?.to_owned(), cache.get(key)?))).collect())
+    }
+
+    pub async fn keep_lease(self: Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            let renewed = self.refresh().await.inspect_err(|error| tracing::warn!(%error, "the lease was not renewed"));
+            let pause = match renewed {
+                Ok(view) if view.is_up() => view.map.beat().saturating_sub(began.elapsed()),
+                // The steward has yet to let this node in, and many others may be waiting too.
+                _ => RETRY_AFTER.max(Duration::from_millis(self.settings.founders as u64 * 5)),
+            };
+            sleep(pause).await;
+        }
+    }
+
+    /// Makes the view at least as new as this call. Callers that wait together share one beat.
+    pub async fn refresh(&self) -> Result<View> {
+        let begun_before = self.lease.beats_begun.load(Ordering::SeqCst);
+        self.with_catalog(async {
+            let mut succeeded = self.lease.beating.lock().await;
+            if *succeeded <= begun_before {
+                let number = self.lease.beats_begun.fetch_add(1, Ordering::SeqCst) + 1;
+                self.beat().await?;
+                *succeeded = number;
+            }
+            Ok(self.view())
+        })
+        .await
+    }
+
+    async fn beat(&self) -> Result<()> {
+        let (began, old) = (Instant::now(), self.view());
+        let superseded = old.state.superseded.iter().map(|(_, _, superseded)| superseded.manifest);
+        let beat = Beat {
+            label: self.settings.label.clone(),
+            seen: old.revision,
+            pinned: superseded.filter(|manifest| self.versions.is_pinned(manifest)).collect(),
+            writes: self.writes.running(),
+        };
+        let key = format!("{}{}", record::BEATS, self.settings.address);
+        let mut transaction = Transaction::default().put(&key, &beat);
+        let (mut with_state, mut with_map) = (false, false);
+        // Until one transaction has read all that differs from the old view. It takes three at most.
+        let outcome = loop {
+            transaction = transaction
+                .read(Read::Key, record::STEWARD)
+                .read(Read::Stamp, record::STATE_STAMP)
+                .read(if with_map { Read::Key } else { Read::Stamp }, record::MAP);
+            if with_state {
+                transaction = transaction.read(Read::Prefix, record::STATE);
+            }
+            let outcome = self.catalog.transact(&std::mem::take(&mut transaction)).await?;
+            let read = (with_state, with_map);
+            with_state |= outcome.stamp(record::STATE_STAMP) != old.state.stamp;
+            with_map |= outcome.stamp(record::MAP) != old.map_stamp;
+            if read == (with_state, with_map) {
+                break outcome;
+            }
+        };
+        let mut view = View { revision: outcome.revision, map_stamp: outcome.stamp(record::MAP), ..old };
+        if with_state {
+            view.state = Arc::new(State::read(&outcome, &self.versions)?);
+        }
+        if with_map {
+            view.map = Arc::new(outcome.get(record::MAP)?.unwrap_or_default());
+            view.me = view.map.find(&self.settings.address);
+            self.catalog.follow(&view.map);
+        }
+        self.adopt(view, began, &outcome)?;
+        if with_state || with_map {
+            self.repair.wake();
+        }
+        Ok(())
+    }
+
+    fn adopt(&self, view: View, began: Instant, outcome: &Outcome) -> Result<()> {
+        let (address, stamp, now) = (outcome.get(record::STEWARD)?, outcome.stamp(record::STEWARD), Instant::now());
+        let mut cache = self.lease.cache.lock();
+        if view.revision < cache.view.revision {
+            tracing::error!(from = cache.view.revision, to = view.revision, "the catalog has gone back in time");
+        }
+        let first = cache.steward.as_ref().filter(|seen| seen.stamp == stamp).map_or(now, |seen| seen.first);
+        cache.steward = Some(StewardSeen { address, stamp, first, last: now });
+        cache.notices.retain(|_, (revision, _)| *revision > view.revision);
+        cache.valid_until = view.is_up().then(|| began + view.map.lease().mul_f64(LEASE_USED));
+        cache.view = view;
+        Ok(())
+    }
+
+    pub fn take_notice(&self, Notice { key, revision, value }: Notice) -> Result<()> {
+        let mut cache = self.lease.cache.lock();
+        if revision > cache.notices.get(&key).map_or(cache.view.revision, |(known, _)| *known) {
+            let binding = value.map(|value| Binding::new(&key, revision, value, &self.versions)).transpose()?;
+            cache.notices.insert(key, (revision, binding));
+        }
+        Ok(())
+    }
+
+    /// Returns once no node can answer with an older value of a key than a transaction found. The
+    /// transaction must have read the key and the map's stamp.
+    pub async fn announce(self: &Arc<Self>, key: &str, outcome: &Outcome) {
+        let stored = outcome.found.get(key);
+        let notice = Notice {
+            key: key.into(),
+            revision: stored.map_or(outcome.revision, |stored| stored.stamp),
+            value: stored.map(|stored| stored.value.clone()),
+        };
+        let everyone_knows = async {
+            while self.view().map_stamp < outcome.stamp(record::MAP) && self.refresh().await.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
+            let mut unaware: Vec<_> = self.view().map.up().collect();
+            loop {
+                let view = self.view();
+                unaware.retain(|node| view.map.members.get(node).is_some_and(|member| member.is_up()));
+                let notices = unaware.iter().map(|&node| (node, Request::Notice(notice.clone())));
+                let replies = self.survey(&view, notices.collect(), Patience::Ordinary.duration()).await;
+                unaware.retain(|node| !matches!(replies.get(node), Some(Reply::Done)));
+                if unaware.is_empty() {
+                    return;
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        if timeout(self.view().map.lease(), everyone_knows).await.is_err() {
+            tracing::info!(key, "a change had to wait until a lease had run out");
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! One node's logic, over a catalog, a network and a disk that are passed in.
+//!
+//! Nothing here or in the modules that extend [`Node`] opens a socket or a file, draws a random number,
+//! iterates over a hash table or reads any clock but tokio's. That is what lets the simulation replay it.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::catalog::{Catalog, Outcome, Transaction};
+use crate::copies::Fetches;
+use crate::disk::Disk;
+use crate::lease::Lease;
+use crate::message::{Network, Reply, Request};
+use crate::peers::Peers;
+use crate::repair::Repair;
+use crate::snapshot::Versions;
+use crate::write::Writes;
+use crate::{Error, Handler, Result};
+
+/// The pause before something that failed is tried again.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+tokio::task_local! {
+    /// Overrides the node's `unreachable_timeout` for all that one statement does, on every node.
+    pub(crate) static UNREACHABLE_TIMEOUT: Duration;
+}
+
+#[derive(Clone)]
+pub(crate) struct Settings {
+    pub address: String,
+    pub label: String,
+    /// Differs from one start to the next.
+    pub incarnation: u64,
+    /// With `shard_count`, what the cluster is founded with, if it does not exist yet.
+    pub founders: usize,
+    pub shard_count: u32,
+    pub unreachable_timeout: Duration,
+}
+
+pub(crate) struct Node {
+    pub settings: Settings,
+    pub catalog: Arc<dyn Catalog>,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+    pub handler: OnceLock<Arc<dyn Handler>>,
+    pub stop: CancellationToken,
+    pub lease: Lease,
+    pub versions: Versions,
+    pub writes: Writes,
+    pub peers: Peers,
+    pub fetches: Fetches,
+    pub repair: Repair,
+}
+
+impl Node {
+    pub fn new(
+        settings: Settings,
+        catalog: Arc<dyn Catalog>,
+        network: Arc<dyn Network>,
+        disk: Arc<dyn Disk>,
+        stop: CancellationToken,
+    ) -> Arc<Node> {
+        Arc::new(Node {
+            settings,
+            catalog,
+            network,
+            disk,
+            stop,
+            handler: OnceLock::new(),
+            lease: Lease::default(),
+            versions: Versions::default(),
+            writes: Writes::default(),
+            peers: Peers::default(),
+            fetches: Fetches::default(),
+            repair: Repair::default(),
+        })
+    }
+
+    /// Starts to beat, and returns once the map has this node as up.
+    pub async fn join(self: &Arc<Self>) {
+        self.spawn(self.clone().keep_lease());
+        self.spawn(self.clone().stand_for_steward());
+        while !self.view().is_up() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// Starts the work that may remove segments, so the disk must be known to belong to this cluster.
+    pub fn maintain(self: &Arc<Self>) {
+        self.spawn(self.clone().keep_copies());
+        self.spawn(self.clone().keep_scrubbing());
+    }
+
+    /// Runs something in the background until the node stops.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    pub fn unreachable_timeout(&self) -> Duration {
+        UNREACHABLE_TIMEOUT.try_get().unwrap_or(self.settings.unreachable_timeout)
+    }
+
+    pub async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        self.with_catalog(self.catalog.transact(transaction)).await
+    }
+
+    /// Bounds something that waits for the catalog.
+    pub async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let unreachable = |_| Error::Unreachable("the catalog is unreachable".into());
+        timeout(self.unreachable_timeout(), work).await.map_err(unreachable)?
+    }
+
+    pub fn answer(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Reply> {
+        self.try_answer(request).map(|reply| reply.unwrap_or_else(Reply::Failed)).boxed()
+    }
+
+    async fn try_answer(self: &Arc<Self>, request: Request) -> Result<Reply> {
+        Ok(match request {
+            Request::Ping => Reply::Done,
+            Request::Notice(notice) => self.take_notice(notice).map(|()| Reply::Done)?,
+            Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
+            Request::Read { segment, offset } => self.read_chunk(segment, offset).await?,
+            Request::Holds { segments, map } => Reply::Held(self.confirm(&segments, map).await?),
+            Request::Relay { requests, patience } => Reply::Relayed(self.ask_each(requests, patience).await),
+            _ if self.view().me.is_none() => Reply::Declined,
+            Request::Run(order) => UNREACHABLE_TIMEOUT.scope(order.timeout, self.take_order(order)).await?,
+            Request::Keep { segment, sources, content } => {
+                self.keep(segment, sources, content).await.map(|()| Reply::Done)?
+            }
+            Request::Audit { state, map } => Reply::Audit(self.audit(state, map).await?),
+            Request::Retire(address) => self.retire(&address).await.map(|()| Reply::Done)?,
+        })
+    }
+}

@@ -1,2 +1,0 @@
-/// A node's number, which is never given to another.
-pub type NodeId = u32;

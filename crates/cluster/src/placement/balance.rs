@@ -1,0 +1,210 @@
+//! Spreading nodes over cells and shards over nodes, evenly, while moving little.
+//!
+//! Work goes to a shard's first holder, and to the second when the first is away, so each rank is
+//! balanced by itself: within a cell, every node is first holder of as many shards as any other, give
+//! or take one, and likewise second and third. Ties are broken by a hash, so that the shards of one node
+//! have their other copies all over the cell, and its loss burdens no one in particular.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::{COPIES, Cell, Liveness, Map, Member, NodeId};
+
+/// A cell is split when it grows past this, so cells begin with one or two dozen nodes.
+const CELL_NODES_MAX: usize = 24;
+/// A cell that shrinks below this joins others: it could not lose two nodes and keep three copies.
+const CELL_NODES_MIN: usize = 5;
+
+type Slots = [Option<NodeId>; COPIES];
+
+impl Map {
+    /// Adds a node, which has no shards until the next [`Map::balance`].
+    pub fn admit(&mut self, address: String, label: String) {
+        let cell = smallest(&self.cells()).unwrap_or_default();
+        self.members.insert(self.next_id, Member { address, label, cell, liveness: Liveness::Up, retiring: false });
+        self.next_id += 1;
+    }
+
+    pub fn balance(&mut self) {
+        // Too few nodes are left to make the copies, so the absent ones keep their places.
+        if self.members.values().filter(|member| member.takes_shards()).count() < self.copies().max(1) {
+            return;
+        }
+        self.shape_cells();
+        let cells = self.cells();
+        for (cell, shards) in self.share_shards(&cells) {
+            let nodes = &cells[&cell];
+            let kept = |shard: usize, rank: usize| self.holders[shard].get(rank).copied().filter(|n| nodes.contains(n));
+            let mut slots: Vec<Slots> = shards.iter().map(|&s| std::array::from_fn(|rank| kept(s, rank))).collect();
+            let ranks = COPIES.min(nodes.len());
+            (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes));
+            (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes));
+            for (shard, slots) in shards.into_iter().zip(slots) {
+                self.holders[shard] = slots[..ranks].iter().flatten().copied().collect();
+            }
+        }
+    }
+
+    /// The nodes that take shards, by cell.
+    fn cells(&self) -> BTreeMap<Cell, Vec<NodeId>> {
+        let mut cells = BTreeMap::<_, Vec<_>>::new();
+        for (&id, member) in self.members.iter().filter(|(_, member)| member.takes_shards()) {
+            cells.entry(member.cell).or_default().push(id);
+        }
+        cells
+    }
+
+    fn shape_cells(&mut self) {
+        loop {
+            let mut cells = self.cells();
+            let small = smallest(&cells).filter(|cell| cells.len() > 1 && cells[cell].len() < CELL_NODES_MIN);
+            let large = cells.values().find(|nodes| nodes.len() > CELL_NODES_MAX);
+            let (moving, to) = if let Some(nodes) = large {
+                let unused = self.members.values().map(|member| member.cell + 1).max();
+                (nodes[nodes.len() / 2..].to_vec(), unused)
+            } else if let Some(nodes) = small.and_then(|cell| cells.remove(&cell)) {
+                (nodes, smallest(&cells))
+            } else {
+                return;
+            };
+            for (_, member) in self.members.iter_mut().filter(|(id, _)| moving.contains(id)) {
+                member.cell = to.expect("there is another cell");
+            }
+        }
+    }
+
+    /// Gives each cell shards in proportion to its nodes. Moving a shard to another cell moves all its
+    /// copies, so a cell keeps what it has unless that is a quarter more than its share.
+    fn share_shards(&self, cells: &BTreeMap<Cell, Vec<NodeId>>) -> BTreeMap<Cell, Vec<usize>> {
+        let mut shares: BTreeMap<Cell, Vec<usize>> = cells.keys().map(|&cell| (cell, Vec::new())).collect();
+        let nodes: usize = cells.values().map(Vec::len).sum();
+        let mut homeless = Vec::new();
+        for (shard, holders) in self.holders.iter().enumerate() {
+            let mut homes = holders.iter().filter_map(|node| self.members.get(node)).map(|member| member.cell);
+            match homes.find(|cell| cells.contains_key(cell)).and_then(|cell| shares.get_mut(&cell)) {
+                Some(share) => share.push(shard),
+                None => homeless.push(shard),
+            }
+        }
+        for (cell, share) in &mut shares {
+            let fair = (self.holders.len() * cells[cell].len()).div_ceil(nodes);
+            if share.len() > fair + fair / 4 {
+                homeless.extend(share.split_off(fair));
+            }
+        }
+        for shard in homeless {
+            let lightest = shares.iter_mut().min_by_key(|(cell, share)| (share.len() << 16) / cells[*cell].len());
+            lightest.expect("there is a cell").1.push(shard);
+        }
+        shares
+    }
+}
+
+fn smallest(cells: &BTreeMap<Cell, Vec<NodeId>>) -> Option<Cell> {
+    cells.iter().min_by_key(|(_, nodes)| nodes.len()).map(|(&cell, _)| cell)
+}
+
+fn loads(slots: &[Slots], rank: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, usize> {
+    nodes.iter().map(|&node| (node, slots.iter().filter(|slots| slots[rank] == Some(node)).count())).collect()
+}
+
+/// Gives every empty slot of a rank to the least loaded node that lacks the shard.
+fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
+    let mut loads = loads(slots, rank, nodes);
+    for (shard, slots) in slots.iter_mut().enumerate().filter(|(_, slots)| slots[rank].is_none()) {
+        let free = loads.iter_mut().filter(|(node, _)| !slots.contains(&Some(**node)));
+        if let Some((&node, load)) = free.min_by_key(|(node, load)| (**load, scatter(shard, **node))) {
+            slots[rank] = Some(node);
+            *load += 1;
+        }
+    }
+}
+
+/// Moves slots of a rank from heavy nodes to light ones. A light node that holds the shard at a later
+/// rank trades places, which moves no data. Every move lowers the sum of the squared loads, so it ends.
+fn level_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
+    loop {
+        let loads = loads(slots, rank, nodes);
+        let moves = slots.iter().enumerate().flat_map(|(shard, slots)| {
+            let heavy = slots[rank].map_or(0, |node| loads[&node]);
+            let lighter = loads.iter().filter(move |(_, load)| **load + 1 < heavy);
+            let allowed = lighter.filter(|(node, _)| !slots[..rank].contains(&Some(**node)));
+            allowed.map(move |(&node, &load)| (Reverse(heavy - load), scatter(shard, node), shard, node))
+        });
+        let Some((_, _, shard, node)) = moves.min() else { return };
+        match slots[shard].iter().position(|&slot| slot == Some(node)) {
+            Some(later) => slots[shard].swap(rank, later),
+            None => slots[shard][rank] = Some(node),
+        }
+    }
+}
+
+fn scatter(shard: usize, node: NodeId) -> u64 {
+    const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mixed = ((shard as u64) << 32 | u64::from(node)).wrapping_mul(GOLDEN);
+    (mixed ^ mixed >> 29).wrapping_mul(GOLDEN)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn founded(nodes: usize) -> Map {
+        let mut map = Map::found(1, nodes as u32 * 4, nodes);
+        (0..nodes).for_each(|node| map.admit(format!("node{node}"), String::new()));
+        map.balance();
+        map
+    }
+
+    fn copies(map: &Map) -> BTreeSet<(usize, NodeId)> {
+        map.holders.iter().enumerate().flat_map(|(shard, nodes)| nodes.iter().map(move |&node| (shard, node))).collect()
+    }
+
+    #[test]
+    fn every_node_is_first_holder_of_as_many_shards() {
+        for nodes in [1, 2, 3, 5, 12, 25, 200, 1000] {
+            let map = founded(nodes);
+            for node in map.members.keys() {
+                assert_eq!(map.holders.iter().filter(|holders| holders[0] == *node).count(), 4, "of {nodes}");
+                assert!(map.holders.iter().filter(|holders| holders.contains(node)).count() <= 14, "of {nodes}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_loss_moves_little_more_than_the_lost_copies() {
+        for nodes in [12, 200, 1000] {
+            let mut map = founded(nodes);
+            let before = copies(&map);
+            map.members.get_mut(&3).unwrap().liveness = Liveness::Lost;
+            map.balance();
+            let moved = copies(&map).difference(&before).count();
+            assert!(moved <= 16, "{moved} copies moved among {nodes} nodes");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn shards_keep_three_holders_in_one_cell(nodes in 3..60usize, events in prop::collection::vec(any::<u8>(), 0..60)) {
+            let mut map = founded(nodes);
+            for (step, event) in events.into_iter().enumerate() {
+                let alive: Vec<_> = map.up().collect();
+                if event % 3 == 0 {
+                    map.admit(format!("new{step}"), String::new());
+                } else if alive.len() > COPIES {
+                    map.members.get_mut(&alive[event as usize % alive.len()]).unwrap().liveness = Liveness::Lost;
+                }
+                map.balance();
+                for (shard, holders) in map.holders.iter().enumerate() {
+                    prop_assert_eq!(holders.iter().collect::<BTreeSet<_>>().len(), COPIES);
+                    let cell = map.cell_of(shard as u32);
+                    prop_assert!(holders.iter().all(|node| map.members[node].is_up() && map.members[node].cell == cell));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The map: which nodes there are, and which of them hold each shard.
+
+mod balance;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Segment, Shard};
+
+/// A node's number, which is never given to another.
+pub type NodeId = u32;
+pub(crate) type Cell = u32;
+
+pub(crate) const COPIES: usize = 3;
+pub(crate) const SHARDS_MAX: u32 = 1 << 16;
+/// How many nodes beyond a shard's cell are tried as substitutes.
+const DISTANT_SUBSTITUTES_MAX: usize = 8;
+/// What is left of a lease when its renewal is due. It must outlast an election among the catalog's voters.
+const LEASE_RESERVE: Duration = Duration::from_millis(5500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Liveness {
+    /// May hold a read lease.
+    Up,
+    /// Has been silent for so long that it holds none. It keeps its shards.
+    Down,
+    /// Has been down for so long that its shards go to others.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub address: String,
+    pub label: String,
+    pub cell: Cell,
+    pub liveness: Liveness,
+    pub retiring: bool,
+}
+
+impl Member {
+    pub fn is_up(&self) -> bool {
+        self.liveness == Liveness::Up
+    }
+
+    fn takes_shards(&self) -> bool {
+        self.liveness != Liveness::Lost && !self.retiring
+    }
+}
+
+/// Only the steward changes it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Map {
+    /// Drawn at founding, so that a folder is never judged by another cluster's catalog.
+    pub cluster: u64,
+    pub members: BTreeMap<NodeId, Member>,
+    /// For each shard its holders, all in one cell. Work goes to the first.
+    holders: Vec<Vec<NodeId>>,
+    next_id: NodeId,
+    beat_ms: u64,
+}
+
+impl Map {
+    /// A map that lacks only its members.
+    pub fn found(cluster: u64, shard_count: u32, founders: usize) -> Map {
+        // The catalog takes every node's beat, so a large cluster beats more slowly: 200 a second in all.
+        let beat_ms = (founders as u64 * 5).max(1500);
+        Map { cluster, holders: vec![Vec::new(); shard_count as usize], beat_ms, ..Map::default() }
+    }
+
+    /// How often a node renews its lease.
+    pub fn beat(&self) -> Duration {
+        Duration::from_millis(self.beat_ms)
+    }
+
+    pub fn lease(&self) -> Duration {
+        self.beat() + LEASE_RESERVE
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.holders.len() as u32
+    }
+
+    /// The nodes that are meant to stay, whether up or not.
+    pub fn node_count(&self) -> usize {
+        self.members.values().filter(|member| !member.retiring).count()
+    }
+
+    /// How many copies a commit needs. Nodes that are down do not lower it.
+    pub fn copies(&self) -> usize {
+        self.node_count().min(COPIES)
+    }
+
+    pub fn holders(&self, shard: Shard) -> &[NodeId] {
+        &self.holders[shard as usize]
+    }
+
+    pub fn holders_of(&self, segment: &Segment) -> &[NodeId] {
+        self.holders(segment.home(self.shard_count()))
+    }
+
+    pub fn cell_of(&self, shard: Shard) -> Cell {
+        self.members[&self.holders(shard)[0]].cell
+    }
+
+    pub fn address(&self, node: NodeId) -> &str {
+        &self.members[&node].address
+    }
+
+    pub fn find(&self, address: &str) -> Option<NodeId> {
+        self.members.iter().find(|(_, member)| member.address == address).map(|(&id, _)| id)
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().filter(|(_, member)| member.is_up()).map(|(&id, _)| id)
+    }
+
+    /// A cell's nodes, beginning at a place that `turn` picks.
+    pub fn cell(&self, cell: Cell, turn: u32) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.members.iter().filter(|(_, node)| node.cell == cell).map(|(&id, _)| id).collect();
+        let start = turn as usize % nodes.len().max(1);
+        nodes.rotate_left(start);
+        nodes
+    }
+
+    /// Where a segment's copies may go, best first: its holders, the rest of their cell, and a few others.
+    pub fn keepers(&self, segment: &Segment) -> Vec<NodeId> {
+        let home = segment.home(self.shard_count());
+        let (holders, cell) = (self.holders(home), self.cell_of(home));
+        let near = self.cell(cell, home).into_iter().filter(|node| !holders.contains(node));
+        let distant = self.up().filter(|node| self.members[node].cell != cell).take(DISTANT_SUBSTITUTES_MAX);
+        holders.iter().copied().chain(near).chain(distant).filter(|node| !self.members[node].retiring).collect()
+    }
+
+    pub fn holds_shards(&self, node: NodeId) -> bool {
+        self.holders.iter().any(|holders| holders.contains(&node))
+    }
+}
+
+/// How many voters the catalog of so many nodes has. An even number would survive no more losses.
+pub(crate) fn voters_wanted(nodes: usize) -> usize {
+    match nodes {
+        0..=2 => 1,
+        3..=4 => 3,
+        _ => 5,
+    }
+}

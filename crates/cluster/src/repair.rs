@@ -1,0 +1,246 @@
+//! Each node makes its own disk match the catalog: it fetches what it owes, sheds what others now hold,
+//! and collects what nothing names.
+//!
+//! Collection cannot race with a commit. A segment carries the number of the write that staged it, which
+//! is the catalog's revision when that write began. A view at that revision or later shows whether the
+//! write still runs, and once it does not, no manifest can ever take up a segment of it that none lists
+//! now. So what one view finds to be garbage is garbage for ever, however stale the view.
+//!
+//! Shedding cannot race with itself. A node sheds a copy only if all the holders confirm theirs under the
+//! very map by which it is no holder, and it neither sheds nor confirms by a map that it has left behind.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, RwLock};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::catalog::Revision;
+use crate::catalog::record::WriteState;
+use crate::message::decode;
+use crate::node::Node;
+use crate::placement::NodeId;
+use crate::snapshot::Manifest;
+use crate::view::View;
+use crate::{Place, Result, Segment, Shard};
+
+/// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
+const PASS_EVERY: Duration = Duration::from_secs(30);
+const PASS_GAP: Duration = Duration::from_millis(500);
+const UNFINISHED_PASS_GAP: Duration = Duration::from_secs(2);
+/// What repair and scrubbing may take from a node that is also serving.
+const REPAIR_BYTES_A_SECOND: f64 = 48e6;
+const SCRUB_BYTES_A_SECOND: f64 = 8e6;
+const SCRUB_PAUSE: Duration = Duration::from_secs(600);
+const FETCHES_MAX: usize = 4;
+/// A file whose path a reader was given is not shed for so long, since the reader may open it late.
+const LENT_FOR: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    wanted: Notify,
+    /// The shards of which this node held every segment at the last pass.
+    whole_shards: Mutex<BTreeSet<Shard>>,
+    lent: Mutex<BTreeMap<Segment, Instant>>,
+    shedding: RwLock<()>,
+    /// Set once this node is retiring, and nothing depends on it any more.
+    pub drained: CancellationToken,
+}
+
+impl Repair {
+    pub fn wake(&self) {
+        self.wanted.notify_one();
+    }
+
+    pub fn has_all_of(&self, shards: &[Shard]) -> bool {
+        let whole = self.whole_shards.lock();
+        shards.iter().all(|shard| whole.contains(shard))
+    }
+
+    pub fn lend(&self, segment: Segment) {
+        self.lent.lock().insert(segment, Instant::now());
+    }
+}
+
+/// The segments that the names stand for, manifests included.
+pub(crate) struct Named {
+    pub segments: BTreeSet<Segment>,
+    /// How many manifests could not be read.
+    pub unread: u64,
+}
+
+impl Node {
+    pub async fn keep_copies(self: Arc<Self>) {
+        loop {
+            let view = self.view();
+            let (finished, ()) = tokio::join!(biased; self.pass(&view), self.warm_links(&view));
+            drop(view);
+            let finished = finished.inspect_err(|error| tracing::warn!(%error, "repair failed")).unwrap_or(false);
+            sleep(PASS_GAP).await;
+            let _ =
+                timeout(if finished { PASS_EVERY } else { UNFINISHED_PASS_GAP }, self.repair.wanted.notified()).await;
+        }
+    }
+
+    /// Tells whether nothing is left to do.
+    async fn pass(self: &Arc<Self>, view: &View) -> Result<bool> {
+        let Some(me) = view.me else { return Ok(true) };
+        let (named, here) = (self.named(view).await, self.disk.list().await?);
+        let owed = named.segments.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
+        let owed: Vec<_> = owed.copied().collect();
+        let absent: Vec<_> = owed.iter().filter(|segment| here.binary_search(segment).is_err()).copied().collect();
+        self.note_whole_shards(view, me, &absent);
+        // Collecting comes first, as it may free the room that fetching needs.
+        let collected = named.unread == 0 && self.collect(view, &named, &here).await?;
+        let missing = self.restore(view, &owed).await?;
+        self.note_whole_shards(view, me, &missing);
+
+        let retiring = view.map.members[&me].retiring;
+        let surplus =
+            here.into_iter().filter(|segment| named.segments.contains(segment) && owed.binary_search(segment).is_err());
+        let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Whole).collect();
+        let shed = self.shed(view, &surplus).await?;
+        let finished = collected && missing.is_empty() && shed;
+        let votes = self.catalog.voting().is_some_and(|voting| voting.votes_here);
+        if retiring && finished && !votes && !view.map.holds_shards(me) && self.writes.running().is_empty() {
+            self.repair.drained.cancel();
+        }
+        Ok(finished && !retiring)
+    }
+
+    pub async fn named(self: &Arc<Self>, view: &View) -> Named {
+        let mut named = Named { segments: view.state.versions().map(|version| version.id).collect(), unread: 0 };
+        let versions: Vec<_> = view.state.versions().cloned().collect();
+        for snapshot in join_all(versions.into_iter().map(|version| self.load(version))).await {
+            match snapshot {
+                Ok(snapshot) => named.segments.extend(snapshot.segments()),
+                Err(_) => named.unread += 1,
+            }
+        }
+        named
+    }
+
+    fn note_whole_shards(&self, view: &View, me: NodeId, missing: &[Segment]) {
+        let held = (0..view.map.shard_count()).filter(|&shard| view.map.holders(shard).contains(&me));
+        let whole = held.filter(|&shard| missing.iter().all(|segment| segment.place() != Place::Shard(shard)));
+        *self.repair.whole_shards.lock() = whole.collect();
+    }
+
+    /// Removes what nothing names, and tells whether every segment here could be judged.
+    async fn collect(self: &Arc<Self>, view: &View, named: &Named, here: &[Segment]) -> Result<bool> {
+        let running = view.state.writes.values().filter(|write| write.record.state == WriteState::Running);
+        let running: BTreeSet<_> = running.map(|write| write.id).collect();
+        let is_open = |segment: &&Segment| segment.write().0 > view.revision || running.contains(&segment.write());
+        let mut garbage: BTreeSet<_> = here.iter().filter(|segment| !is_open(segment)).copied().collect();
+        garbage.retain(|segment| !named.segments.contains(segment));
+        for (_, _, superseded) in &view.state.superseded {
+            garbage.remove(&superseded.manifest);
+            if !superseded.carried && !garbage.is_empty() {
+                if self.fetch(superseded.manifest, Vec::new(), Duration::ZERO).await.is_err() {
+                    return Ok(false);
+                }
+                let manifest: Manifest = decode(&self.read(superseded.manifest).await?)?;
+                garbage = &garbage - &BTreeSet::from_iter(manifest.segments);
+            }
+        }
+        for segment in garbage {
+            self.disk.remove(segment).await?;
+        }
+        Ok(!here.iter().any(|segment| is_open(&segment)))
+    }
+
+    /// Fetches what is missing or damaged of these segments, and returns what still is.
+    async fn restore(self: &Arc<Self>, view: &View, owed: &[Segment]) -> Result<Vec<Segment>> {
+        let mut missing = Vec::new();
+        for &segment in owed {
+            if !self.disk.holds(segment).await? {
+                missing.push(segment);
+            }
+        }
+        let (mut left, mut stuck) = (Vec::new(), BTreeSet::new());
+        for batch in missing.chunks(FETCHES_MAX) {
+            let began = Instant::now();
+            // Searching for a segment that no one has is dear, so one failure stands for its whole shard.
+            let home = |segment: &Segment| segment.home(view.map.shard_count());
+            let hopeless =
+                |segment: &Segment| stuck.contains(&home(segment)) || self.view().map_stamp != view.map_stamp;
+            let (skipped, batch): (Vec<_>, Vec<_>) = batch.iter().copied().partition(hopeless);
+            left.extend(skipped);
+            let fetches = join_all(batch.iter().map(|&segment| self.fetch(segment, Vec::new(), Duration::ZERO))).await;
+            let mut bytes = 0;
+            for (segment, fetched) in batch.into_iter().zip(fetches) {
+                if let Err(error) = fetched {
+                    tracing::warn!(%error, "a copy could not be made yet");
+                    stuck.insert(home(&segment));
+                    left.push(segment);
+                } else {
+                    metrics::counter!("whatif_repaired_bytes_total").increment(segment.bytes());
+                    bytes += segment.bytes();
+                }
+            }
+            sleep(Duration::from_secs_f64(bytes as f64 / REPAIR_BYTES_A_SECOND).saturating_sub(began.elapsed())).await;
+        }
+        Ok(left)
+    }
+
+    /// Removes those of the segments that all their holders have, and tells whether that is so for all.
+    pub async fn shed(self: &Arc<Self>, view: &View, segments: &[Segment]) -> Result<bool> {
+        let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
+        for segment in segments {
+            let holders = view.map.holders_of(segment).iter().filter(|&&node| Some(node) != view.me);
+            holders.for_each(|&holder| asked.entry(holder).or_default().push(*segment));
+        }
+        asked.retain(|node, _| view.map.members[node].is_up());
+        let found = self.who_holds(view, asked, Some(view.map_stamp)).await;
+        let safe = found.iter().filter(|(segment, nodes)| nodes.len() == view.map.holders_of(segment).len());
+        let safe: Vec<_> = safe.map(|(segment, _)| *segment).collect();
+        self.repair.lent.lock().retain(|_, since| since.elapsed() < LENT_FOR);
+        for segment in &safe {
+            let _shedding = self.repair.shedding.write().await;
+            if self.view().map_stamp != view.map_stamp {
+                return Ok(false);
+            }
+            if segment.place() != Place::Whole && !self.repair.lent.lock().contains_key(segment) {
+                self.disk.remove(*segment).await?;
+            }
+        }
+        Ok(safe.len() == segments.len())
+    }
+
+    pub async fn confirm(&self, segments: &[Segment], map: Option<Revision>) -> Result<Vec<bool>> {
+        // Waits out a removal that an older map allowed. None can begin after this.
+        let agrees = {
+            let _not_shedding = self.repair.shedding.read().await;
+            map.is_none_or(|stamp| stamp == self.view().map_stamp)
+        };
+        let mut held = Vec::with_capacity(segments.len());
+        for &segment in segments {
+            held.push(agrees && self.disk.holds(segment).await?);
+        }
+        Ok(held)
+    }
+
+    /// Reads every segment again, slowly, to find damage that left the file's length and time stamp alone.
+    pub async fn keep_scrubbing(self: Arc<Self>) {
+        loop {
+            sleep(SCRUB_PAUSE).await;
+            if let Err(error) = self.scrub().await {
+                tracing::warn!(%error, "scrubbing failed");
+            }
+        }
+    }
+
+    async fn scrub(&self) -> Result<()> {
+        for segment in self.disk.list().await? {
+            if !self.disk.scrub(segment).await? {
+                self.repair.wake();
+            }
+            sleep(Duration::from_secs_f64(segment.bytes() as f64 / SCRUB_BYTES_A_SECOND)).await;
+        }
+        Ok(())
+    }
+}

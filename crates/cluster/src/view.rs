@@ -1,0 +1,87 @@
+//! A node's copy of the catalog, as of one revision.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::catalog::record::{self, Superseded, WriteRecord};
+use crate::catalog::{Outcome, Revision};
+use crate::message::decode;
+use crate::placement::{Map, NodeId};
+use crate::snapshot::{Version, Versions};
+use crate::{Result, WriteId};
+
+#[derive(Clone, Default)]
+pub(crate) struct View {
+    pub revision: Revision,
+    /// Empty until the cluster is founded.
+    pub map: Arc<Map>,
+    pub map_stamp: Revision,
+    pub me: Option<NodeId>,
+    pub state: Arc<State>,
+}
+
+impl View {
+    pub fn is_up(&self) -> bool {
+        self.me.is_some_and(|me| self.map.members[&me].is_up())
+    }
+}
+
+/// The keys under [`record::STATE`], by their full names.
+#[derive(Default)]
+pub(crate) struct State {
+    pub stamp: Revision,
+    /// Names and values.
+    pub bindings: BTreeMap<String, Binding>,
+    pub writes: BTreeMap<String, KnownWrite>,
+    /// Oldest first.
+    pub superseded: Vec<(Revision, String, Superseded)>,
+    pub retiring: BTreeSet<String>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Binding {
+    pub stamp: Revision,
+    pub value: Bytes,
+    /// What a name's value points at.
+    pub version: Option<Arc<Version>>,
+}
+
+impl Binding {
+    pub fn new(key: &str, stamp: Revision, value: Bytes, versions: &Versions) -> Result<Binding> {
+        let version = if key.starts_with(record::NAMES) { Some(versions.pin(decode(&value)?)) } else { None };
+        Ok(Binding { stamp, value, version })
+    }
+}
+
+pub(crate) struct KnownWrite {
+    pub id: WriteId,
+    pub stamp: Revision,
+    pub record: WriteRecord,
+}
+
+impl State {
+    pub fn read(outcome: &Outcome, versions: &Versions) -> Result<State> {
+        let mut state = State { stamp: outcome.stamp(record::STATE_STAMP), ..State::default() };
+        for (key, stored) in &outcome.found {
+            let (key, stamp, value) = (key.clone(), stored.stamp, &stored.value);
+            if key.starts_with(record::NAMES) || key.starts_with(record::VALUES) {
+                let binding = Binding::new(&key, stamp, value.clone(), versions)?;
+                state.bindings.insert(key, binding);
+            } else if key.starts_with(record::WRITES) {
+                state.writes.insert(key, KnownWrite { id: WriteId(stored.created), stamp, record: decode(value)? });
+            } else if key.starts_with(record::SUPERSEDED) {
+                state.superseded.push((stamp, key, decode(value)?));
+            } else if let Some(address) = key.strip_prefix(record::RETIRING) {
+                state.retiring.insert(address.into());
+            }
+        }
+        state.superseded.sort_by_key(|(stamp, ..)| *stamp);
+        Ok(state)
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = &Arc<Version>> {
+        self.bindings.values().filter_map(|binding| binding.version.as_ref())
+    }
+}

@@ -1,0 +1,77 @@
+//! A node on its embedded catalog.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{Change, Cluster, Config, Error};
+
+use crate::sum::{Sums, append, sum, sum_of};
+
+async fn open(folder: &Path) -> Cluster {
+    let cluster = Cluster::open(Config::alone(folder)).await.unwrap();
+    cluster.serve(Arc::new(Sums(cluster.clone())));
+    cluster
+}
+
+async fn eventually(holds: impl AsyncFn() -> bool) {
+    while !holds().await {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn commits_and_values_outlive_a_restart_and_a_running_write_fails() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    futures::future::try_join_all((1..=10).map(|number| append(&cluster, "numbers", number))).await.unwrap();
+    cluster.set_value("users/ada", Some("secret".into())).await.unwrap();
+    let _running = cluster.begin("unfinished", Bytes::new()).await.unwrap();
+    cluster.close().await;
+
+    let cluster = open(folder.path()).await;
+    assert_eq!(sum(&cluster, "numbers").await, Ok(55));
+    assert_eq!(cluster.values("users/").await.unwrap(), [("users/ada".into(), "secret".into())]);
+    assert_eq!(cluster.health().await.unwrap().under_replicated, 0);
+    eventually(async || cluster.writes().await.unwrap()[0].failure.is_some()).await;
+    assert!(cluster.lookup("unfinished").await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn a_refused_commit_is_listed_as_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    let refusal = Error::Task { reason: "it exists".into(), detail: Bytes::new() };
+    let write = cluster.begin("name", Bytes::new()).await.unwrap();
+    assert_eq!(write.commit(Vec::new(), |_| Err::<Change, _>(refusal.clone())).await, Err(refusal));
+    assert_eq!(cluster.writes().await.unwrap()[0].failure.as_deref(), Some("it exists"));
+}
+
+#[tokio::test]
+async fn a_dropped_name_is_collected_only_after_its_last_reader() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    append(&cluster, "read", 7).await.unwrap();
+    let stored = async || cluster.nodes().await.unwrap()[0].stored_bytes;
+    let (reader, read_bytes) = (cluster.lookup("read").await.unwrap().unwrap(), stored().await);
+    append(&cluster, "unread", 8).await.unwrap();
+    for name in ["read", "unread"] {
+        assert_eq!(cluster.remove(name, |_| Ok(())).await, Ok(true));
+    }
+    assert_eq!(cluster.remove("read", |_| Ok(())).await, Ok(false));
+    eventually(async || stored().await <= read_bytes).await;
+    assert_eq!(sum_of(&cluster, reader).await, Ok(7));
+    eventually(async || stored().await == 0).await;
+}
+
+#[tokio::test]
+async fn a_damaged_segment_is_refused_and_shows_in_health() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    append(&cluster, "numbers", 1).await.unwrap();
+    let segment = cluster.lookup("numbers").await.unwrap().unwrap().segments()[3];
+    std::fs::write(cluster.path(&segment).await.unwrap(), "damaged").unwrap();
+    assert!(matches!(sum(&cluster, "numbers").await, Err(Error::Unreachable(reason)) if reason.contains("shard 3")));
+    assert_eq!(cluster.health().await.unwrap().under_replicated, 1);
+}

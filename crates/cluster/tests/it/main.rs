@@ -1,0 +1,4 @@
+//! The cluster through its public interface, on real disks.
+
+mod alone;
+mod sum;
