@@ -1,0 +1,51 @@
+//! The executor against its naive twin, the fast paths one by one, and the stored format.
+
+mod paths;
+mod random;
+mod segments;
+mod twin;
+
+use std::sync::atomic::AtomicBool;
+
+use algebra::Plan;
+use evaluate::{Answer, Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
+use exact::{Result, Type, Value, Vector};
+
+type Rows = Vec<Vec<Value>>;
+
+fn batch(rows: &[Vec<Value>], types: &[Type]) -> Batch {
+    let column = |(position, ty): (usize, &Type)| {
+        Vector::from_values(&rows.iter().map(|row| row[position].clone()).collect::<Vec<_>>(), *ty)
+    };
+    Batch { rows: rows.len(), columns: types.iter().enumerate().map(column).collect() }
+}
+
+fn rows(batch: &Batch) -> Rows {
+    (0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()).collect()
+}
+
+/// The segments of these rows, which arrive in batches that do not line up with blocks.
+fn encode(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<bytes::Bytes> {
+    let mut encoder = Encoder::new(types, layout);
+    let mut segments: Vec<_> = rows.chunks(700).flat_map(|rows| encoder.push(&batch(rows, types))).collect();
+    segments.extend(encoder.finish().0);
+    segments
+}
+
+fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
+    encode(rows, types, layout).into_iter().map(|bytes| Part::Terms(Terms::open(bytes).unwrap())).collect()
+}
+
+fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {
+    evaluate::run(plan, inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 30 })
+}
+
+fn group(positions: impl IntoIterator<Item = usize>) -> Layout {
+    Layout::Group(positions.into_iter().map(Layout::Column).collect())
+}
+
+/// Rows in an order that does not depend on how they were found.
+fn sorted(mut rows: Rows) -> Rows {
+    rows.sort_by_cached_key(|row| format!("{row:?}"));
+    rows
+}

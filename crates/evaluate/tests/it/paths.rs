@@ -1,0 +1,140 @@
+//! Each fast path gives the twin's answer, and the trace shows that it was taken.
+
+use std::sync::atomic::AtomicBool;
+
+use algebra::{Fresh, JoinKind, Plan, Source};
+use evaluate::{Inputs, Layout, Limits, Trace};
+use exact::{Aggregate, Code, Column, Expr, Fold, Function, Result, Type, Value};
+use rand::prelude::*;
+
+use crate::twin::{self, Tables};
+use crate::{Rows, group, rows, run, sorted, stored};
+
+const ORDERS: usize = 20_000;
+
+/// Orders, stored in two segments, and the prices of the 10 products.
+struct Shop {
+    tables: Tables,
+    inputs: Inputs,
+    fresh: Fresh,
+    id: Column,
+    shop: Column,
+    product: Column,
+    size: Column,
+    amount: Column,
+}
+
+fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
+    Expr::call(function, args.into()).unwrap()
+}
+
+impl Shop {
+    fn new() -> Shop {
+        let rng = &mut StdRng::seed_from_u64(7);
+        let order = |id| {
+            let shop = rng.random_range(0..50);
+            [id * 3, shop, shop % 12, rng.random_range(0..5), rng.random_range(-9999..99_999)].map(Value::Int).into()
+        };
+        let orders: Rows = (0..ORDERS as i64).map(order).collect();
+        let prices: Rows = (0..10).map(|product| vec![Value::Int(product), Value::Int(100 + product)]).collect();
+        let layout = Layout::Group(vec![Layout::Group(vec![group([1, 2])]), group([0, 3])]);
+        let segments = orders.chunks(ORDERS / 2).flat_map(|orders| stored(orders, &[Type::Int8; 5], &layout)).collect();
+        let mut fresh = Fresh::default();
+        let [id, shop, product, size, amount] = [Type::Int8; 5].map(|ty| fresh.column(ty));
+        Shop {
+            inputs: [(Source::Terms(0), segments), (Source::Terms(1), stored(&prices, &[Type::Int8; 2], &group([])))].into(),
+            tables: [(Source::Terms(0), orders), (Source::Terms(1), prices)].into(),
+            fresh,
+            id,
+            shop,
+            product,
+            size,
+            amount,
+        }
+    }
+
+    fn orders(&self) -> Plan {
+        let columns = [self.id, self.shop, self.product, self.size, self.amount];
+        Plan::Scan { source: Source::Terms(0), columns: columns.into_iter().enumerate().collect() }
+    }
+
+    fn sum_by_shop(&mut self, input: Plan, argument: Expr) -> Plan {
+        let sums = [Aggregate::count_rows(), Aggregate::new(Fold::Sum, argument, false).unwrap()];
+        input.aggregate(vec![self.shop], sums.map(|sum| (self.fresh.column(sum.ty), sum)).into())
+    }
+
+    fn check(&self, plan: &Plan) -> Result<Trace> {
+        let answer = run(plan, &self.inputs)?;
+        assert_eq!(sorted(rows(&answer.batch)), sorted(twin::run(plan, &self.tables).unwrap()));
+        Ok(answer.trace)
+    }
+}
+
+#[test]
+fn a_join_and_a_sum_of_products_never_write_a_term() {
+    let mut shop = Shop::new();
+    let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
+    let prices = Plan::Scan { source: Source::Terms(1), columns: vec![(0, product), (1, price)] };
+    let joined = shop.orders().join(JoinKind::Inner, prices, vec![call(Function::Equal, [shop.product.into(), product.into()])]);
+    let plan = shop.sum_by_shop(joined, call(Function::Multiply, [shop.amount.into(), price.into()]));
+    let trace = shop.check(&plan).unwrap();
+    assert_eq!((trace.dimension_joins, trace.general_aggregates, trace.rows_materialised), (2, 0, 10), "{trace}");
+}
+
+#[test]
+fn a_case_over_a_dimension_and_an_id_is_tabulated() {
+    let mut shop = Shop::new();
+    let small = call(Function::Less, [shop.size.into(), Expr::integer(2)]);
+    let early = call(Function::Less, [shop.id.into(), Expr::integer(12_345)]);
+    let size = call(Function::Case, [Expr::any([small, early]), Expr::integer(9), shop.size.into()]);
+    let plan = shop.sum_by_shop(shop.orders(), call(Function::Multiply, [shop.amount.into(), size]));
+    let trace = shop.check(&plan).unwrap();
+    assert_eq!((trace.crossed, trace.hoisted, trace.general_aggregates), (2, 2, 0), "{trace}");
+}
+
+#[test]
+fn a_list_of_ids_reads_only_their_terms() {
+    let mut shop = Shop::new();
+    let listed = call(Function::In([3, 4, 3000, 45_000, 59_997].map(Value::Int).to_vec().into()), [shop.id.into()]);
+    let plan = shop.sum_by_shop(shop.orders().filter(vec![listed]), shop.amount.into());
+    assert_eq!(shop.check(&plan).unwrap().terms_read, 4);
+}
+
+#[test]
+fn a_sum_that_may_pass_63_bits_is_not_packed() {
+    let mut shop = Shop::new();
+    let large = call(Function::Multiply, [shop.amount.into(), Expr::integer(1 << 46)]);
+    let plan = shop.sum_by_shop(shop.orders(), large);
+    assert!(shop.check(&plan).unwrap().general_aggregates >= 2);
+}
+
+#[test]
+fn an_error_on_a_dimension_counts_only_if_a_term_reaches_it() {
+    let mut shop = Shop::new();
+    let share = call(Function::Divide, [Expr::integer(100), shop.size.into()]);
+    let guard = call(Function::NotEqual, [shop.size.into(), Expr::integer(0)]);
+    let guarded = shop.sum_by_shop(shop.orders().filter(vec![guard]), share.clone());
+    shop.check(&guarded).unwrap();
+    let unguarded = shop.sum_by_shop(shop.orders(), share);
+    assert_eq!(shop.check(&unguarded).unwrap_err().code, Code::DIVISION_BY_ZERO);
+}
+
+#[test]
+fn an_additive_aggregate_is_left_in_parts() {
+    let mut shop = Shop::new();
+    let mut plan = shop.sum_by_shop(shop.orders(), shop.amount.into());
+    if let Plan::Aggregate { additive, .. } = &mut plan {
+        *additive = true;
+    }
+    assert_eq!(run(&plan, &shop.inputs).unwrap().batch.rows, 2 * 50);
+}
+
+#[test]
+fn a_run_declines_when_too_large_and_stops_when_canceled() {
+    let mut shop = Shop::new();
+    let product = shop.orders().join(JoinKind::Inner, shop.orders().renumbered(&mut shop.fresh), vec![]);
+    for (cancel, code) in [(false, Code::OUT_OF_MEMORY), (true, Code::CANCELED)] {
+        let limits = Limits { cancel: &AtomicBool::new(cancel), memory_bytes: 32 << 20 };
+        assert_eq!(evaluate::run(&product, &shop.inputs, limits).unwrap_err().code, code);
+    }
+}

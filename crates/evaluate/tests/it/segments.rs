@@ -1,0 +1,110 @@
+//! The stored format.
+
+use algebra::{Fresh, Plan, Source};
+use evaluate::{Batch, Encoder, Inputs, Layout, Part, Terms};
+use exact::{Aggregate, Fold, Type, Value, Vector};
+use proptest::prelude::{any, prop, proptest};
+use rand::prelude::*;
+
+use crate::random::{TYPES, layout, table};
+use crate::{Rows, batch, encode, group, rows, run};
+
+fn decode(segments: Vec<bytes::Bytes>, width: usize) -> Rows {
+    let positions: Vec<_> = (0..width).collect();
+    let batches = segments.into_iter().flat_map(|bytes| Terms::open(bytes).unwrap().decode(&positions));
+    batches.flat_map(|batch| rows(&batch.unwrap())).collect()
+}
+
+fn integers(values: impl Iterator<Item = i64>) -> Vector {
+    Vector::narrow(values.collect(), Type::Int8, None)
+}
+
+proptest! {
+    #[test]
+    fn rows_come_back_as_they_went_in(seed: u64, size in 0..3000_usize) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let rows = table(rng, size);
+        assert!(decode(encode(&rows, &TYPES, &layout(rng)), TYPES.len()) == rows);
+    }
+
+    #[test]
+    fn integers_of_any_width_come_back(values in prop::collection::vec(any::<i64>(), 0..2500), shift in 0..64, sort: bool) {
+        let mut values: Vec<i64> = values.into_iter().map(|value| value >> shift).collect();
+        if sort {
+            values.sort_unstable();
+        }
+        let rows: Rows = values.into_iter().map(|value| vec![Value::Int(value)]).collect();
+        assert!(decode(encode(&rows, &[Type::Int8], &group([0])), 1) == rows);
+    }
+
+    #[test]
+    fn damaged_bytes_never_panic(seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sound = encode(&table(rng, 1500), &TYPES, &layout(rng)).remove(0);
+        for _ in 0..40 {
+            let mut bytes = sound.to_vec();
+            for _ in 0..rng.random_range(1..4) {
+                // Half of the damage goes to the end, where the header is.
+                let from = if rng.random() { 0 } else { bytes.len().saturating_sub(500) };
+                let place = rng.random_range(from..bytes.len());
+                bytes[place] = if rng.random() { rng.random() } else { bytes[place] ^ 1 << rng.random_range(0..8) };
+            }
+            if let Ok(terms) = Terms::open(bytes.into()) {
+                use_every_column(terms);
+            }
+        }
+        assert!(Terms::open(sound.slice(..rng.random_range(0..sound.len()))).is_err());
+    }
+}
+
+fn use_every_column(terms: Terms) {
+    let positions: Vec<_> = (0..terms.types().len()).collect();
+    terms.decode(&positions).flatten().flat_map(|batch| batch.columns).for_each(|vector| drop(vector.to_arrow()));
+
+    let mut fresh = Fresh::default();
+    let columns: Vec<_> = terms.types().iter().map(|ty| fresh.column(*ty)).collect();
+    let sums = columns.iter().filter_map(|column| Aggregate::new(Fold::Sum, (*column).into(), false).ok());
+    let scan = Plan::Scan { source: Source::Terms(0), columns: columns.iter().copied().enumerate().collect() };
+    let plan = scan.aggregate(columns[1..5].to_vec(), sums.map(|sum| (fresh.column(sum.ty), sum)).collect());
+    drop(run(&plan, &Inputs::from([(Source::Terms(0), vec![Part::Terms(terms)])])));
+}
+
+#[test]
+fn a_long_stream_is_cut_into_small_segments() {
+    const ROWS: usize = 3 << 20;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let owners: Vec<i64> = (0..ROWS).map(|_| rng.random_range(0..4000)).collect();
+    let columns = vec![
+        integers((0..ROWS as i64).map(|row| row * 8 + rng.random_range(0..8))),
+        integers(owners.iter().map(|owner| owner * 1_000_003)),
+        integers(owners.iter().map(|owner| owner % 200)),
+        integers(owners.iter().map(|owner| owner * 7)),
+    ];
+    let mut encoder = Encoder::new(&[Type::Int8; 4], &group(0..3));
+    let mut segments = encoder.push(&Batch { rows: ROWS, columns });
+    let (last, summary) = encoder.finish();
+    segments.extend(last);
+
+    assert_eq!(segments.len(), 2);
+    // Four bits for the id's differences, twelve for the owner, and none for the loose column that follows from it.
+    assert!(segments.iter().map(|bytes| bytes.len()).sum::<usize>() * 8 < ROWS * 17);
+    assert_eq!(summary.rows, ROWS as u64);
+    for (facts, distinct) in summary.columns().iter().zip([ROWS, 4000, 200, 4000]) {
+        assert!((0.9..1.1).contains(&(facts.distinct as f64 / distinct as f64)), "{facts:?}");
+    }
+}
+
+#[test]
+fn summaries_merge() {
+    let summary = |values: &[Value]| {
+        let mut encoder = Encoder::new(&[Type::Int4], &Layout::Group(vec![]));
+        encoder.push(&batch(&values.iter().map(|value| vec![value.clone()]).collect::<Rows>(), &[Type::Int4]));
+        encoder.finish().1
+    };
+    let mut all = summary(&[Value::Int(5), Value::Int(7), Value::Int(5)]);
+    assert!(!all.columns()[0].nullable);
+    [summary(&[]), summary(&[Value::Null]), summary(&[Value::Int(7), Value::Int(-2)])].iter().for_each(|part| all.merge(part));
+    let facts = &all.columns()[0];
+    assert_eq!((all.rows, facts.distinct, facts.nullable), (6, 4, true));
+    assert_eq!(facts.range, Some((Value::Int(-2), Value::Int(7))));
+}
