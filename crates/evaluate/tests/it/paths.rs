@@ -42,7 +42,8 @@ impl Shop {
         let mut fresh = Fresh::default();
         let [id, shop, product, size, amount] = [Type::Int8; 5].map(|ty| fresh.column(ty));
         Shop {
-            inputs: [(Source::Terms(0), segments), (Source::Terms(1), stored(&prices, &[Type::Int8; 2], &group([])))].into(),
+            inputs: [(Source::Terms(0), segments), (Source::Terms(1), stored(&prices, &[Type::Int8; 2], &group([])))]
+                .into(),
             tables: [(Source::Terms(0), orders), (Source::Terms(1), prices)].into(),
             fresh,
             id,
@@ -75,7 +76,8 @@ fn a_join_and_a_sum_of_products_never_write_a_term() {
     let mut shop = Shop::new();
     let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
     let prices = Plan::Scan { source: Source::Terms(1), columns: vec![(0, product), (1, price)] };
-    let joined = shop.orders().join(JoinKind::Inner, prices, vec![call(Function::Equal, [shop.product.into(), product.into()])]);
+    let joined =
+        shop.orders().join(JoinKind::Inner, prices, vec![call(Function::Equal, [shop.product.into(), product.into()])]);
     let plan = shop.sum_by_shop(joined, call(Function::Multiply, [shop.amount.into(), price.into()]));
     let trace = shop.check(&plan).unwrap();
     assert_eq!((trace.dimension_joins, trace.general_aggregates, trace.rows_materialised), (2, 0, 10), "{trace}");

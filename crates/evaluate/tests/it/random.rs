@@ -19,7 +19,9 @@ const SMALL: Source = Source::Terms(1);
 fn value(ty: Type, number: i64) -> Value {
     match ty {
         Type::Bool => Value::Bool(number % 2 == 0),
-        Type::Text => Value::Text(format!("{}{number}", if number % 3 == 0 { "a text too long for a view " } else { "" }).into()),
+        Type::Text => {
+            Value::Text(format!("{}{number}", if number % 3 == 0 { "a text too long for a view " } else { "" }).into())
+        }
         Type::Date => Value::Date(number as i32),
         HUGE if number == 11 => Value::Numeric(Numeric { digits: (-1_i128 << 100).into(), scale: 1 }),
         Type::Decimal { scale, .. } => Value::Numeric(Numeric { digits: number.into(), scale }),
@@ -77,7 +79,8 @@ impl Maker {
 
     fn number(&mut self, columns: &[Column], depth: u32) -> Expr {
         use Function::*;
-        let function = [Add, Subtract, Multiply, Multiply, Negate, Case, Coalesce, Greatest, Round, Modulo].choose(&mut self.rng);
+        let function =
+            [Add, Subtract, Multiply, Multiply, Negate, Case, Coalesce, Greatest, Round, Modulo].choose(&mut self.rng);
         let function = function.unwrap().clone();
         if depth == 0 || self.rng.random_bool(0.3) || (function == Modulo && !self.reckless) {
             let column = self.column(columns, Type::is_number).filter(|_| self.rng.random_bool(0.8));
@@ -100,10 +103,13 @@ impl Maker {
 
     fn condition(&mut self, columns: &[Column], depth: u32) -> Expr {
         use Function::*;
-        let compare = [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual, Same].choose(&mut self.rng).unwrap().clone();
+        let compare =
+            [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual, Same].choose(&mut self.rng).unwrap().clone();
         // The first column is often an id, which zone maps know about.
         let among = if self.rng.random_bool(0.3) { &columns[..columns.len().min(1)] } else { columns };
-        let Some(column) = self.column(among, |ty| ty != Type::Numeric) else { return self.rng.random::<bool>().into() };
+        let Some(column) = self.column(among, |ty| ty != Type::Numeric) else {
+            return self.rng.random::<bool>().into();
+        };
         let (function, args) = match self.rng.random_range(if depth == 0 { 4 } else { 0 }..10) {
             0 => (And, vec![self.condition(columns, depth - 1), self.condition(columns, depth - 1)]),
             1 => (Or, vec![self.condition(columns, depth - 1), self.condition(columns, depth - 1)]),
@@ -135,7 +141,8 @@ impl Maker {
         let count = self.rng.random_range(0..4);
         let keys = columns.iter().copied().choose_multiple(&mut self.rng, count);
         let aggregate = |_| {
-            let fold = *[Fold::Count, Fold::Sum, Fold::Sum, Fold::Sum, Fold::Min, Fold::Max].choose(&mut self.rng).unwrap();
+            let fold =
+                *[Fold::Count, Fold::Sum, Fold::Sum, Fold::Sum, Fold::Min, Fold::Max].choose(&mut self.rng).unwrap();
             let aggregate = Aggregate::new(fold, self.number(&columns, 2), self.rng.random_bool(0.1)).unwrap();
             (self.fresh.column(aggregate.ty), aggregate)
         };
@@ -150,7 +157,9 @@ impl Maker {
         for _ in 0..*[0, 1, 1, 1, 1, 2].choose(&mut self.rng).unwrap() {
             let among = if self.rng.random() { &rights[..rights.len().min(1)] } else { &rights };
             let Some(b) = self.column(among, |_| true) else { continue };
-            let Some(a) = self.column(&lefts, |ty| ty == b.ty || (ty.is_integer() && b.ty.is_integer())) else { continue };
+            let Some(a) = self.column(&lefts, |ty| ty == b.ty || (ty.is_integer() && b.ty.is_integer())) else {
+                continue;
+            };
             let function = if self.rng.random_bool(0.8) { Function::Equal } else { Function::Same };
             on.push(Expr::call(function, vec![a.into(), b.into()]).unwrap());
         }
@@ -182,7 +191,8 @@ impl Maker {
         input.walk(&mut |node| has_join |= matches!(node, Plan::Join { .. }));
         match self.rng.random_range(0..13) {
             0..3 => {
-                let conditions = (0..self.rng.random_range(1..3)).map(|_| self.condition(&input.columns(), 2)).collect();
+                let conditions =
+                    (0..self.rng.random_range(1..3)).map(|_| self.condition(&input.columns(), 2)).collect();
                 input.filter(conditions)
             }
             3..6 if source == LARGE && !has_join => self.join(input),

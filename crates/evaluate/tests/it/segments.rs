@@ -103,7 +103,9 @@ fn summaries_merge() {
     };
     let mut all = summary(&[Value::Int(5), Value::Int(7), Value::Int(5)]);
     assert!(!all.columns()[0].nullable);
-    [summary(&[]), summary(&[Value::Null]), summary(&[Value::Int(7), Value::Int(-2)])].iter().for_each(|part| all.merge(part));
+    [summary(&[]), summary(&[Value::Null]), summary(&[Value::Int(7), Value::Int(-2)])]
+        .iter()
+        .for_each(|part| all.merge(part));
     let facts = &all.columns()[0];
     assert_eq!((all.rows, facts.distinct, facts.nullable), (6, 4, true));
     assert_eq!(facts.range, Some((Value::Int(-2), Value::Int(7))));

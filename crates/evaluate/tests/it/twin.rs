@@ -14,11 +14,13 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
     let mut inputs = plan.inputs().into_iter().map(|input| run(input, tables)).collect::<Result<Vec<_>>>()?.into_iter();
     let mut rows = inputs.next().unwrap_or_default();
     let names: Vec<Column> = plan.inputs().into_iter().flat_map(Plan::columns).collect();
-    let pick = |row: &[Value], columns: &[Column]| columns.iter().map(|column| row[place(&names, *column)].clone()).collect();
+    let pick =
+        |row: &[Value], columns: &[Column]| columns.iter().map(|column| row[place(&names, *column)].clone()).collect();
     Ok(match plan {
-        Plan::Scan { source, columns } => {
-            tables[source].iter().map(|row| columns.iter().map(|(position, _)| row[*position].clone()).collect()).collect()
-        }
+        Plan::Scan { source, columns } => tables[source]
+            .iter()
+            .map(|row| columns.iter().map(|(position, _)| row[*position].clone()).collect())
+            .collect(),
         Plan::Values { rows, .. } => {
             let row = |row: &Vec<Expr>| row.iter().map(|expr| Ok(evaluate(expr, &[vec![]], &[])?.remove(0))).collect();
             rows.iter().map(row).collect::<Result<_>>()?
@@ -31,7 +33,9 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
         }
         Plan::Keep { columns, .. } => rows.iter().map(|row| pick(row, columns)).collect(),
         Plan::Union { .. } => rows.into_iter().chain(inputs.flatten()).collect(),
-        Plan::Join { kind, left, on, .. } => join(*kind, (rows, inputs.next().unwrap()), on, &names, left.columns().len())?,
+        Plan::Join { kind, left, on, .. } => {
+            join(*kind, (rows, inputs.next().unwrap()), on, &names, left.columns().len())?
+        }
         Plan::Aggregate { keys, aggregates, .. } => {
             let mut groups: HashMap<Vec<Value>, Rows> = keys.is_empty().then(Default::default).into_iter().collect();
             rows.into_iter().for_each(|row| groups.entry(pick(&row, keys)).or_default().push(row));
@@ -41,12 +45,15 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
             groups.into_iter().map(result).collect::<Result<_>>()?
         }
         Plan::Sort { keys, .. } => {
-            let by = |key: &SortKey, a: &[Value], b: &[Value]| order(key, &a[place(&names, key.column)], &b[place(&names, key.column)]);
+            let by = |key: &SortKey, a: &[Value], b: &[Value]| {
+                order(key, &a[place(&names, key.column)], &b[place(&names, key.column)])
+            };
             rows.sort_by(|a, b| keys.iter().fold(Ordering::Equal, |order, key| order.then(by(key, a, b))));
             rows
         }
         Plan::Limit { offset, count, .. } => {
-            let number = |expr: &Expr, absent| if let Expr::Literal(Value::Int(n), _) = expr { *n as usize } else { absent };
+            let number =
+                |expr: &Expr, absent| if let Expr::Literal(Value::Int(n), _) = expr { *n as usize } else { absent };
             rows.into_iter().skip(number(offset, 0)).take(number(count, usize::MAX)).collect()
         }
         Plan::Vary { .. } => unreachable!("scenarios are filled in first"),
@@ -87,7 +94,9 @@ fn join(kind: JoinKind, (left, right): (Rows, Rows), on: &[Expr], names: &[Colum
             right_found[number as usize] = true;
         }
         match (kind, pairs.is_empty()) {
-            (JoinKind::Left | JoinKind::Full, true) => joined.push([row, vec![Value::Null; names.len() - left_width]].concat()),
+            (JoinKind::Left | JoinKind::Full, true) => {
+                joined.push([row, vec![Value::Null; names.len() - left_width]].concat())
+            }
             (JoinKind::Inner | JoinKind::Left | JoinKind::Full, _) => joined.extend(pairs),
             (JoinKind::Semi, false) | (JoinKind::Anti, true) => joined.push(row),
             (JoinKind::Semi | JoinKind::Anti, _) => {}
