@@ -11,54 +11,74 @@ use crate::valuation::Valuation;
 /// By how much a shard's terms must shrink for a detour through the next level to pay.
 const DESCENT_GAIN: u64 = 2;
 
+/// How far a route may stray from reading a level with its own residual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    /// Only this way's errors are surely the scenario's own. After another's, the next plainer way has to be tried.
+    Direct,
+    /// Recomputes coarser levels' terms from the finer ones, and goes on from those.
+    Factorised,
+    /// Corrects a coarser level's answer, reading only the terms that change.
+    Corrected,
+}
+
+/// What a choice of route depends on, besides the scenario.
+#[derive(Clone, Copy, Debug)]
+pub struct Terrain {
+    /// Levels with fewer terms are simply read.
+    pub long_scan_terms: u64,
+    pub shards: u64,
+}
+
 /// One way to answer a scenario.
 #[derive(Clone, Debug)]
 pub struct Route {
     /// An ordinary plan over stored terms.
     pub plan: Plan,
+    pub way: Way,
     /// The level whose terms it starts from, and the classes that are live there.
     pub level: usize,
     pub live: Classes,
     pub terms: u64,
-    /// Whether it corrects a coarser level's answer, reading only the terms that change.
-    pub corrects: bool,
-    /// Whether an error about data is the scenario's own. If not, [`Polynomials::direct`] has the last word.
-    pub is_direct: bool,
+}
+
+impl Way {
+    pub fn plainer(self) -> Option<Way> {
+        match self {
+            Way::Direct => None,
+            Way::Factorised => Some(Way::Direct),
+            Way::Corrected => Some(Way::Factorised),
+        }
+    }
 }
 
 impl Polynomials {
-    /// The smallest level that serves, with its own residual.
-    pub fn direct(&self, valuation: &Valuation) -> Result<Route> {
-        let level = self.smallest(&valuation.touched());
-        Ok(self.route(level, valuation.apply(self.levels[level].residual.clone())?))
-    }
-
-    /// The quickest way. Levels of fewer than `long_scan_terms` are simply read; the terms lie in so many `shards`.
-    pub fn quickest(&self, valuation: &Valuation, long_scan_terms: u64, shards: u64) -> Result<Route> {
+    /// The quickest route that goes no further than the `boldest` way.
+    pub fn route(&self, valuation: &Valuation, boldest: Way, terrain: Terrain) -> Result<Route> {
         let touched = valuation.touched();
-        let start = self.smallest(&touched);
-        if self.terms(start) < long_scan_terms {
-            return self.direct(valuation);
+        let level = self.smallest(&touched);
+        let route = |way, plan| Route { plan, way, level, live: self.levels[level].live.clone(), terms: self.terms(level) };
+        let is_long = |level| self.terms(level) >= terrain.long_scan_terms;
+        if boldest >= Way::Corrected
+            && is_long(level)
+            && let Some(plan) = self.corrected(level, valuation)?
+        {
+            return Ok(route(Way::Corrected, plan));
         }
-        if let Some(plan) = self.corrected(start, valuation)? {
-            return Ok(Route { corrects: true, is_direct: false, ..self.route(start, plan) });
-        }
-        let mut last = start;
-        while let Some(next) = self.next_on_spine(last, &touched)
-            && self.terms(last) >= long_scan_terms
-            && self.terms_a_shard(last, shards) >= DESCENT_GAIN * self.terms_a_shard(next, shards)
+        let mut last = level;
+        while boldest >= Way::Factorised
+            && is_long(last)
+            && let Some(next) = self.next_on_spine(last, &touched)
+            && self.terms_a_shard(last, terrain.shards) >= DESCENT_GAIN * self.terms_a_shard(next, terrain.shards)
         {
             last = next;
         }
         let residual = self.levels[last].residual.clone();
+        if last == level {
+            return Ok(route(Way::Direct, valuation.apply(residual)?));
+        }
         let mut fresh = Fresh::after([&residual]);
-        let plan = valuation.apply(self.shelf.expand(residual, &touched, &mut fresh)?)?;
-        Ok(Route { is_direct: last == start, ..self.route(start, plan) })
-    }
-
-    fn route(&self, level: usize, plan: Plan) -> Route {
-        let live = self.levels[level].live.clone();
-        Route { plan, level, live, terms: self.terms(level), corrects: false, is_direct: true }
+        Ok(route(Way::Factorised, valuation.apply(self.shelf.expand(residual, &touched, &mut fresh)?)?))
     }
 
     /// The level that sums up this one, if it still has work to do and can be recomputed for these classes.

@@ -18,14 +18,18 @@ const NEAR_UNIQUE: f64 = 0.9;
 pub trait Keeper {
     /// Stores the rows as `Source::Terms(order.id)`, in place of any that were there, and tells what they are like.
     fn keep(&mut self, order: Order) -> impl Future<Output = Result<Facts>> + Send;
+
+    /// The most terms that are worth merging across shards, so that one node can read them all.
+    fn merge_limit_terms(&self) -> u64;
 }
 
 pub struct Order {
     pub id: u32,
-    /// Reads tables, and terms with lower numbers.
+    /// Reads tables, and terms that have been kept.
     pub plan: Plan,
     pub grouping: Grouping,
-    pub expected_rows: u64,
+    /// Whether to merge all shards' rows.
+    pub whole: bool,
 }
 
 /// Which columns of a table of terms vary together, by position.
@@ -132,20 +136,48 @@ impl Shelf {
                 optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
             let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
             let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
-            let order = Order { id, plan, grouping, expected_rows: self.facts(id).rows };
-            let mut facts = keeper.keep(order).await?;
-            let stored = &mut self.stored[id as usize];
-            for (known, column) in stored.known.iter_mut().zip(&mut facts.columns) {
-                known.distinct = column.distinct.max(1) as f64;
-                if stored.depends.is_empty() {
-                    known.nullable = column.nullable;
-                } else {
-                    (column.nullable, column.range) = (known.nullable, None);
-                }
+            let whole = self.facts(id).rows <= keeper.merge_limit_terms();
+            self.record(id, keeper.keep(Order { id, plan, grouping: grouping.clone(), whole }).await?);
+
+            // The estimate is much better now that the keys' distinct values have been counted.
+            let plan = self.merging(id);
+            let is_small = self.expected_rows(&plan, &Knowledge::of(&plan, self)) <= keeper.merge_limit_terms() as f64;
+            if is_small && self.facts(id).distribution != Distribution::Whole {
+                self.record(id, keeper.keep(Order { id, plan, grouping, whole: true }).await?);
             }
-            self.sources.insert(Source::Terms(id), facts);
         }
         Ok(())
+    }
+
+    fn record(&mut self, id: u32, mut facts: Facts) {
+        let stored = &mut self.stored[id as usize];
+        for (known, column) in stored.known.iter_mut().zip(&mut facts.columns) {
+            known.distinct = column.distinct.max(1) as f64;
+            if stored.depends.is_empty() {
+                known.nullable = column.nullable;
+            } else {
+                (column.nullable, column.range) = (known.nullable, None);
+            }
+        }
+        self.sources.insert(Source::Terms(id), facts);
+    }
+
+    /// Stored terms, with like terms of different shards added up.
+    fn merging(&self, id: u32) -> Plan {
+        let definition = &self.get(id).definition;
+        let columns = definition.columns();
+        let scan = Plan::Scan { source: Source::Terms(id), columns: columns.iter().copied().enumerate().collect() };
+        let top = if let Plan::Keep { input, .. } = definition { input } else { definition };
+        let Plan::Aggregate { keys, aggregates, additive: true, .. } = top else { return scan };
+        if !keys.iter().all(|key| columns.contains(key)) {
+            return scan;
+        }
+        let mut fresh = Fresh::after([definition]);
+        let stored = aggregates.iter().filter(|(column, _)| columns.contains(column));
+        let merged: BTreeMap<Column, Column> = stored.clone().map(|(c, _)| (*c, fresh.column(c.ty))).collect();
+        let sums = stored.map(|(column, aggregate)| (merged[column], aggregate.merge((*column).into()))).collect();
+        let columns = columns.iter().map(|column| *merged.get(column).unwrap_or(column)).collect();
+        scan.aggregate(keys.clone(), sums).keep(columns)
     }
 
     fn grouping(&self, id: u32, reader: &Plan) -> Grouping {
