@@ -4,6 +4,7 @@
 //! as `relation`s, and hands them to `load`, `query`, `capture` or `ask`. The last three make plans, and the `dataflow`
 //! runs every plan on the nodes that hold its rows. Whatever computes does so in one of the `lanes`.
 
+mod ask;
 mod call;
 mod capture;
 mod catalog;

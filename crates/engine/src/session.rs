@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use exact::{Code, Error, Result, Type, Value};
+use futures::FutureExt;
 use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
 
 use crate::call::{Call, Canceller, Interrupt};
 use crate::catalog::{Kind, Scope};
 use crate::transaction::{State, Transaction};
 use crate::{Description, Engine, Notices, Outcome, Rows, load, query, tables};
+use crate::{ask, capture};
 
 #[derive(Clone, Debug)]
 pub struct User {
@@ -75,9 +77,16 @@ impl Session {
         let scope = self.engine().scope(statement.relations()).await?;
         let mut binder = Binder::new(&scope, &arguments);
         let fields = match &statement.command {
-            Command::Select { explain, select, .. } => {
+            Command::Select { explain, what_if, select } => {
                 let query = binder.query(select)?;
+                ask::scenarios(&mut binder, &scope, what_if.as_ref())?;
                 Some(if *explain { Rows::explanation(vec![]).fields } else { query.fields })
+            }
+            Command::CreateCapture(create) => create.explain.then(capture::size_fields),
+            Command::ShowPolynomial { capture: name, condition, .. } => {
+                let fields = &scope.capture(name)?.1.fields;
+                condition.as_ref().map(|condition| binder.condition(condition, &name.text, fields)).transpose()?;
+                Some(ask::polynomial_fields())
             }
             Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
             Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
@@ -188,13 +197,18 @@ async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
         Command::Select { explain, what_if, select } => {
             rows(call, scope, what_if.as_ref(), select, *explain).await.map(Outcome::Rows)
         }
+        Command::CreateCapture(create) => capture::create(call, scope, create).boxed().await,
+        Command::ShowPolynomial { capture, condition, limit } => {
+            let rows = ask::show_polynomial(call, scope, capture, condition.as_ref(), *limit).await?;
+            Ok(Outcome::Rows(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows }))
+        }
         _ => Err(Error::unsupported("this statement")),
     }
 }
 
 async fn rows(call: &Call, scope: &Scope, what_if: Option<&WhatIf>, select: &Select, explain: bool) -> Result<Rows> {
     let rows = if what_if.is_some() || scope.has_capture() {
-        return Err(Error::unsupported("asking a capture"));
+        ask::select(call, scope, what_if, select, explain).boxed().await?
     } else {
         query::select(call, scope, select, explain).await?
     };

@@ -18,6 +18,8 @@ enum Accepts {
     Only(&'static [&'static str]),
     Milliseconds,
     Bytes,
+    Count,
+    Switch,
     Nothing,
 }
 
@@ -31,6 +33,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("default_transaction_isolation", "read committed", Accepts::Anything),
     ("default_transaction_read_only", "off", Accepts::Only(&["off", "false"])),
     ("extra_float_digits", "1", Accepts::Anything),
+    ("fast_paths", "on", Accepts::Switch),
     ("idle_in_transaction_session_timeout", "0", Accepts::Milliseconds),
     ("integer_datetimes", "on", Accepts::Nothing),
     ("intervalstyle", "postgres", Accepts::Only(&["postgres"])),
@@ -38,7 +41,9 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("lc_collate", "C", Accepts::Nothing),
     ("lc_ctype", "C", Accepts::Nothing),
     ("lock_timeout", "0", Accepts::Milliseconds),
+    ("long_scan_terms", "500000", Accepts::Count),
     ("max_identifier_length", "63", Accepts::Nothing),
+    ("merge_limit_terms", "400000", Accepts::Count),
     ("row_security", "on", Accepts::Anything),
     ("search_path", "\"$user\", public", Accepts::Anything),
     ("server_encoding", "UTF8", Accepts::Nothing),
@@ -54,6 +59,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
 ];
 
 const TIME_UNITS: &[(&str, u64)] = &[("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+const COUNT_UNITS: &[(&str, u64)] = &[("k", 1000), ("M", 1_000_000)];
 const SIZE_UNITS: &[(&str, u64)] = &[("B", 1), ("kB", 1 << 10), ("MB", 1 << 20), ("GB", 1 << 30), ("TB", 1 << 40)];
 
 #[derive(Clone, Debug, Default)]
@@ -95,6 +101,12 @@ impl Settings {
             Accepts::Anything => value.to_owned(),
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
+            Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
+            Accepts::Switch if matches!(value, "on" | "true") => "on".to_owned(),
+            Accepts::Switch if matches!(value, "off" | "false") => "off".to_owned(),
+            Accepts::Switch => {
+                return Err(Error::new(Code::BAD_ARGUMENT, format!("parameter \"{name}\" requires a Boolean value")));
+            }
             Accepts::Only(same) if same.contains(&value.to_ascii_lowercase().replace([' ', '\''], "").as_str()) => {
                 default.to_owned()
             }
@@ -122,6 +134,21 @@ impl Settings {
     /// The bytes that a capture may take. If absent, what the disks can spare.
     pub fn capture_budget(&self) -> Option<u64> {
         Some(self.amount("capture_budget", SIZE_UNITS)).filter(|bytes| *bytes > 0)
+    }
+
+    /// The most terms of a level that a capture merges across shards.
+    pub fn merge_limit_terms(&self) -> u64 {
+        self.amount("merge_limit_terms", COUNT_UNITS)
+    }
+
+    /// From how many terms on a scenario looks for a way around reading them as they are.
+    pub fn long_scan_terms(&self) -> u64 {
+        self.amount("long_scan_terms", COUNT_UNITS)
+    }
+
+    /// Whether scenarios run on the fast executor. Answers are the same either way.
+    pub fn fast_paths(&self) -> bool {
+        self.get("fast_paths") == Ok("on")
     }
 
     fn amount(&self, name: &str, units: &[(&str, u64)]) -> u64 {

@@ -36,6 +36,15 @@ pub struct Subject<'a> {
     pub always: &'a Classes,
 }
 
+/// How large the finest level would be.
+pub struct Size {
+    /// The only class that is live, or `None` if all are.
+    pub line: Option<Line>,
+    pub terms: u64,
+    /// In all columns of all terms.
+    pub values: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Level {
     /// The classes that the residual applies. Its terms are stored with the others at their baseline.
@@ -64,8 +73,8 @@ impl Subject<'_> {
         Ok(Level { live, held: Classes::new(), residual, finer: None, on_spine: true })
     }
 
-    /// Estimates of the terms, and of the columns that they have on average: for each class alone, and for all (`None`).
-    pub fn estimate(&self) -> Result<Vec<(Option<Line>, u64, usize)>> {
+    /// Estimates for each class alone, and lastly for all together.
+    pub fn estimate(&self) -> Result<Vec<Size>> {
         let whole = self.whole()?;
         let alone = whole.live.difference(self.always).map(|line| Some(*line));
         let estimate = |line: Option<Line>| {
@@ -73,9 +82,10 @@ impl Subject<'_> {
             let mut shelf = Shelf::new(self.tables);
             let level = whole.cut(Cut { declaration: self.declaration, live: &live, cautious: false }, &mut shelf)?;
             let terms = shelf.terms_read(&level.residual);
-            let cells: u64 =
-                terms_in(&level.residual).map(|id| shelf.facts(id).rows * shelf.get(id).known.len() as u64).sum();
-            Ok((line, terms, cells.div_ceil(terms.max(1)) as usize))
+            let values = terms_in(&level.residual)
+                .map(|id| shelf.facts(id).rows.saturating_mul(shelf.get(id).known.len() as u64))
+                .fold(0, u64::saturating_add);
+            Ok(Size { line, terms, values })
         };
         alone.chain([None]).map(estimate).collect()
     }

@@ -33,7 +33,7 @@ mod vary;
 
 pub use admit::Admission;
 pub use classes::{Classes, Line};
-pub use levels::{Polynomials, Subject};
+pub use levels::{Polynomials, Size, Subject};
 pub use route::{Route, Terrain, Way};
 pub use shelf::{Grouping, Keeper, Order};
 pub use valuation::Valuation;

@@ -57,7 +57,8 @@ impl Polynomials {
     pub fn route(&self, valuation: &Valuation, boldest: Way, terrain: Terrain) -> Result<Route> {
         let touched = valuation.touched();
         let level = self.smallest(&touched);
-        let route = |way, plan| Route { plan, way, level, live: self.levels[level].live.clone(), terms: self.terms(level) };
+        let route =
+            |way, plan| Route { plan, way, level, live: self.levels[level].live.clone(), terms: self.terms(level) };
         let is_long = |level| self.terms(level) >= terrain.long_scan_terms;
         if boldest >= Way::Corrected
             && is_long(level)

@@ -83,7 +83,7 @@ impl Shelf {
 
     /// How many terms the plan reads.
     pub fn terms_read(&self, plan: &Plan) -> u64 {
-        terms_in(plan).map(|id| self.facts(id).rows).sum()
+        terms_in(plan).map(|id| self.facts(id).rows).fold(0, u64::saturating_add)
     }
 
     /// Whether grouping the plan's rows by these keys is likely to leave fewer.

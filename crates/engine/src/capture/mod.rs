@@ -1,7 +1,132 @@
 //! Making captures.
+//!
+//! [`provenance`] decides which term queries to run, and asks for them one at a time, since each choice depends on what
+//! the last one gave. Their results are staged under one write, and the capture appears when that commits.
 
+mod explain;
+mod keeper;
+
+use std::sync::Arc;
+
+use algebra::Sources;
+use cluster::{Change, Write};
+use exact::{Code, Error, Result};
+use language::{CreateCapture, Declaration, Definition, Field, Table};
+use provenance::{Classes, Polynomials, Subject, Variables};
 use serde::{Deserialize, Serialize};
+
+use crate::Outcome;
+use crate::call::Call;
+use crate::catalog::{Body, Entry, Found, Kind, Scope};
+use crate::dataflow::{Input, Stored, facts};
+use crate::errors::from_cluster;
+pub(crate) use explain::{classes, size_fields};
+use keeper::Shelves;
 
 /// What a capture's manifest holds besides its relations.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Capture {}
+pub(crate) struct Capture {
+    pub query_text: String,
+    pub fields: Vec<Field>,
+    pub declaration: Declaration,
+    pub polynomials: Shelved<Polynomials>,
+    pub variables: Shelved<Variables>,
+}
+
+/// Something that reads tables of terms, which are among a capture's relations.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shelved<T> {
+    pub reader: T,
+    /// The place of the relation that it calls `Source::Terms(0)`.
+    first: usize,
+}
+
+impl<T> Shelved<T> {
+    pub fn input(&self, found: &Found, terms: u32) -> Input {
+        found.input(self.first + terms as usize)
+    }
+}
+
+impl Entry {
+    pub fn capture(&self) -> Option<&Capture> {
+        if let Body::Capture(capture) = &self.body { Some(capture) } else { None }
+    }
+}
+
+pub(crate) async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Outcome> {
+    if let Some(name) = scope.views.keys().chain(scope.captures().map(|(name, ..)| name)).next() {
+        return Err(Error::unsupported(format_args!("capturing a query over \"{name}\", which is no table")));
+    }
+    let definition = call.binder(scope).capture(create)?;
+    let tables = facts(&scope.inputs());
+    if create.explain {
+        return explain::sizes(subject(&definition, &tables, &Classes::new())).map(Outcome::Rows);
+    }
+    crate::tables::check_name(&create.name.text)?;
+    let name = &create.name.text;
+    let may_take_name = |current: Option<&Entry>| match current {
+        Some(entry) if create.or_replace => entry.check_removable(Kind::Capture, &call.user),
+        Some(entry) => Err(entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
+        None => Ok(()),
+    };
+    may_take_name(call.engine.find(name).await?.as_ref().map(|found| &*found.entry))?;
+
+    let write = call.begin(Kind::Capture, name).await?;
+    let (capture, kept) = match provision(call, scope, &write, create, &definition, &tables).await {
+        Ok(made) => made,
+        Err(mut error) => {
+            if error.code == Code::OVER_BUDGET {
+                error = explain::over_budget(subject(&definition, &tables, &Classes::new()), error);
+            }
+            write.fail(&error.message).await;
+            return Err(error);
+        }
+    };
+    let (relations, staged): (Vec<_>, Vec<_>) = kept.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
+    let table = Table::of_fields(name, &capture.fields);
+    let body =
+        Entry { owner: call.user.name.clone(), table, relations, body: Body::Capture(Box::new(capture)) }.encode();
+    let decide =
+        |current: Option<Arc<Entry>>| may_take_name(current.as_deref()).map(|()| Change::Replace(body.clone()));
+    call.commit(write, staged.concat(), decide).await?;
+    call.notice(match call.engine.cluster.losses_survived() {
+        0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
+        1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),
+        _ => "committed in three copies; it survives the loss of any two nodes".to_owned(),
+    });
+    Ok(Outcome::Done("CREATE CAPTURE".into()))
+}
+
+fn subject<'a>(definition: &'a Definition, tables: &'a Sources, always: &'a Classes) -> Subject<'a> {
+    Subject { plan: &definition.query.plan, declaration: &definition.declaration, tables, always }
+}
+
+async fn provision<'a>(
+    call: &'a Call,
+    scope: &Scope,
+    write: &'a Write,
+    create: &CreateCapture,
+    definition: &Definition,
+    tables: &Sources,
+) -> Result<(Capture, Vec<Stored>)> {
+    let budget_bytes = match call.settings.capture_budget() {
+        Some(bytes) => bytes,
+        None => call.engine.cluster.spare_bytes().await.map_err(from_cluster)?,
+    };
+    let mut shelves = Shelves::new(call, write, scope.inputs(), budget_bytes);
+    let declaration = &definition.declaration;
+
+    shelves.begin("terms", 0.0..0.85);
+    let polynomials = Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await?;
+    for (live, terms) in polynomials.levels() {
+        call.notice(format!("{terms} terms for {}", explain::classes(live, declaration)));
+    }
+    let polynomials = shelves.close(polynomials.tables(), polynomials);
+
+    shelves.begin("variables", 0.85..1.0);
+    let variables = Variables::capture(declaration, tables, &mut shelves).await?;
+    let variables = shelves.close(variables.tables(), variables);
+
+    let (query_text, fields) = (create.query_text.clone(), definition.query.fields.clone());
+    Ok((Capture { query_text, fields, declaration: declaration.clone(), polynomials, variables }, shelves.into_kept()))
+}

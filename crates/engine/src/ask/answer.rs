@@ -1,0 +1,91 @@
+//! From admitted scenarios to rows.
+
+use std::collections::HashMap;
+
+use algebra::{Fresh, Plan, Source};
+use exact::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use provenance::{Polynomials, Route, Terrain, Valuation, Way};
+
+use crate::call::Call;
+use crate::capture::Shelved;
+use crate::catalog::Found;
+use crate::dataflow::{Executor, Flow, Inputs};
+
+/// A plan, some of whose sources are captures under a scenario.
+pub(crate) struct Question<'a> {
+    /// Optimised. Nothing of it is pushed into the captures.
+    pub plan: &'a Plan,
+    /// Its other sources.
+    pub tables: &'a Inputs,
+    pub asked: Vec<Asked<'a>>,
+}
+
+pub(crate) struct Asked<'a> {
+    /// What the plan calls it.
+    pub source: Source,
+    pub found: &'a Found,
+    pub polynomials: &'a Shelved<Polynomials>,
+    pub valuation: Valuation<'a>,
+}
+
+impl Question<'_> {
+    /// The rows, and the boldest way that gave them.
+    pub async fn answer(&self, call: &Call) -> Result<(Flow, Way)> {
+        let executor = if call.settings.fast_paths() { Executor::Fast } else { Executor::General };
+        let mut boldest = Way::Corrected;
+        loop {
+            let routes = self.routes(call, boldest)?;
+            let way = routes.iter().map(|route| route.way).max().unwrap_or(Way::Direct);
+            let (plan, inputs) = self.compose(routes);
+            let running = call.engine.run(plan, inputs, executor);
+            let Some(plainer) = way.plainer() else { return Ok((running.await?, way)) };
+            // No row may reach the client before it is known that this way holds.
+            let whole = async {
+                let Flow { batches, route } = running.await?;
+                let batches: Vec<_> = batches.try_collect().await?;
+                Result::<Flow>::Ok(Flow { batches: stream::iter(batches).map(Ok).boxed(), route })
+            };
+            match whole.await {
+                Err(error) if error.code.is_about_data() => boldest = plainer,
+                flow => return Ok((flow?, way)),
+            }
+        }
+    }
+
+    pub(super) fn routes(&self, call: &Call, boldest: Way) -> Result<Vec<Route>> {
+        let shards = call.engine.cluster.shard_count().into();
+        let terrain = Terrain { long_scan_terms: call.settings.long_scan_terms(), shards };
+        self.asked.iter().map(|asked| asked.polynomials.reader.route(&asked.valuation, boldest, terrain)).collect()
+    }
+
+    /// The plan with each capture's route in the place of its name, and with the terms of all numbered apart.
+    pub(super) fn compose(&self, routes: Vec<Route>) -> (Plan, Inputs) {
+        let (mut plan, mut inputs) = (self.plan.clone(), self.tables.clone());
+        let mut fresh = Fresh::after([&plan]);
+        let mut drops_columns = false;
+        for (asked, Route { plan: mut route, .. }) in self.asked.iter().zip(routes) {
+            let mut numbers = HashMap::new();
+            route.walk_mut(&mut |node| {
+                if let Plan::Scan { source: Source::Terms(id), .. } = node {
+                    let own = *id;
+                    *id = *numbers.entry(own).or_insert(inputs.len() as u32);
+                    inputs.entry(Source::Terms(*id)).or_insert_with(|| asked.polynomials.input(asked.found, own));
+                }
+            });
+            plan.walk_mut(&mut |node| {
+                let Plan::Scan { source, columns } = node else { return };
+                if *source == asked.source {
+                    let rows = route.renumbered(&mut fresh);
+                    let own = rows.columns();
+                    drops_columns |= columns.len() < own.len();
+                    let rows = columns
+                        .iter()
+                        .fold(rows, |rows, (position, column)| rows.extend(*column, own[*position].into()));
+                    *node = rows.keep(columns.iter().map(|(_, column)| *column).collect());
+                }
+            });
+        }
+        (if drops_columns { algebra::prune(plan) } else { plan }, inputs)
+    }
+}

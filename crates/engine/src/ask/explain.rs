@@ -1,0 +1,38 @@
+//! `EXPLAIN WHAT IF`, which answers the scenario in order to tell how.
+
+use exact::Result;
+use futures::TryStreamExt;
+use provenance::Way;
+
+use super::Question;
+use crate::call::Call;
+use crate::capture::classes;
+use crate::dataflow::Flow;
+use crate::query::stages;
+
+pub(super) async fn lines(call: &Call, question: &Question<'_>, (flow, way): (Flow, Way)) -> Result<Vec<String>> {
+    let rows: usize = flow.batches.try_fold(0, async |rows, batch| Ok(rows + batch.rows)).await?;
+    let routes = question.routes(call, way)?;
+    let mut lines = vec![];
+    for (asked, route) in question.asked.iter().zip(&routes) {
+        let capture = asked.found.entry.capture().expect("it is a capture");
+        let (name, live) = (&asked.found.entry.table.name, classes(&route.live, &capture.declaration));
+        lines.push(format!("Capture {name}: level {}, {} terms, for {live}", route.level, route.terms));
+        lines.push(match route.way {
+            Way::Direct => "  Read directly".into(),
+            Way::Factorised => "  Factorised: summed up into a coarser level's terms first".into(),
+            Way::Corrected => "  Corrected: only the terms that change are applied to a coarser level's answer".into(),
+        });
+    }
+    let nodes = flow.route.nodes;
+    lines.push(format!("{rows} rows, from {nodes} {}", if nodes == 1 { "node" } else { "nodes" }));
+    for (stage, trace) in flow.route.traces.iter().enumerate() {
+        lines.push(match trace {
+            Some(trace) => format!("Stage {stage} on the fast executor: {trace}"),
+            None => format!("Stage {stage} on the general executor"),
+        });
+    }
+    let (plan, inputs) = question.compose(routes);
+    lines.extend(stages(call, plan, &inputs)?);
+    Ok(lines)
+}

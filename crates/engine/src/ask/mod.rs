@@ -1,0 +1,147 @@
+//! Asking captures: the main job.
+//!
+//! A scenario is bound and admitted for each capture that the `SELECT` reads. Each capture then gives a plan over its
+//! terms, which takes the place of its name in the `SELECT`, and the whole goes to the dataflow.
+
+mod answer;
+mod explain;
+
+use algebra::{Plan, Source};
+use exact::{Code, Error, Result, Type, Value};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use language::{Binder, Condition, Field, Name, Scenario, Select, WhatIf};
+use provenance::{Admission, Valuation, Variables};
+
+use crate::Rows;
+use crate::call::Call;
+use crate::capture::{Capture, Shelved};
+use crate::catalog::{Found, Kind, Scope};
+use crate::dataflow::{Executor, Flow, Inputs, facts};
+pub(crate) use answer::{Asked, Question};
+
+/// How many terms `SHOW POLYNOMIAL` prints unless told.
+const SHOWN_TERMS: u64 = 100;
+
+impl Scope {
+    pub fn captures(&self) -> impl Iterator<Item = (&String, &Found, &Capture)> {
+        self.stored.iter().filter_map(|(name, found)| Some((name, found, found.entry.capture()?)))
+    }
+
+    pub fn capture(&self, name: &Name) -> Result<(&Found, &Capture)> {
+        let found = self.get(Kind::Capture, name)?;
+        Ok((found, found.entry.capture().expect("it is a capture")))
+    }
+}
+
+/// What the statements mean to each of the scope's captures.
+pub(crate) fn scenarios(binder: &mut Binder, scope: &Scope, what_if: Option<&WhatIf>) -> Result<Vec<Scenario>> {
+    let declarations: Vec<_> = scope.captures().map(|(.., capture)| &capture.declaration).collect();
+    let Some(what_if) = what_if else { return Ok(vec![Scenario::default(); declarations.len()]) };
+    if let Some((table, _)) = scope.stored.iter().find(|(_, found)| found.entry.kind() == Kind::Table) {
+        return Err(Error::new(Code::UNDECLARED, format!("\"{table}\" is a table, and WHAT IF asks only captures"))
+            .with_hint("Capture the query first: CREATE CAPTURE name AS SELECT … ALLOW (…)."));
+    }
+    what_if.check_known(&declarations)?;
+    declarations.into_iter().map(|declaration| binder.scenario(what_if, declaration)).collect()
+}
+
+/// A `SELECT` that reads captures.
+pub(crate) async fn select(
+    call: &Call,
+    scope: &Scope,
+    what_if: Option<&WhatIf>,
+    select: &Select,
+    explain: bool,
+) -> Result<Rows> {
+    let (query, scenarios) = {
+        let mut binder = call.binder(scope);
+        (binder.query(select)?, scenarios(&mut binder, scope, what_if)?)
+    };
+    let admissions = scope.captures().zip(&scenarios).map(|((.., capture), scenario)| capture.admission(scenario));
+    let admissions = admissions.collect::<Result<Vec<_>>>()?;
+    let tables = scope.inputs();
+    let plan = if is_bare(&query.plan) { query.plan } else { algebra::optimize(query.plan, &facts(&tables))? };
+    let question = |valuations: Vec<_>| {
+        let asked = scope.captures().zip(valuations).map(|((name, found, capture), valuation)| Asked {
+            source: Source::Named(name.clone()),
+            found,
+            polynomials: &capture.polynomials,
+            valuation,
+        });
+        Question { plan: &plan, tables: &tables, asked: asked.collect() }
+    };
+
+    // The trials nearly always pass, so the answer is worked out beside them.
+    let hoped: Vec<Valuation> = admissions.iter().map(|admission| admission.hoped().clone()).collect();
+    let admitting =
+        try_join_all(scope.captures().zip(&admissions).map(|((_, found, _), admission)| admit(call, found, admission)));
+    let hoping = question(hoped.clone());
+    let (admitted, flow) = futures::try_join!(admitting, async { Ok(hoping.answer(call).await) })?;
+    let (question, flow) = if admitted == hoped {
+        (hoping, flow?)
+    } else {
+        let question = question(admitted);
+        let flow = question.answer(call).await?;
+        (question, flow)
+    };
+    if explain {
+        return explain::lines(call, &question, flow).await.map(Rows::explanation);
+    }
+    Ok(Rows { fields: query.fields, batches: flow.0.batches, tag: None })
+}
+
+/// Whether the plan only picks and computes columns, so that there is nothing to optimise.
+fn is_bare(plan: &Plan) -> bool {
+    use Plan::{Extend, Keep, Scan};
+    !plan.contains(&|node| !matches!(node, Scan { .. } | Keep { .. } | Extend { .. }))
+}
+
+impl Capture {
+    pub fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
+        Admission::new(scenario, &self.declaration, &self.variables.reader)
+    }
+}
+
+/// Runs a scenario's trials on the capture's variables.
+pub(crate) async fn admit<'a>(call: &Call, found: &Found, admission: &Admission<'a>) -> Result<Valuation<'a>> {
+    let variables = &found.entry.capture().expect("it is a capture").variables;
+    let trials: Vec<_> = admission.trials().map(|plan| outcome(call, found, variables, plan.clone())).collect();
+    admission.conclude(&try_join_all(trials).await?)
+}
+
+async fn outcome(call: &Call, found: &Found, variables: &Shelved<Variables>, trial: Plan) -> Result<Vec<Value>> {
+    let batches: Vec<_> = read(call, found, variables, trial, Executor::Fast).await?.batches.try_collect().await?;
+    let row = batches.iter().find(|batch| batch.rows > 0).ok_or_else(|| Error::internal("a trial gave no row"))?;
+    Ok(row.columns.iter().map(|column| column.value(0)).collect())
+}
+
+/// Runs a plan over one reader's tables of terms.
+async fn read<T>(call: &Call, found: &Found, shelved: &Shelved<T>, plan: Plan, executor: Executor) -> Result<Flow> {
+    let input = |source| if let Source::Terms(id) = source { Some((source, shelved.input(found, id))) } else { None };
+    let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
+    call.engine.run(plan, inputs, executor).await
+}
+
+pub(crate) fn polynomial_fields() -> Vec<Field> {
+    ["cell", "term"].into_iter().map(|name| Field { name: name.into(), ty: Type::Text }).collect()
+}
+
+pub(crate) async fn show_polynomial(
+    call: &Call,
+    scope: &Scope,
+    name: &Name,
+    condition: Option<&Condition>,
+    limit: Option<u64>,
+) -> Result<Rows> {
+    let (found, capture) = scope.capture(name)?;
+    let condition = match condition {
+        Some(condition) => call.binder(scope).condition(condition, &name.text, &capture.fields)?,
+        None => true.into(),
+    };
+    let polynomials = &capture.polynomials;
+    let plan =
+        polynomials.reader.spelled(&capture.declaration, &capture.fields, &condition, limit.unwrap_or(SHOWN_TERMS))?;
+    let flow = read(call, found, polynomials, algebra::prune(plan), Executor::General).await?;
+    Ok(Rows { fields: polynomial_fields(), batches: flow.batches, tag: None })
+}
