@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cluster::Cluster;
 use exact::Result;
 use language::Table;
+use object_store::aws::AmazonS3Builder;
 use tokio::runtime::Handle;
 
 use crate::dataflow::{Budget, OpenTerms};
@@ -22,6 +23,8 @@ pub struct Options {
     pub scratch: PathBuf,
     /// The only local folders under which `COPY … FROM` may read.
     pub import_folders: Vec<PathBuf>,
+    /// The endpoint and credentials for `s3://`. By default those in the usual `AWS_…` environment variables.
+    pub s3: AmazonS3Builder,
     /// What the node should stay under. Queries' operators, results in transit, open terms and loads each get a share.
     pub memory_bytes: usize,
     pub generators: Vec<Arc<dyn Generator>>,
@@ -29,7 +32,8 @@ pub struct Options {
 
 impl Options {
     pub fn new(scratch: PathBuf) -> Options {
-        Options { scratch, import_folders: vec![], memory_bytes: DEFAULT_MEMORY_BYTES, generators: vec![] }
+        let s3 = AmazonS3Builder::from_env();
+        Options { scratch, import_folders: vec![], s3, memory_bytes: DEFAULT_MEMORY_BYTES, generators: vec![] }
     }
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -27,7 +26,7 @@ const NO_SUCH_FILE: Code = Code::new(b"58P01");
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Files {
-    /// Absent for local files. Each node finds the endpoint and its credentials in its own environment.
+    /// Absent for local files. Credentials are not sent: each node has its own.
     bucket: Option<String>,
     /// Absent for Parquet.
     dialect: Option<Dialect>,
@@ -67,7 +66,7 @@ impl Files {
         };
         let key = key.map_err(unreadable)?;
         let mut listed = Files { bucket, dialect, files: vec![] };
-        let store = listed.store()?;
+        let store = listed.store(engine)?;
         match if key.as_ref().is_empty() { None } else { Some(store.head(&key).await) } {
             Some(Ok(found)) => listed.files.push(File::new(&found)),
             None | Some(Err(object_store::Error::NotFound { .. })) => {
@@ -92,9 +91,11 @@ impl Files {
         Ok(listed)
     }
 
-    fn store(&self) -> Result<Arc<dyn ObjectStore>> {
+    fn store(&self, engine: &Engine) -> Result<Arc<dyn ObjectStore>> {
         Ok(match &self.bucket {
-            Some(bucket) => Arc::new(AmazonS3Builder::from_env().with_bucket_name(bucket).build().map_err(unreadable)?),
+            Some(bucket) => {
+                Arc::new(engine.node.options.s3.clone().with_bucket_name(bucket).build().map_err(unreadable)?)
+            }
             None => Arc::new(LocalFileSystem::new()),
         })
     }
@@ -112,7 +113,7 @@ impl Files {
     }
 
     pub async fn read(&self, engine: &Engine, file: &File, target: Arc<Target>) -> Result<Batches> {
-        let (store, key) = (self.store()?, file.key()?);
+        let (store, key) = (self.store(engine)?, file.key()?);
         let origin = format!("file {}", key.filename().unwrap_or_default());
         if let Some(dialect) = self.dialect.clone() {
             let bytes = store.get(&key).await.map_err(unreadable)?.into_stream().map_err(unreadable).boxed();

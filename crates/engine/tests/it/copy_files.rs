@@ -1,0 +1,159 @@
+//! `COPY` from local files, from S3 and from generators.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, Int32Array, RecordBatch, StringArray};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use exact::Result;
+use object_store::aws::AmazonS3Builder;
+use parquet::arrow::ArrowWriter;
+use url::Url;
+
+use crate::node::Node;
+
+const CREATE: &str = "CREATE TABLE t (n bigint, price numeric(6,1), name text) DISTRIBUTED BY (n)";
+const TOTALS: &str = "SELECT count(*), sum(n), sum(price), count(DISTINCT name) FROM t";
+
+/// Rows in other types than the table's.
+fn rows(numbers: Range<i32>) -> RecordBatch {
+    let prices = Decimal128Array::from_iter_values(numbers.clone().map(|_| 125)).with_precision_and_scale(9, 2);
+    let columns: [(_, ArrayRef); 3] = [
+        ("n", Arc::new(Int32Array::from_iter_values(numbers.clone()))),
+        ("price", Arc::new(prices.unwrap())),
+        ("name", Arc::new(StringArray::from_iter_values(numbers.map(|n| format!("name {}", n % 3))))),
+    ];
+    RecordBatch::try_from_iter(columns).unwrap()
+}
+
+fn parquet(numbers: Range<i32>) -> Vec<u8> {
+    let rows = rows(numbers);
+    let mut writer = ArrowWriter::try_new(vec![], rows.schema(), None).unwrap();
+    writer.write(&rows).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn a_folder_is_loaded_whole_or_not_at_all() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run(CREATE).await;
+    fs::create_dir_all(node.import("t/year=2026")).unwrap();
+    fs::write(node.import("t/_SUCCESS"), "not data").unwrap();
+    for file in 0..20 {
+        fs::write(node.import(&format!("t/year=2026/part {file}.parquet")), parquet(file * 50..file * 50 + 50))
+            .unwrap();
+    }
+    let copy = format!("COPY t FROM '{}' (FORMAT parquet)", node.import("t").display());
+    assert_eq!(client.run(&copy).await, "COPY 1000");
+    assert_eq!(client.run(TOTALS).await, "1000|499500|1300.0|3");
+
+    let whole = parquet(0..50);
+    fs::write(node.import("t/cut.parquet"), &whole[..whole.len() / 2]).unwrap();
+    let error = client.error(&copy).await;
+    assert!(error.code.as_str() == "22P04" && error.message.contains("cut.parquet"), "{error}");
+    assert_eq!(client.run(TOTALS).await, "1000|499500|1300.0|3");
+}
+
+#[tokio::test]
+async fn no_damaged_parquet_file_stops_the_node() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run(CREATE).await;
+    let (whole, path) = (parquet(0..50), node.import("damaged"));
+    for position in (0..whole.len()).step_by(7) {
+        let mut damaged = whole.clone();
+        damaged[position] ^= 0xa5;
+        fs::write(&path, damaged).unwrap();
+        if let Err(error) = client.try_run(&format!("COPY t FROM '{}' (FORMAT parquet)", path.display())).await {
+            assert_ne!(error.code.as_str(), "XX000", "byte {position}: {error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_allowed_folders_are_read() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (line text)").await;
+    fs::write(node.import("../secret"), "secret\n").unwrap();
+    fs::create_dir(node.import("links")).unwrap();
+    std::os::unix::fs::symlink(node.import("../secret"), node.import("links/link")).unwrap();
+    for path in ["../secret", "../absent", "links/link", "links"] {
+        assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import(path).display())).await, "42501", "{path}");
+    }
+    assert_eq!(client.code("COPY t FROM 'file:///etc/passwd'").await, "0A000");
+    assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import("absent").display())).await, "58P01");
+}
+
+type Bucket = Arc<BTreeMap<String, Vec<u8>>>;
+
+/// As much of S3 as a reader needs.
+async fn serve_bucket(bucket: Bucket) -> String {
+    async fn list(State(bucket): State<Bucket>, Query(query): Query<BTreeMap<String, String>>) -> String {
+        let object = |(key, content): (&String, &Vec<u8>)| {
+            let modified = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
+            format!("<Contents><Key>{key}</Key><Size>{}</Size>{modified}</Contents>", content.len())
+        };
+        let objects: String = bucket.iter().filter(|(key, _)| key.starts_with(&query["prefix"])).map(object).collect();
+        format!("<ListBucketResult>{objects}</ListBucketResult>")
+    }
+    async fn read(State(bucket): State<Bucket>, Path(key): Path<String>, headers: HeaderMap) -> Response {
+        let Some(content) = bucket.get(&key) else { return StatusCode::NOT_FOUND.into_response() };
+        let Some(range) = headers.get(header::RANGE) else { return content.clone().into_response() };
+        let (first, last) = range.to_str().unwrap().trim_start_matches("bytes=").split_once('-').unwrap();
+        let part = content[first.parse::<usize>().unwrap()..=last.parse().unwrap()].to_vec();
+        let range = format!("bytes {first}-{last}/{}", content.len());
+        (StatusCode::PARTIAL_CONTENT, [(header::CONTENT_RANGE, range)], part).into_response()
+    }
+    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read)).with_state(bucket);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    endpoint
+}
+
+#[tokio::test]
+async fn parquet_and_csv_are_loaded_from_s3() {
+    let objects = [("t/a", parquet(0..50)), ("t/b", parquet(50..100)), ("t.csv", b"n,price,name\n100,1,x\n".to_vec())];
+    let endpoint = serve_bucket(Arc::new(objects.map(|(key, content)| (key.to_owned(), content)).into())).await;
+    let s3 = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_skip_signature(true);
+    let node = Node::start_with(|options| options.s3 = s3).await;
+    let mut client = node.client();
+    client.run(CREATE).await;
+    assert_eq!(client.run("COPY t FROM 's3://lake/t/' (FORMAT parquet)").await, "COPY 100");
+    assert_eq!(client.run("COPY t FROM 's3://lake/t.csv' (FORMAT csv, HEADER)").await, "COPY 1");
+    assert_eq!(client.code("COPY t FROM 's3://lake/absent/' (FORMAT parquet)").await, "58P01");
+    assert_eq!(client.run(TOTALS).await, "101|5050|131.0|4");
+}
+
+struct Tens;
+
+impl engine::Generator for Tens {
+    fn scheme(&self) -> &'static str {
+        "tens"
+    }
+
+    fn parts(&self, url: &Url, _shards: u32) -> Result<u32> {
+        Ok(url.port().unwrap().into())
+    }
+
+    fn generate(&self, _: &Url, part: u32, _parts: u32) -> Result<Box<dyn Iterator<Item = RecordBatch> + Send>> {
+        Ok(Box::new(std::iter::once(rows(part as i32 * 10..part as i32 * 10 + 10))))
+    }
+}
+
+#[tokio::test]
+async fn each_of_a_generators_parts_is_made_once() {
+    let node = Node::start_with(|options| options.generators.push(Arc::new(Tens))).await;
+    let mut client = node.client();
+    client.run(CREATE).await;
+    assert_eq!(client.run("COPY t FROM 'tens://parts:0'").await, "COPY 0");
+    assert_eq!(client.run("COPY t FROM 'tens://parts:100'").await, "COPY 1000");
+    assert_eq!(client.run(TOTALS).await, "1000|499500|1300.0|3");
+}

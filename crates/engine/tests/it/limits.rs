@@ -1,0 +1,52 @@
+//! More work than a node has cores or memory for.
+
+use futures::FutureExt;
+
+use crate::node::Node;
+use crate::sessions::ENDLESS;
+
+const LITTLE_MEMORY_BYTES: usize = 48 << 20;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn endless_queries_hold_up_no_small_one_and_free_their_turns_when_their_clients_leave() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 100_000, |n| n).await;
+    client.numbers("small", "BY (n)", 10, |n| n).await;
+    let mut hogs: Vec<_> = (0..16).map(|_| node.client()).collect();
+    let endless = futures::future::select_all(hogs.iter_mut().map(|hog| hog.try_run(ENDLESS).boxed()));
+    let small = async {
+        for _ in 0..50 {
+            assert_eq!(client.run("SELECT sum(k) FROM small").await, "45");
+        }
+    };
+    tokio::select! {
+        (ended, ..) = endless => panic!("{ended:?}"),
+        () = small => {}
+    }
+    assert_eq!(client.run("SELECT count(*) FROM t WHERE k % 2 = 0").await, "50000");
+}
+
+#[tokio::test]
+async fn a_result_larger_than_memory_streams_or_spills() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 2_000_000, |n| n * 7 % 1_999_999).await;
+    assert_eq!(client.run("COPY t TO STDOUT").await.lines().count(), 2_000_000);
+    assert_eq!(client.run("SELECT k, count(*) FROM t GROUP BY 1 HAVING count(*) > 1").await, "0|2");
+    assert_eq!(client.run("SELECT k FROM t ORDER BY k OFFSET 1999999").await, "1999998");
+}
+
+#[tokio::test]
+async fn what_cannot_spill_is_refused_and_gives_its_memory_back() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 2_000_000, |n| n).await;
+    for _ in 0..2 {
+        match client.try_run("SELECT count(*), sum(a.n - b.n) FROM t a JOIN t b ON a.k = b.k + 1").await {
+            Ok(answer) => assert_eq!(answer, "1999999|1999999"),
+            Err(error) => assert_eq!(error.code.as_str(), "53200", "{error}"),
+        }
+        assert_eq!(client.run("SELECT count(*) FROM t a JOIN t b ON a.k = b.n WHERE a.k < 200000").await, "200000");
+    }
+}

@@ -1,0 +1,8 @@
+//! The engine of a lone node, driven through sessions.
+
+mod copy_files;
+mod copy_text;
+mod limits;
+mod node;
+mod sessions;
+mod tables;
