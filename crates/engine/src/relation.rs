@@ -63,13 +63,17 @@ impl Relation {
         &self.pieces
     }
 
-    /// What a run for this shard reads. Without a shard, or of a whole relation, that is everything.
-    pub fn pieces_for(&self, shard: Option<Shard>) -> &[Piece] {
-        if shard.is_none() || self.is_whole() {
-            return &self.pieces;
+    /// What a run for these shards reads: of a whole relation, everything.
+    pub fn segments_for(&self, shards: &[Shard]) -> Vec<Segment> {
+        if self.is_whole() {
+            return self.pieces.iter().map(|piece| piece.segment).collect();
         }
-        let start = self.pieces.partition_point(|piece| piece.shard() < shard);
-        &self.pieces[start..self.pieces.partition_point(|piece| piece.shard() <= shard)]
+        assert!(!shards.is_empty(), "a stage that runs once reads only whole relations");
+        let of_shard = |shard: &Shard| {
+            let start = self.pieces.partition_point(|piece| piece.shard() < Some(*shard));
+            &self.pieces[start..self.pieces.partition_point(|piece| piece.shard() <= Some(*shard))]
+        };
+        shards.iter().flat_map(of_shard).map(|piece| piece.segment).collect()
     }
 
     /// Of one copy.

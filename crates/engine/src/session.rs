@@ -135,7 +135,7 @@ impl Session {
 
     /// The engine, with this session's patience for nodes that are out of reach.
     fn engine(&self) -> Engine {
-        let cluster = self.engine.cluster.clone();
+        let cluster = self.engine.cluster.with_timeout(self.state.settings().unreachable_timeout());
         Engine { cluster, node: self.engine.node.clone() }
     }
 

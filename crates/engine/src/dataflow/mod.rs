@@ -91,7 +91,7 @@ impl Engine {
             }
             let source = Source::Stage(route.traces.len() as u32);
             let (result, trace) = match runs {
-                Runs::Once => step.collect(None).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?,
+                Runs::Once => step.collect(&[]).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?,
                 Runs::PerShard { combine } => {
                     let task = Arc::new(ShardTask::new(step, combine, source.clone()));
                     if executor == Executor::General && is_read_in_one_pass(&source, &stages) && task.is_large() {

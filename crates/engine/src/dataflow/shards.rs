@@ -8,13 +8,14 @@ use bytes::Bytes;
 use cluster::{Pace, Shard};
 use evaluate::{Part, Trace};
 use exact::{Result, Type};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
 use super::step::{Step, StepRequest, scan_part};
 use super::wire::Packed;
-use super::{Input, Inputs, facts};
+use super::{Executor, Input, Inputs, facts};
 use crate::Engine;
 use crate::errors::{decode, encode, from_cluster, to_cluster};
 use crate::lanes::{Priority, spawn_on};
@@ -88,6 +89,11 @@ impl ShardTask {
         })
     }
 
+    async fn run_together(&self, shards: &[Shard]) -> cluster::Result<Output> {
+        let (rows, trace) = self.step.collect(shards).await.map_err(to_cluster)?;
+        Ok(Output { rows, trace })
+    }
+
     fn concat(&self, outputs: Vec<Output>) -> Output {
         let all_fast = outputs.iter().all(|output| output.trace.is_some());
         let mut whole = Output { rows: self.step.engine.node.transit.hold(), trace: None };
@@ -109,8 +115,18 @@ impl cluster::Task for ShardTask {
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
-        let (rows, trace) = self.step.collect(Some(shard)).await.map_err(to_cluster)?;
-        Ok(Output { rows, trace })
+        self.run_together(&[shard]).await
+    }
+
+    /// The fast executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
+    /// The general one gets a shard at a time, which keeps its tables small and lets other statements take turns.
+    async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
+        let together = match (self.step.executor, self.step.priority) {
+            (_, Priority::Interactive) => shards.len(),
+            (Executor::Fast, _) => shards.len().div_ceil(self.step.engine.node.cores),
+            (Executor::General, _) => 1,
+        };
+        try_join_all(shards.chunks(together.max(1)).map(|shards| self.run_together(shards))).await
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {
@@ -119,8 +135,8 @@ impl cluster::Task for ShardTask {
         let Some(plan) = self.combine.as_ref().filter(|_| several) else { return Ok(vec![whole]) };
         let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
         // Partial results are in memory and need no spilling, so the fast executor serves for any stage.
-        let step = Step::new(self.step.engine.clone(), plan.clone(), &inputs, super::Executor::Fast);
-        let (rows, _) = step.collect(None).await.map_err(to_cluster)?;
+        let step = Step::new(self.step.engine.clone(), plan.clone(), &inputs, Executor::Fast);
+        let (rows, _) = step.collect(&[]).await.map_err(to_cluster)?;
         Ok(vec![Output { rows, trace: whole.trace }])
     }
 

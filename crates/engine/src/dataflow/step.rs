@@ -73,10 +73,10 @@ impl Step {
         self.plan.columns().iter().map(|column| column.ty).collect()
     }
 
-    /// All its rows. `shard` is absent for a stage that runs once.
-    pub async fn collect(&self, shard: Option<Shard>) -> Result<(Held, Option<Trace>)> {
+    /// All its rows. There are no `shards` for a stage that runs once.
+    pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
         let mut held = self.engine.node.transit.hold();
-        let mut batches = match self.start(shard, None).await? {
+        let mut batches = match self.start(shards, None).await? {
             Started::Fast(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
             Started::General(batches) => batches,
         };
@@ -96,7 +96,7 @@ impl Step {
 
     /// The rows of a stage that runs once, as they come.
     pub async fn stream(&self) -> Result<(Batches, Option<Trace>)> {
-        match self.start(None, None).await? {
+        match self.start(&[], None).await? {
             Started::Fast(answer) => Ok((slices(answer.batch), Some(answer.trace))),
             started => {
                 let lane = self.general_lane();
@@ -118,10 +118,10 @@ impl Step {
     }
 
     /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
-    pub async fn start(&self, shard: Option<Shard>, turn: Option<&Turn>) -> Result<Started> {
+    pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
         let mut opened = BTreeMap::new();
         for (source, input) in self.inputs.iter() {
-            opened.insert(source.clone(), self.open(input, shard).await?);
+            opened.insert(source.clone(), self.open(input, shards).await?);
         }
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
@@ -153,14 +153,14 @@ impl Step {
         Ok(Started::General(stream::once(planning).try_flatten().boxed()))
     }
 
-    async fn open(&self, input: &Input, shard: Option<Shard>) -> Result<Opened> {
+    async fn open(&self, input: &Input, shards: &[Shard]) -> Result<Opened> {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
             stored => stored.relation().expect("it is stored"),
         };
         let Engine { cluster, node } = &self.engine;
-        let segments = stream::iter(relation.pieces_for(shard).iter().map(|piece| piece.segment).collect::<Vec<_>>());
+        let segments = stream::iter(relation.segments_for(shards));
         Ok(match relation.format {
             Format::Parquet => {
                 let paths = segments.map(|segment| async move { cluster.path(&segment).await.map_err(from_cluster) });

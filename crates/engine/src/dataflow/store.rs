@@ -97,7 +97,7 @@ impl Store {
         let Store { step, storing, .. } = self;
         // The turn comes first, so that shards that wait for theirs hold no rows.
         let turn = step.lane().turn(step.waits_for_others()).await?;
-        let mut batches = step.batches(step.start(shard, Some(&turn)).await?);
+        let mut batches = step.batches(step.start(shard.as_slice(), Some(&turn)).await?);
         let mut encoder = Encoder::new(&step.types(), &storing.layout);
         let mut staging = Staging::new(step.engine.clone(), storing.write);
         let (written_bytes, budget_bytes) = (self.written_bytes.clone(), storing.budget_bytes);

@@ -87,12 +87,11 @@ async fn compact(engine: &Engine, name: &str) -> Result<()> {
         }
         // Equal rows in one write make equal segments, so one that was merged may also be listed elsewhere.
         let kept: HashSet<_> = pieces.iter().map(|piece| piece.segment).collect();
-        let _without: Vec<_> =
-            runs.iter().flatten().map(|piece| piece.segment).filter(|old| !kept.contains(old)).collect();
+        let without = runs.iter().flatten().map(|piece| piece.segment).filter(|old| !kept.contains(old)).collect();
         let relation =
             Relation::new(old.types.clone(), Format::Parquet, old.facts.distribution.clone(), pieces, &summary);
         let body = Entry::of_table(entry.owner.clone(), entry.table.clone(), created, relation, summary).encode();
-        Ok(Change::Append(body))
+        Ok(Change::Compact { body, without })
     };
     write.commit(merged.staged(), |current| replace(current).map_err(to_cluster)).await.map_err(from_cluster)
 }
