@@ -1,0 +1,104 @@
+//! Random plans give the same rows however they are run. `PROPTEST_CASES` sets how many are tried.
+
+use std::collections::HashSet;
+
+use algebra::{Distribution, Goal, Plan, Runs, Source, Staged, optimize, stage};
+use exact::{Result, Value};
+use proptest::prelude::*;
+
+use crate::naive::{Tables, interpret};
+use crate::random::{Case, TYPES, case, fill_in};
+use crate::{Rows, bag, executor, input, run};
+
+const SHARDS: usize = 3;
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
+
+    #[test]
+    fn the_executor_agrees_with_the_interpreter(seed: u64, parallelism in 1..=2_usize) {
+        let Case { plan, tables, sources } = case(seed);
+        let expected = bag(interpret(&fill_in(plan.clone()), &tables)?);
+        let plan = fill_in(if seed % 3 == 0 { plan } else { optimize(plan, &sources)? });
+        let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows, &TYPES, 4))).collect();
+        let rows = run(&executor(1 << 30).0, &plan, &inputs, parallelism);
+        prop_assert_eq!(rows.map(bag), Ok(expected), "\n{}", plan);
+    }
+
+    #[test]
+    fn optimising_changes_no_rows(seed: u64) {
+        let Case { plan, tables, sources } = case(seed);
+        let better = optimize(plan.clone(), &sources)?;
+        defines_each_column_once(&better);
+        prop_assert_eq!(better.columns(), plan.columns());
+        let rows = |plan: &Plan| interpret(&fill_in(plan.clone()), &tables).map(bag);
+        prop_assert_eq!(rows(&better), rows(&plan), "\n{}\n{}", plan, better);
+    }
+
+    #[test]
+    fn stages_give_the_rows_of_the_whole_plan(seed: u64, store: bool) {
+        let mut case = case(seed);
+        let plan = fill_in(case.plan.take());
+        let plan = if seed % 3 == 0 { plan } else { optimize(plan, &case.sources)? };
+        let staged = stage(plan.clone(), &case.sources, if store { Goal::Store } else { Goal::Answer })?;
+        staged.stages.iter().for_each(|stage| defines_each_column_once(&stage.plan));
+        prop_assert!(store || staged.distribution == Distribution::Whole);
+
+        let shards = run_stages(&staged, &case)?;
+        if let Distribution::Sharded { key: Some(key), split } = &staged.distribution {
+            for (shard, rows) in shards.iter().enumerate() {
+                let placed = |row: &Vec<Value>| home(&row[*key], split).is_none_or(|home| home == shard);
+                prop_assert!(rows.iter().all(placed), "a row is in the wrong shard\n{}", staged);
+            }
+        }
+        prop_assert_eq!(bag(shards.concat()), bag(interpret(&plan, &case.tables)?), "\n{}\n{}", plan, staged);
+    }
+}
+
+fn defines_each_column_once(plan: &Plan) {
+    let mut defined = HashSet::new();
+    plan.walk(&mut |node| assert!(node.defines().iter().all(|column| defined.insert(column.id)), "{plan}"));
+}
+
+/// The shard that a value must be in, if there is one.
+fn home(value: &Value, split: &[Value]) -> Option<usize> {
+    (!split.iter().any(|heavy| heavy.compare(value).is_eq())).then(|| (value.stable_hash() % SHARDS as u64) as usize)
+}
+
+fn deal(rows: &Rows, distribution: &Distribution, shard: usize) -> Rows {
+    let held = |(number, row): &(usize, &Vec<Value>)| match distribution {
+        Distribution::Whole => true,
+        Distribution::Sharded { key, split } => {
+            key.and_then(|key| home(&row[key], split)).unwrap_or(number % SHARDS) == shard
+        }
+    };
+    rows.iter().enumerate().filter(held).map(|(_, row)| row.clone()).collect()
+}
+
+/// The rows of each run of the last stage.
+fn run_stages(staged: &Staged, case: &Case) -> Result<Vec<Rows>> {
+    let mut whole = case.tables.clone();
+    whole.retain(|source, _| case.sources[source].distribution == Distribution::Whole);
+    let shard = |shard: usize| {
+        let own =
+            case.tables.iter().map(|(name, rows)| (name.clone(), deal(rows, &case.sources[name].distribution, shard)));
+        own.chain([(Source::FirstShard, vec![vec![]; usize::from(shard == 0)])]).collect()
+    };
+    let mut shards: Vec<Tables> = (0..SHARDS).map(shard).collect();
+    let mut runs = vec![];
+    for (number, stage) in staged.stages.iter().enumerate() {
+        let result = Source::Stage(number as u32);
+        runs = match &stage.runs {
+            Runs::Once => vec![interpret(&stage.plan, &whole)?],
+            _ => shards.iter().map(|tables| interpret(&stage.plan, tables)).collect::<Result<_>>()?,
+        };
+        if let Runs::PerShard { combine: Some(combine) } = &stage.runs {
+            let some = runs.split_off(1).concat();
+            runs.push(interpret(combine, &Tables::from([(result.clone(), some)]))?);
+        }
+        for tables in shards.iter_mut().chain([&mut whole]) {
+            tables.insert(result.clone(), runs.concat());
+        }
+    }
+    Ok(runs)
+}

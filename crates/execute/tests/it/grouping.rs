@@ -1,0 +1,129 @@
+//! Keys of every width, and what happens when memory runs out.
+
+use std::collections::HashMap;
+
+use algebra::{Fresh, JoinKind, Plan, SortKey, Source};
+use exact::{Aggregate, Code, Expr, Fold, Function, Numeric, Type, Value};
+use execute::Inputs;
+use futures::StreamExt;
+use proptest::prelude::*;
+
+use crate::random::call;
+use crate::{RUNTIME, Rows, bag, executor, input, run};
+
+const SMALL_MEMORY_BYTES: usize = 2 << 20;
+const MANY: i64 = 300_000;
+
+fn table(types: &[Type], rows: &Rows, batch_rows: usize, fresh: &mut Fresh) -> (Plan, Inputs) {
+    let source = Source::Named("t".into());
+    let columns = types.iter().map(|ty| fresh.column(*ty)).enumerate().collect();
+    (Plan::Scan { source: source.clone(), columns }, Inputs::from([(source, input(rows, types, batch_rows))]))
+}
+
+fn counted(scan: Plan, additive: bool, fresh: &mut Fresh) -> Plan {
+    let aggregates = vec![(fresh.column(Type::Int8), Aggregate::count_rows())];
+    Plan::Aggregate { keys: scan.columns(), input: Box::new(scan), aggregates, additive }
+}
+
+/// Each of `MANY` rows twice, far apart.
+fn large_table(fresh: &mut Fresh) -> (Plan, Inputs) {
+    let row = |n: i64| vec![Value::Int(n % MANY), Value::Text(format!("customer number {}", n % MANY).into())];
+    table(&[Type::Int8, Type::Text], &(0..2 * MANY).map(row).collect(), 4096, fresh)
+}
+
+fn integer() -> impl Strategy<Value = i64> {
+    prop_oneof![-2..3_i64, -70_000..70_000_i64, any::<i64>(), Just(i64::MIN), Just(i64::MAX)]
+}
+
+fn row() -> impl Strategy<Value = Vec<Value>> {
+    let number = |digits, scale| Value::Numeric(Numeric { digits, scale });
+    let power = |base: i64, exponent| Numeric { digits: base.into(), scale: 0 }.digits.pow(exponent);
+    let columns = vec![
+        integer().prop_map(Value::Int).boxed(),
+        any::<bool>().prop_map(Value::Bool).boxed(),
+        "[ab]{0,2}(, and then a long tail)?".prop_map(|text| Value::Text(text.into())).boxed(),
+        (integer(), 1..3_u32).prop_map(move |(base, exponent)| number(power(base, exponent), 2)).boxed(),
+        (integer(), 1..4_u32).prop_map(move |(base, exponent)| number(power(base, exponent), 0)).boxed(),
+        (-2..3_i64, 0..2_u16).prop_map(move |(digits, scale)| number((digits * 10).into(), scale)).boxed(),
+    ];
+    columns.into_iter().map(|values| prop_oneof![1 => Just(Value::Null), 6 => values]).collect::<Vec<_>>()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn keys_survive_packing_and_repacking(rows in prop::collection::vec(row(), 0..30), batch_rows in 1..6_usize) {
+        let (wide, unbounded) = (Type::Decimal { precision: Some(38), scale: 2 }, Type::Decimal { precision: None, scale: 0 });
+        let types = [Type::Int8, Type::Bool, Type::Text, wide, unbounded, Type::Numeric];
+        let rows: Rows = rows.iter().chain(rows.iter().rev().step_by(2)).cloned().collect();
+        let mut fresh = Fresh::default();
+        let (scan, inputs) = table(&types, &rows, batch_rows, &mut fresh);
+        let mut counts = HashMap::new();
+        rows.into_iter().for_each(|row| *counts.entry(row).or_insert(0) += 1);
+        let expected = counts.into_iter().map(|(row, count)| [row, vec![Value::Int(count)]].concat()).collect();
+        prop_assert_eq!(bag(run(&executor(1 << 30).0, &counted(scan, false, &mut fresh), &inputs, 1)?), bag(expected));
+    }
+}
+
+#[test]
+fn groups_that_outgrow_memory_are_spilled_and_merged() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(SMALL_MEMORY_BYTES));
+    let (scan, inputs) = large_table(&mut fresh);
+    let rows = run(&executor, &counted(scan, false, &mut fresh), &inputs, 1).unwrap();
+    assert_eq!(rows.len() as i64, MANY);
+    assert!(rows.iter().all(|row| row[2] == Value::Int(2)));
+    assert_eq!(executor.reserved_bytes(), 0);
+}
+
+#[test]
+fn additive_groups_that_outgrow_memory_come_in_parts() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(SMALL_MEMORY_BYTES));
+    let (scan, inputs) = large_table(&mut fresh);
+    let rows = run(&executor, &counted(scan, true, &mut fresh), &inputs, 1).unwrap();
+    assert_eq!(rows.len() as i64, 2 * MANY);
+}
+
+#[test]
+fn a_sort_that_outgrows_memory_spills() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(4 * SMALL_MEMORY_BYTES));
+    let (scan, inputs) = large_table(&mut fresh);
+    let keys = vec![SortKey { column: scan.columns()[0], descending: false, nulls_first: false }];
+    let rows = run(&executor, &Plan::Sort { input: Box::new(scan), keys }, &inputs, 1).unwrap();
+    assert!(rows.iter().map(|row| row[0].clone()).eq((0..2 * MANY).map(|n| Value::Int(n / 2))));
+}
+
+#[test]
+fn what_cannot_spill_is_refused() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(SMALL_MEMORY_BYTES));
+    let (scan, inputs) = large_table(&mut fresh);
+    let other = scan.renumbered(&mut fresh);
+    let on = call(Function::Equal, [scan.columns()[1].into(), other.columns()[1].into()]);
+    let distinct = Aggregate::new(Fold::Count, scan.columns()[1].into(), true).unwrap();
+    let counts = vec![(fresh.column(Type::Int8), distinct)];
+    for plan in [scan.clone().join(JoinKind::Inner, other, vec![on]), scan.aggregate(vec![], counts)] {
+        assert_eq!(run(&executor, &plan, &inputs, 1).unwrap_err().code, Code::OUT_OF_MEMORY);
+    }
+}
+
+#[test]
+fn an_error_keeps_its_code_through_a_join_and_other_tasks() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(1 << 30));
+    let (scan, inputs) = table(&[Type::Int4], &vec![vec![Value::Int(0)]], 1, &mut fresh);
+    let other = scan.renumbered(&mut fresh);
+    let key = call(Function::Divide, [Expr::integer(1), other.columns()[0].into()]);
+    let on = call(Function::Equal, [scan.columns()[0].into(), key]);
+    let error = run(&executor, &scan.join(JoinKind::Inner, other, vec![on]), &inputs, 2).unwrap_err();
+    assert_eq!(error.code, Code::DIVISION_BY_ZERO);
+}
+
+#[test]
+fn dropping_the_stream_frees_its_memory() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(1 << 30));
+    let (scan, inputs) = large_table(&mut fresh);
+    let mut batches = executor.run(&counted(scan, false, &mut fresh), &inputs, 1).unwrap();
+    RUNTIME.block_on(batches.next()).unwrap().unwrap();
+    assert!(executor.reserved_bytes() > 0);
+    drop(batches);
+    assert_eq!(executor.reserved_bytes(), 0);
+}
