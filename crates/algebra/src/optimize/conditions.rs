@@ -114,13 +114,14 @@ fn is_null(expr: &Expr, nulls: &[Column]) -> bool {
     }
 }
 
-pub(super) fn substituted(mut expr: Expr, values: &HashMap<Column, Expr>) -> Result<Expr> {
-    let mut changed = false;
-    expr.replace(&mut |part| {
-        let Expr::Column(column) = part else { return None };
-        values.get(column).cloned().inspect(|_| changed = true)
-    });
-    if changed { expr.simplify() } else { Ok(expr) }
+/// If the constants make a part fail, it is left as it was: that is an error only for a row that reaches it.
+pub(super) fn substituted(expr: Expr, values: &HashMap<Column, Expr>) -> Expr {
+    if !expr.contains(&|part| matches!(part, Expr::Column(column) if values.contains_key(column))) {
+        return expr;
+    }
+    let mut changed = expr.clone();
+    changed.replace(&mut |part| if let Expr::Column(column) = part { values.get(column).cloned() } else { None });
+    changed.simplify().unwrap_or(expr)
 }
 
 /// Drops the tests for NULL that the inputs' tables rule out, which lets most `NOT IN`s be hashed.

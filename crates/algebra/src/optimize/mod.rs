@@ -66,7 +66,7 @@ impl Optimizer<'_> {
                     let own = input.columns();
                     let renamed = columns.iter().zip(&own).map(|(outer, own)| (*outer, Expr::from(*own))).collect();
                     let conditions = conditions.iter().map(|c| conditions::substituted(c.clone(), &renamed));
-                    Ok(self.filtered(input, conditions.collect::<Result<_>>()?)?.keep(own))
+                    Ok(self.filtered(input, conditions.collect())?.keep(own))
                 };
                 Plan::Union { inputs: inputs.into_iter().map(branch).collect::<Result<_>>()?, columns }
             }

@@ -88,15 +88,15 @@ impl<'a> Region<'a> {
             Plan::Filter { input, conditions } => {
                 above.extend(conditions.iter().cloned().flat_map(conjuncts));
                 self.take_apart(*input, above)?;
-                self.add_conditions(conditions, start)?;
+                self.add_conditions(conditions, start);
             }
             Plan::Extend { input, column, value } => {
                 if let Expr::Column(_) = value {
                     let alias = HashMap::from([(column, value.clone())]);
-                    above = above.into_iter().map(|c| substituted(c, &alias)).collect::<Result<_>>()?;
+                    above = above.into_iter().map(|c| substituted(c, &alias)).collect();
                 }
                 self.take_apart(*input, above)?;
-                self.add_extend(column, value, start)?;
+                self.add_extend(column, value, start);
             }
             Plan::Vary { input, vary } => {
                 self.take_apart(*input, above)?;
@@ -119,7 +119,8 @@ impl<'a> Region<'a> {
                 above.extend(on.iter().cloned());
                 self.take_apart(left, above.clone())?;
                 self.take_apart(right, above)?;
-                self.add_conditions(on, start)
+                self.add_conditions(on, start);
+                Ok(())
             }
             JoinKind::Left if unpadded(&right) => self.join(JoinKind::Inner, left, right, on, above),
             JoinKind::Full if unpadded(&left) => self.join(JoinKind::Left, left, right, on, above),
@@ -130,7 +131,8 @@ impl<'a> Region<'a> {
             }
             JoinKind::Mark(mark) if let Some(found) = above.iter().find_map(|c| demanded(c, mark)) => {
                 self.join(if found { JoinKind::Semi } else { JoinKind::Anti }, left, right, on, above)?;
-                self.add_extend(mark, found.into(), start)
+                self.add_extend(mark, found.into(), start);
+                Ok(())
             }
             _ => {
                 let Optimizer { sources, careful } = self.optimizer;
@@ -138,7 +140,7 @@ impl<'a> Region<'a> {
                 let on = on.collect::<Result<_>>()?;
                 self.take_apart(left, above)?;
                 let columns = right.columns();
-                let (own, on) = conditions::split(self.resolved(on)?, careful, |c| reads_only(c, &columns));
+                let (own, on) = conditions::split(self.resolved(on), careful, |c| reads_only(c, &columns));
                 let right = self.optimizer.filtered(right, own)?;
                 self.add(Action::Attach { kind, right, on }, start);
                 Ok(())
@@ -146,23 +148,21 @@ impl<'a> Region<'a> {
         }
     }
 
-    fn resolved(&self, conditions: Vec<Expr>) -> Result<Vec<Expr>> {
-        let conditions = conditions.into_iter().map(|c| substituted(c, &self.aliases)).collect::<Result<Vec<_>>>()?;
-        Ok(guards_first(conditions.into_iter().flat_map(conjuncts).collect()))
+    fn resolved(&self, conditions: Vec<Expr>) -> Vec<Expr> {
+        let conditions = conditions.into_iter().map(|c| substituted(c, &self.aliases));
+        guards_first(conditions.flat_map(conjuncts).collect())
     }
 
-    fn add_conditions(&mut self, conditions: Vec<Expr>, start: Start) -> Result<()> {
-        self.resolved(conditions)?.into_iter().for_each(|condition| self.add(Action::Condition(condition), start));
-        Ok(())
+    fn add_conditions(&mut self, conditions: Vec<Expr>, start: Start) {
+        self.resolved(conditions).into_iter().for_each(|condition| self.add(Action::Condition(condition), start));
     }
 
-    fn add_extend(&mut self, column: Column, value: Expr, start: Start) -> Result<()> {
-        let value = substituted(value, &self.aliases)?;
-        if value.args().is_empty() && !matches!(value, Expr::Call { .. }) {
+    fn add_extend(&mut self, column: Column, value: Expr, start: Start) {
+        let value = substituted(value, &self.aliases);
+        if !matches!(value, Expr::Call { .. }) {
             self.aliases.insert(column, value.clone());
         }
         self.add(Action::Extend(column, value), start);
-        Ok(())
     }
 
     fn add(&mut self, action: Action, start: Start) {
