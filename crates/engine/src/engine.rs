@@ -15,7 +15,10 @@ use crate::load::Loads;
 use crate::tasks::Requests;
 use crate::{Generator, Kind, Session, User};
 
-const DEFAULT_MEMORY_BYTES: usize = 3 << 30;
+/// By default a node takes three quarters of the machine's memory, but no more than this for each core.
+const MAX_BYTES_PER_CORE: usize = 3 << 30;
+/// Each core runs a shard of its own, so cores beyond what the memory can feed are left idle.
+const MIN_BYTES_PER_CORE: usize = 768 << 20;
 
 #[derive(Clone)]
 pub struct Options {
@@ -32,9 +35,24 @@ pub struct Options {
 
 impl Options {
     pub fn new(scratch: PathBuf) -> Options {
+        let memory_bytes = (machine_bytes() / 4 * 3).min(machine_cores() * MAX_BYTES_PER_CORE);
         let s3 = AmazonS3Builder::from_env();
-        Options { scratch, import_folders: vec![], s3, memory_bytes: DEFAULT_MEMORY_BYTES, generators: vec![] }
+        Options { scratch, import_folders: vec![], s3, memory_bytes, generators: vec![] }
     }
+}
+
+fn machine_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The machine's memory, or the container's if that is less.
+fn machine_bytes() -> usize {
+    // SAFETY: the calls take no pointers.
+    let physical = unsafe { [libc::sysconf(libc::_SC_PHYS_PAGES), libc::sysconf(libc::_SC_PAGESIZE)] };
+    let physical = physical.map(|number| usize::try_from(number).unwrap_or(usize::MAX));
+    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"].into_iter();
+    let limits = limits.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
+    limits.fold(physical[0].saturating_mul(physical[1]), usize::min)
 }
 
 /// A table or a capture, as `pg_catalog` shows it.
@@ -69,7 +87,7 @@ pub(crate) struct Node {
 impl Engine {
     /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = (options.memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
         // The shares leave an eighth for the program, its connections, and what is not counted.
         let share = |sixteenths: usize| options.memory_bytes / 16 * sixteenths;
         let node = Node {

@@ -123,6 +123,8 @@ impl Step {
         for (source, input) in self.inputs.iter() {
             opened.insert(source.clone(), self.open(input, shards).await?);
         }
+        let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
+        opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
             _ => None,

@@ -1,15 +1,21 @@
 //! Files to load: on S3, or under a folder that the node was told it may read.
 
+use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use exact::{Code, Error, Result};
-use futures::{StreamExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parquet::arrow::ParquetRecordBatchStreamBuilder;
-use parquet::arrow::async_reader::ParquetObjectReader;
+use parquet::arrow::arrow_reader::ArrowReaderOptions;
+use parquet::arrow::async_reader::AsyncFileReader;
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -126,7 +132,7 @@ impl Files {
             let (target, origin) = (target.clone(), origin.clone());
             move |cause| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin)
         };
-        let reader = ParquetObjectReader::new(store, key).with_file_size(file.bytes);
+        let reader = Ranges { store, key, bytes: file.bytes };
         let builder = ParquetRecordBatchStreamBuilder::new(reader).await.map_err(&malformed)?;
         let groups = builder.metadata().row_groups();
         if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
@@ -141,6 +147,39 @@ impl Files {
             target.adopt(&foreign?, &origin, rows).inspect(|batch| rows += batch.rows as u64)
         };
         Ok(batches.map_err(malformed).map(adopt).boxed())
+    }
+}
+
+/// A Parquet file, read a range at a time.
+struct Ranges {
+    store: Arc<dyn ObjectStore>,
+    key: Key,
+    bytes: u64,
+}
+
+impl AsyncFileReader for Ranges {
+    fn get_bytes(&mut self, range: Range<u64>) -> BoxFuture<'_, ParquetResult<Bytes>> {
+        self.get_byte_ranges(vec![range]).map(|ranges| Ok(ranges?.remove(0))).boxed()
+    }
+
+    fn get_byte_ranges(&mut self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, ParquetResult<Vec<Bytes>>> {
+        async move {
+            // The file itself gives the ranges, and the store allocates what they ask for.
+            let asked = ranges.iter().fold(0, |sum: u64, range| sum.saturating_add(range.end - range.start));
+            if ranges.iter().any(|range| range.end > self.bytes) || asked > MAX_ROW_GROUP_BYTES as u64 {
+                return Err(ParquetError::EOF("its footer points outside it".into()));
+            }
+            self.store.get_ranges(&self.key, &ranges).await.map_err(|cause| ParquetError::External(cause.into()))
+        }
+        .boxed()
+    }
+
+    fn get_metadata<'a>(
+        &'a mut self,
+        _: Option<&'a ArrowReaderOptions>,
+    ) -> BoxFuture<'a, ParquetResult<Arc<ParquetMetaData>>> {
+        let bytes = self.bytes;
+        ParquetMetaDataReader::new().load_and_finish(self, bytes).map(|metadata| metadata.map(Arc::new)).boxed()
     }
 }
 

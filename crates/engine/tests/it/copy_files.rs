@@ -66,9 +66,9 @@ async fn no_damaged_parquet_file_stops_the_node() {
     let mut client = node.client();
     client.run(CREATE).await;
     let (whole, path) = (parquet(0..50), node.import("damaged"));
-    for position in (0..whole.len()).step_by(7) {
+    for position in 0..whole.len() {
         let mut damaged = whole.clone();
-        damaged[position] ^= 0xa5;
+        damaged[position] ^= [0xa5, 0x01, 0xff][position % 3];
         fs::write(&path, damaged).unwrap();
         if let Err(error) = client.try_run(&format!("COPY t FROM '{}' (FORMAT parquet)", path.display())).await {
             assert_ne!(error.code.as_str(), "XX000", "byte {position}: {error}");
