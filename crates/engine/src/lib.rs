@@ -31,7 +31,7 @@ pub use engine::{Engine, Listed, Options};
 pub use errors::from_cluster;
 pub use evaluate::Batch;
 pub use generator::Generator;
-pub use load::{CopyIn, shards_of};
+pub use load::{CopyIn, is_panic_contained, shards_of};
 pub use outcome::{Batches, CopyOut, Description, Notices, Outcome, Rows};
 pub use session::{Role, Session, User};
 pub use transaction::Transaction;

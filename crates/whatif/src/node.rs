@@ -36,9 +36,9 @@ pub struct NodeFlags {
     /// A local folder that COPY may read from (repeatable)
     #[arg(long = "import-folder", value_name = "DIR")]
     pub import_folders: Vec<PathBuf>,
-    /// The memory that joins, groups and sorts may hold before they spill to disk
-    #[arg(long, value_name = "MIB", default_value_t = 1024)]
-    pub memory_mib: usize,
+    /// The memory that the node should stay under [default: 3/4 of the machine's, and at most 3 GiB a core]
+    #[arg(long, value_name = "MIB")]
+    pub memory_mib: Option<usize>,
     /// The most clients at a time
     #[arg(long, value_name = "N", default_value_t = server::CONNECTIONS_DEFAULT)]
     pub connections: usize,
@@ -91,11 +91,12 @@ fn cluster_config(flags: &NodeFlags) -> cluster::Config {
 }
 
 fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> engine::Options {
+    let defaults = engine::Options::new(flags.data.join("scratch"));
     engine::Options {
         import_folders: flags.import_folders.clone(),
-        memory_bytes: flags.memory_mib << 20,
+        memory_bytes: flags.memory_mib.map_or(defaults.memory_bytes, |mib| mib << 20),
         generators: vec![Arc::new(larkspur)],
-        ..engine::Options::new(flags.data.join("scratch"))
+        ..defaults
     }
 }
 

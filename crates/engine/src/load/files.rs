@@ -19,6 +19,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use super::contain::contain;
 use super::delimited::{self, Dialect};
 use super::target::Target;
 use crate::{Batches, Engine};
@@ -133,7 +134,7 @@ impl Files {
             move |cause| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin)
         };
         let reader = Ranges { store, key, bytes: file.bytes };
-        let builder = ParquetRecordBatchStreamBuilder::new(reader).await.map_err(&malformed)?;
+        let builder = contain(ParquetRecordBatchStreamBuilder::new(reader)).await.map_err(&malformed)?;
         let groups = builder.metadata().row_groups();
         if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
             let message = format!("{origin} has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
@@ -142,6 +143,9 @@ impl Files {
         let row_bytes = groups.iter().map(|group| group.total_byte_size() / group.num_rows().max(1)).max();
         let batch_rows = (BATCH_BYTES / row_bytes.unwrap_or(1).max(1)).clamp(1, MAX_BATCH_ROWS);
         let batches = builder.with_batch_size(batch_rows as usize).build().map_err(&malformed)?;
+        let batches = futures::stream::try_unfold(batches, |mut batches| async {
+            Ok(contain(batches.try_next()).await?.map(|batch| (batch, batches)))
+        });
         let mut rows = 0;
         let adopt = move |foreign: Result<arrow::array::RecordBatch>| {
             target.adopt(&foreign?, &origin, rows).inspect(|batch| rows += batch.rows as u64)

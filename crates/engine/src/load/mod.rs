@@ -6,6 +6,7 @@
 //! has come between simply adds its segments to the newer manifest.
 
 mod compact;
+mod contain;
 mod delimited;
 mod files;
 mod route;
@@ -26,6 +27,7 @@ use language::{CopyFrom, Insert};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use compact::Compaction;
+pub use contain::is_panic_contained;
 pub(crate) use delimited::Dialect;
 pub use route::shards_of;
 pub(crate) use shared::SharedLoad;
