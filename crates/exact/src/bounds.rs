@@ -86,7 +86,7 @@ impl Expr {
             Divide if ty.is_integer() => !literal_other_than(1, &[0, -1]),
             Divide | Modulo | Quotient => *ty == Type::Interval || !literal_other_than(1, &[0]),
             Cast => cast_can_fail(args[0].ty(), *ty),
-            // The first month and year are incomplete, but no table holds 4714 BC.
+            // Strictly, it fails where a unit would start before PostgreSQL's first day, in 4714 BC.
             DateTrunc => args[0].literal_text().is_none_or(|unit| Unit::to_truncate(unit, *ty).is_err()),
             Extract => args[0].literal_text().is_none_or(|unit| Unit::to_extract(unit, args[1].ty()).is_err()),
             ToChar => args[1].literal_text().is_none_or(|pattern| crate::scalar::to_char::format(0, pattern).is_err()),

@@ -79,8 +79,8 @@ impl Interval {
         if read.is_none() || sum.units.is_empty() {
             return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type interval: \"{text}\"")));
         }
-        Interval::checked(sum.months, sum.days, sum.micros)
-            .map_err(|_| Error::new(Code::new(b"22015"), format!("interval field value out of range: \"{text}\"")))
+        (Interval::checked(sum.months, sum.days, sum.micros).ok().filter(|_| !sum.overflowed))
+            .ok_or_else(|| Error::new(Code::new(b"22015"), format!("interval field value out of range: \"{text}\"")))
     }
 }
 
@@ -91,6 +91,8 @@ struct Sum {
     micros: i128,
     /// Each may be given once.
     units: Vec<Unit>,
+    /// A field of `1:75` or `1-13` was too large.
+    overflowed: bool,
 }
 
 /// Splits off the signed number that starts a text.
@@ -117,7 +119,17 @@ impl Sum {
                 "" if split_number(rest).0.contains(':') => (vec![unsigned], &[Unit::Day]),
                 _ => (vec![unsigned], &[Unit::named(word)?]),
             };
+            // With a fraction, two fields of a clock are minutes and seconds.
+            let units =
+                if fields.len() == 2 && number.contains(':') && number.contains('.') { &units[1..] } else { units };
             for (place, field) in fields.iter().enumerate() {
+                let most = match units.get(place)? {
+                    Unit::Month => 11.0,
+                    Unit::Minute => 59.0,
+                    Unit::Second => 60.0,
+                    _ => f64::INFINITY,
+                };
+                self.overflowed |= fields.len() > 1 && field.parse::<f64>().ok()?.trunc() > most;
                 self.add(&format!("{sign}{field}"), *units.get(place)?)?;
             }
         }

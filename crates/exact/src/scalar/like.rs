@@ -29,7 +29,7 @@ impl Piece {
     fn strip<'a>(&self, text: &'a str) -> Option<&'a str> {
         let mut rest = text.chars();
         let fits = |wanted: &Option<char>| rest.next().is_some_and(|found| wanted.is_none_or(|wanted| wanted == found));
-        self.characters.iter().all(fits).then(|| rest.as_str())
+        self.characters.iter().all(fits).then_some(rest.as_str())
     }
 
     /// What follows its first match.

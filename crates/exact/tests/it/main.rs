@@ -1,0 +1,6 @@
+//! `twin` holds the kernels equal to the row-at-a-time definitions, and `postgresql` holds those equal to PostgreSQL.
+
+mod foreign;
+mod generate;
+mod postgresql;
+mod twin;
