@@ -65,6 +65,8 @@ fn main() {
         call(Extract, [&word("year"), &started]),
         call(Like, [&kind, &word("%a%l")]),
         call(Upper, [&kind]),
+        call(Append, [&kind, &id]),
+        call(Add, [&started, &Expr::quoted("1 hour", Type::Interval).unwrap()]),
     ];
     let evaluate = |expr: &Expr| expr.evaluate(ROWS, &|column| table[column.id as usize].clone()).unwrap();
     for expr in &expressions {

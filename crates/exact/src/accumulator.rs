@@ -35,6 +35,9 @@ struct Numbers {
 /// The places of a group that has had no value.
 const EMPTY: i16 = -1;
 
+/// With fewer rows a group, subtotals cost more than they save.
+const MIN_ROWS_PER_SUBTOTAL: usize = 4;
+
 impl Accumulator {
     pub fn new(aggregate: &Aggregate) -> Accumulator {
         let Aggregate { fold, ty, .. } = *aggregate;
@@ -146,6 +149,8 @@ impl Numbers {
             Fold::Sum => self.room_for(growth?)?,
             _ => self.magnitude.max(largest),
         };
+        let len = rows.groups.len();
+        let few_groups = self.digits.len() <= len / MIN_ROWS_PER_SUBTOTAL;
         match (&digits, &number.places) {
             (Digits::Narrow { values, .. }, &Digits::Constant(places))
                 if rows.one_group && rows.nulls.is_none() && growth? < 1 << 63 =>
@@ -157,13 +162,35 @@ impl Numbers {
                 };
                 self.fold_rows(fold, Rows { groups: &[0], ..rows }, |_| (folded.into(), places as i16));
             }
+            (Digits::Narrow { values, .. }, &Digits::Constant(places))
+                if fold == Fold::Sum && few_groups && growth? < 1 << 63 =>
+            {
+                self.add_subtotals(&values[..len], places as i16, rows);
+            }
             (Digits::Narrow { values, .. }, &Digits::Constant(places)) => {
-                let values = &values[..rows.groups.len()];
+                let values = &values[..len];
                 self.fold_rows(fold, rows, |row| (values[row].into(), places as i16));
+            }
+            (Digits::Narrow { values, .. }, Digits::Narrow { values: places, .. }) => {
+                let (values, places) = (&values[..len], &places[..len]);
+                self.fold_rows(fold, rows, |row| (values[row].into(), places[row] as i16));
             }
             _ => self.fold_rows(fold, rows, |row| (digits.at(row), number.places.at(row) as i16)),
         }
         Some(())
+    }
+
+    /// Sums a batch in 64 bits, which the caller has found to be enough, and then adds each group's subtotal.
+    fn add_subtotals(&mut self, values: &[i64], places: i16, rows: Rows) {
+        let (mut sums, mut seen) = (vec![0i64; self.digits.len()], vec![false; self.digits.len()]);
+        let (sums, seen) = (&mut sums[..], &mut seen[..]);
+        rows.each(|row, group| {
+            sums[group] += values[row];
+            seen[group] = true;
+        });
+        let groups: Vec<u32> = (0..).zip(seen).filter(|(_, seen)| **seen).map(|(group, _)| group).collect();
+        let subtotal = |row: usize| (sums[groups[row] as usize].into(), places);
+        self.fold_rows(Fold::Sum, Rows { groups: &groups, nulls: None, ..rows }, subtotal);
     }
 
     fn fold_rows(&mut self, fold: Fold, rows: Rows, value_of: impl Fn(usize) -> (i128, i16)) {
@@ -182,7 +209,8 @@ impl Numbers {
         rows.each(|row, group| {
             let (value, shown) = value_of(row);
             let better = if fold == Fold::Min { value <= digits[group] } else { value >= digits[group] };
-            if better || places[group] == EMPTY {
+            if better | (places[group] == EMPTY) {
+                std::hint::cold_path();
                 (digits[group], places[group]) = (value, shown);
             }
         });

@@ -138,7 +138,15 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Result<Ve
     if args.iter().all(|arg| arg.as_constant().is_some()) {
         return Ok(Vector::constant(by_rows(function, args, ty, 1)?.remove(0), ty, len));
     }
-    match kernel::apply(function, args, ty).or_else(|| tabulated(function, args, ty)) {
+    // These kernels are slow enough for a table to be worth trying first.
+    let costly = matches!(
+        (function, ty),
+        (Function::Like | Function::ILike, _)
+            | (Function::Divide, Type::Numeric)
+            | (Function::Cast | Function::Append, Type::Text)
+    );
+    let (kernel, table) = (|| kernel::apply(function, args, ty), || tabulated(function, args, ty));
+    match if costly { table().or_else(kernel) } else { kernel().or_else(table) } {
         Some(vector) => Ok(vector),
         None => Ok(Vector::from_values(&by_rows(function, args, ty, len)?, ty)),
     }
@@ -155,17 +163,23 @@ fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result
     (0..len).map(row).collect()
 }
 
-/// Where one argument varies, and over a narrow range, computes each value of the range once.
+/// Where one argument varies, and among few values, computes the function once for each of those. They may include
+/// some that no row has, so an error proves nothing.
 fn tabulated(function: &Function, args: &[Vector], ty: Type) -> Option<Vector> {
-    let mut varying = args.iter().enumerate().filter(|(_, arg)| arg.as_constant().is_none());
-    let ((place, arg), None) = (varying.next()?, varying.next()) else { return None };
-    let Data::Narrow { values, min, max } = arg.data.clone() else { return None };
-    if max.abs_diff(min) >= arg.len as u64 / 2 || !function.is_strict() {
-        return None;
-    }
-    let range = Vector::narrow((min..=max).collect(), arg.ty, None);
-    let (size, mut args) = (range.len, args.to_vec());
-    args[place] = range;
-    let table = Vector::from_values(&by_rows(function, &args, ty, size).ok()?, ty);
-    Some(table.take(&lanes::map(&values, |value| value.wrapping_sub(min) as u32)).masked(arg.nulls.as_ref()))
+    let mut varying = args.iter().filter(|arg| arg.as_constant().is_none());
+    let (arg, None) = (varying.next().filter(|_| function.is_strict())?, varying.next()) else { return None };
+    let (domain, codes) = match &arg.data {
+        &Data::Narrow { ref values, min, max } if max.abs_diff(min) < arg.len as u64 / 2 => (
+            Vector::narrow((min..=max).collect(), arg.ty, None),
+            lanes::map(values, |value| value.wrapping_sub(min) as u32),
+        ),
+        Data::Text(texts) => {
+            let (texts, codes) = kernel::text::distinct(texts, arg.len / 8)?;
+            (Vector::from_arrow(&texts, arg.ty), codes.into())
+        }
+        _ => return None,
+    };
+    let shrunk = |arg: &Vector| if arg.as_constant().is_some() { arg.slice(0, domain.len) } else { domain.clone() };
+    let table = apply(function, &args.iter().map(shrunk).collect::<Vec<_>>(), ty).ok()?;
+    Some(table.take(&codes).masked(arg.nulls.as_ref()))
 }

@@ -8,7 +8,6 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use num_bigint::BigInt;
-use num_integer::Integer;
 use num_traits::{Signed, ToPrimitive, Zero};
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +45,9 @@ pub enum Rounding {
 impl Rounding {
     /// The rounded quotient, in an integer of any width.
     #[inline]
-    pub(crate) fn divide<T: Integer + Signed + Clone>(self, dividend: &T, divisor: &T) -> T {
-        let (quotient, remainder) = dividend.div_rem(divisor);
+    pub(crate) fn divide<T: Signed + Ord + Clone>(self, dividend: &T, divisor: &T) -> T {
+        let quotient = dividend.clone() / divisor.clone();
+        let remainder = dividend.clone() - quotient.clone() * divisor.clone();
         let negative = dividend.is_negative() != divisor.is_negative();
         let away = match self {
             Rounding::Nearest => remainder.abs() >= divisor.abs() - remainder.abs(),
@@ -55,11 +55,8 @@ impl Rounding {
             Rounding::Floor => negative && !remainder.is_zero(),
             Rounding::Ceil => !negative && !remainder.is_zero(),
         };
-        match (away, negative) {
-            (false, _) => quotient,
-            (true, false) => quotient + T::one(),
-            (true, true) => quotient - T::one(),
-        }
+        let step = if negative { -T::one() } else { T::one() };
+        quotient + std::hint::select_unpredictable(away, step, T::zero())
     }
 }
 
@@ -86,10 +83,15 @@ pub(crate) struct Leading {
 }
 
 impl Leading {
+    #[inline]
     pub(crate) fn of(magnitude: u128, scale: i32) -> Leading {
-        let Some(log) = magnitude.checked_ilog10() else { return Leading::default() };
+        let short = u64::try_from(magnitude).ok();
+        let Some(log) = short.map_or_else(|| magnitude.checked_ilog10(), u64::checked_ilog10) else {
+            return Leading::default();
+        };
         let weight = (log as i32 - scale).div_euclid(4);
         let digit = match weight * 4 + scale {
+            below @ 0.. if let Some(short) = short => (short / TENS[below as usize] as u64).into(),
             below @ 0.. => magnitude / TENS[below as usize] as u128,
             missing => magnitude * TENS[-missing as usize] as u128,
         };

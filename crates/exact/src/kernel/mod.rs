@@ -41,6 +41,7 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Option<Ve
         (Greatest | Least, [first, rest @ ..]) => {
             rest.iter().try_fold(first.clone(), |best, next| extreme(function, &best, next))
         }
+        (Concat, _) => Some(Vector { ty, len, data: Data::Text(text::written(args)), nulls: None }),
         _ if !function.is_strict() => None,
         _ if args.iter().any(Vector::is_all_null) => Some(Vector::constant(Value::Null, ty, len)),
         _ => strict(function, args, ty, nulls_of(args)),
@@ -72,6 +73,10 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
             return texts.lengths().all(|bytes| bytes <= *chars).then(|| arg.clone());
         }
         (Cast, [Vector { data: Data::Text(texts), .. }]) => return Builder::parse_all(texts, nulls, ty).ok(),
+        // A boolean's cast spells out what its output function abbreviates.
+        (Append | Cast, _) if ty == Type::Text && args[0].ty != Type::Bool => {
+            return Some(Vector { ty, len, data: Data::Text(text::written(args)), nulls });
+        }
         _ if ty.is_number() || ty.is_moment() => {
             let number = arithmetic(function, args, ty, nulls.as_ref())?;
             // An operation on decimals cannot leave its type, whose precision was worked out for it.
@@ -134,6 +139,13 @@ fn arithmetic(function: &Function, args: &[Vector], ty: Type, nulls: Option<&Nul
     use Function::*;
     if matches!(function, DateTrunc | Extract) || (*function == Cast && ty.is_moment()) {
         return temporal(function, args, ty);
+    }
+    if let (Add | Subtract, [moments, Vector { data: Data::Constant(Value::Interval(span)), .. }]) = (function, args) {
+        // Without months an interval has a fixed length, since days do in UTC.
+        let step = if *function == Add { Digits::plus } else { Digits::minus };
+        let days = Digits::Constant(crate::calendar::midnight(span.days.into()));
+        let moved = step(&micros(moments).filter(|_| span.months == 0)?, &days)?.fit(&ty.digit_range()?, nulls)?;
+        return Some(Number::fixed(step(&moved, &Digits::Constant(span.micros.into()))?, 0));
     }
     let (a, len) = (Number::of(&args[0])?, args[0].len);
     let b = || Number::of(&args[1]);

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ByteView, StringViewArray};
+use arrow::array::{Array, ByteView, StringViewArray, StringViewBuilder};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 
 use super::lanes::{self, Lane};
@@ -37,6 +37,37 @@ unsafe fn assemble(views: ScalarBuffer<u128>, buffers: Arc<[Buffer]>, nulls: Opt
 pub(crate) fn take(array: &StringViewArray, rows: &[u32]) -> StringViewArray {
     // SAFETY: the views are the array's own, or empty.
     unsafe { assemble(lanes::take(array.views(), rows, 0), array.data_buffers().into(), None) }
+}
+
+/// The distinct views, if there are at most `most`, and each row's place among them. Long texts that are equal may
+/// have different views, but those from a Parquet dictionary do not.
+pub(crate) fn distinct(array: &StringViewArray, most: usize) -> Option<(StringViewArray, Vec<u32>)> {
+    let (mut seen, mut first_rows) = (foldhash::HashMap::<u128, u32>::default(), Vec::new());
+    let mut codes = vec![0; array.len()];
+    for (row, (view, code)) in array.views().iter().zip(&mut codes).enumerate() {
+        *code = match seen.get(view) {
+            Some(code) => *code,
+            None if first_rows.len() == most => return None,
+            None => {
+                first_rows.push(row as u32);
+                *seen.entry(*view).or_insert(first_rows.len() as u32 - 1)
+            }
+        };
+    }
+    Some((take(array, &first_rows), codes))
+}
+
+/// Each row's values, written one after another.
+pub(crate) fn written(parts: &[Vector]) -> StringViewArray {
+    let (mut texts, mut text) = (StringViewBuilder::with_capacity(parts[0].len), Vec::new());
+    for row in 0..parts[0].len {
+        text.clear();
+        for part in parts {
+            part.write_text(row, &mut text);
+        }
+        texts.append_value(std::str::from_utf8(&text).expect("values are written in UTF-8"));
+    }
+    texts.finish()
 }
 
 pub(crate) fn with_nulls(array: &StringViewArray, nulls: Option<NullBuffer>) -> StringViewArray {

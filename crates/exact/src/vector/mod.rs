@@ -174,6 +174,7 @@ impl Vector {
                 write_decimal(values[row] < 0, buffer.format(values[row].unsigned_abs()), self.ty.scale(), out)
             }
             Data::Text(texts) => out.extend_from_slice(texts.value(row).as_bytes()),
+            Data::Constant(value) => return value.write_text(self.ty, out),
             _ => return self.value(row).write_text(self.ty, out),
         }
         true
