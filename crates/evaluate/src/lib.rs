@@ -13,10 +13,18 @@
 //! | `join`, `aggregate`, `run` | the operators |
 
 /// Compiles a loop for each width of vector instructions, and picks among them when the program runs.
+///
+/// The body is a function of its own so that its closures demand no instructions: a closure that does cannot be inlined
+/// into an iterator's methods, and is then called for every value.
 macro_rules! vectorised {
-    ($function:item) => {
+    ($(#[$doc:meta])* $vis:vis fn $name:ident($($arg:ident: $ty:ty),* $(,)?) $(-> $result:ty)? $body:block) => {
+        $(#[$doc])*
         #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl+bmi2", "x86_64+avx2+bmi2"))]
-        $function
+        $vis fn $name($($arg: $ty),*) $(-> $result)? {
+            #[inline(always)]
+            fn body($($arg: $ty),*) $(-> $result)? $body
+            body($($arg),*)
+        }
     };
 }
 

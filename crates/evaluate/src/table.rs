@@ -19,6 +19,8 @@ pub struct Table {
     pub rows: usize,
     pub columns: Vec<(Column, Vector)>,
     pub dimensions: Vec<Dimension>,
+    /// Whether it is known that no two rows agree in all columns.
+    pub distinct: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -51,11 +53,11 @@ pub fn compose(codes: &[u32], rows: &[u32]) -> ScalarBuffer<u32> {
 
 impl Table {
     pub fn new(rows: usize) -> Table {
-        Table { rows, columns: vec![], dimensions: vec![] }
+        Table::flat(rows, [])
     }
 
     pub fn flat(rows: usize, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
-        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![] }
+        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![], distinct: false }
     }
 
     pub fn is_bare(&self) -> bool {
@@ -111,27 +113,37 @@ impl Table {
 
     /// Each column under any number of new names. Dimensions that are left with nothing go.
     pub fn renamed(&self, names: &dyn Fn(Column) -> Vec<Column>) -> Table {
-        let copies =
-            |(column, vector): &(Column, Vector)| names(*column).into_iter().zip(std::iter::repeat(vector.clone()));
-        let dimension = |old: &Dimension| Dimension { codes: old.codes.clone(), table: old.table.renamed(names) };
-        Table {
-            rows: self.rows,
-            columns: self.columns.iter().flat_map(copies).collect(),
-            dimensions: self.dimensions.iter().map(dimension).filter(|dimension| !dimension.table.is_bare()).collect(),
+        let mut table = Table { distinct: self.distinct, ..Table::new(self.rows) };
+        for (column, vector) in &self.columns {
+            let names = names(*column);
+            table.distinct &= !names.is_empty();
+            table.columns.extend(names.into_iter().map(|name| (name, vector.clone())));
         }
+        for Dimension { codes, table: dimension } in &self.dimensions {
+            let dimension = dimension.renamed(names);
+            table.distinct &= dimension.distinct;
+            if !dimension.is_bare() {
+                table.dimensions.push(Dimension { codes: codes.clone(), table: dimension });
+            }
+        }
+        table
     }
 
     pub fn project(&self, columns: &Columns) -> Table {
         self.renamed(&|column| columns.get(&column).copied().into_iter().collect())
     }
 
+    /// Gives each row the columns of the same row of `other`.
+    pub fn merge(&mut self, other: Table) {
+        self.columns.extend(other.columns);
+        self.dimensions.extend(other.dimensions);
+    }
+
     /// Gives each row the columns of `other`'s row at its code. Unless that table is much the smaller they are copied,
     /// so work on a dimension never costs more than the same work on the rows that use it.
     pub fn attach(&mut self, codes: ScalarBuffer<u32>, other: Table) {
         if other.rows * 2 > self.rows {
-            let Table { columns, dimensions, .. } = other.take(&codes);
-            self.columns.extend(columns);
-            self.dimensions.extend(dimensions);
+            self.merge(other.take(&codes));
         } else if !other.is_bare() {
             self.dimensions.push(Dimension { codes, table: other });
         }
@@ -156,6 +168,7 @@ impl Table {
             rows: self.rows + 1,
             columns: self.columns.iter().map(column).collect(),
             dimensions: self.dimensions.iter().map(dimension).collect(),
+            distinct: false,
         }
     }
 
@@ -207,6 +220,9 @@ impl Table {
     /// Sorts the rows by those of `keys` that the table has.
     pub fn classes(&self, keys: &Columns) -> Classes {
         let table = self.project(keys);
+        if table.distinct {
+            return Classes { ids: None, keys: table };
+        }
         if let ([], [Dimension { codes, table }]) = (&table.columns[..], &table.dimensions[..]) {
             let classes = table.classes(keys);
             return Classes { ids: Some(classes.ids_of(codes)), keys: classes.keys };

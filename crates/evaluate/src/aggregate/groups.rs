@@ -4,11 +4,11 @@
 //! One more slot, the last, is a drain for rows that a filter on a dimension rejects: it is cheaper to add such a row
 //! where nobody looks than to take it out of every column.
 
-use arrow::buffer::ScalarBuffer;
-use exact::{Expr, Result, Vector};
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use exact::{Result, Vector};
 
 use crate::context::Context;
-use crate::frame::{Chunk, Frame, Step};
+use crate::frame::{Chunk, Frame};
 use crate::table::{Classes, Columns, Table};
 
 /// Slots that no row uses must still be cleared and searched, so there may be only so many.
@@ -74,29 +74,11 @@ impl Groups {
         self.count + 1
     }
 
-    /// Takes over those of the frame's filters that read a dimension. `arguments` are still to be computed by row.
-    pub fn absorb_filters(&mut self, frame: &mut Frame, arguments: &[&Expr]) {
-        let mut rejected_rows_cost = !arguments.is_empty();
-        if arguments.iter().any(|argument| argument.can_fail()) {
-            return;
-        }
-        for index in (0..frame.steps.len()).rev() {
-            if let Step::Filter(Expr::Column(column)) = frame.steps[index]
-                && let Some(dimension) = frame.dimension_of(column)
-                && let passing = frame.dimensions[dimension].1.vector(column).truths()
-                && (!rejected_rows_cost || passing.count_set_bits() * 2 >= passing.len())
-            {
-                let drain = self.count as u32;
-                let offsets = self.offsets(dimension, passing.len());
-                (!&passing).set_indices().for_each(|code| offsets[code] = drain);
-                frame.steps.remove(index);
-            } else if frame.steps[index].expr().can_fail() {
-                // The filters before it guard it.
-                return;
-            } else {
-                rejected_rows_cost = true;
-            }
-        }
+    /// Sends the rows whose code in a dimension does not pass to the drain.
+    pub fn filter(&mut self, dimension: usize, passing: &BooleanBuffer) {
+        let drain = self.count as u32;
+        let offsets = self.offsets(dimension, passing.len());
+        (!passing).set_indices().for_each(|code| offsets[code] = drain);
     }
 
     fn offsets(&mut self, dimension: usize, codes: usize) -> &mut [u32] {
@@ -127,14 +109,24 @@ impl Groups {
         let constant = |(key, one): &(_, Vector)| (*key, Vector::constant(one.value(0), one.ty, slots.len()));
         let mut table = Table::flat(slots.len(), self.constants.columns.iter().map(constant));
         for Digit { radix, keys, .. } in self.digits.iter().filter(|digit| !digit.keys.is_bare()) {
-            let class = |slot: &u32| slot / radix % keys.rows as u32;
-            table.attach(
-                if keys.rows == self.count { slots.clone() } else { slots.iter().map(class).collect() },
-                keys.clone(),
-            );
+            match keys.rows == self.count {
+                true if slots.len() == self.count => table.merge(keys.clone()),
+                true => table.attach(slots.clone(), keys.clone()),
+                false => table.attach(digits(slots, *radix, keys.rows as u32).into(), keys.clone()),
+            }
         }
         table
     }
+}
+
+/// `slot / radix % classes`, by multiplying: a reciprocal of 64 bits is exact for numbers of 32.
+fn digits(slots: &[u32], radix: u32, classes: u32) -> Vec<u32> {
+    let divider = |by: u32| {
+        let reciprocal = u128::from(u64::MAX / u64::from(by.max(1))) + 1;
+        move |number: u32| ((reciprocal * u128::from(number)) >> 64) as u32
+    };
+    let (by_radix, by_classes) = (divider(radix), divider(classes));
+    slots.iter().map(|&slot| by_radix(slot)).map(|number| number - by_classes(number) * classes).collect()
 }
 
 vectorised! {

@@ -3,29 +3,44 @@
 //! Each sum gets a *lane* of as many bits as its bound needs, and lanes are packed into words. Packing is itself linear,
 //! so it is done once, to the factors: a count in bits 0–21 and a sum of `1 - discount` from bit 22 become the single
 //! factor `1 + ((1 - discount) << 22)`. A negative lane borrows from the next, and gives it back when they are unpacked.
+//!
+//! Words are added in pairs, which cost one cache miss and one vector addition. Where a dimension decides both factors
+//! of a pair, all the work for a term is `sums[slot] += coefficients * table[code]`, in one loop.
 
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Vector};
 
 use super::linear::{Linear, Monomial};
 use crate::frame::Chunk;
-use crate::integers::{self, Integers};
+use crate::integers::Integers;
+
+type Words = [i64; 2];
 
 pub struct Lanes {
     lanes: Vec<Lane>,
-    words: Vec<Word>,
-    /// For each two words, their sums by slot. Side by side, they cost one cache miss and one addition.
-    sums: Vec<Vec<[i64; 2]>>,
+    /// For each pair of words, what a row adds, and the sums by slot.
+    pairs: Vec<(Addend, Vec<Words>)>,
     /// A lane that is zero only in slots that no row reached.
     witness: usize,
 }
 
+#[derive(Clone, Copy)]
 struct Lane {
     /// None for a count that is kept only as the witness.
     column: Option<Column>,
     word: usize,
     shift: u32,
     bits: u32,
+}
+
+enum Addend {
+    Tabulated {
+        coefficients: [Option<Column>; 2],
+        dimension: usize,
+        table: Vec<Words>,
+    },
+    /// Each word is first computed for a whole chunk.
+    Computed([Word; 2]),
 }
 
 /// What a row adds to a word is the sum of some products.
@@ -36,6 +51,7 @@ struct Word {
 }
 
 /// `coefficient × (constant + factor)`. A missing coefficient is 1, and a missing factor 0.
+#[derive(Default)]
 struct Product {
     coefficient: Option<Column>,
     factor: Option<(usize, Vec<i64>)>,
@@ -52,7 +68,11 @@ impl Lanes {
         let (mut lanes, mut words) = (vec![], Vec::<Word>::new());
         for (column, linear) in sums {
             let bits = 1 + u128::BITS - linear.total().leading_zeros();
-            let word = words.iter().position(|word| word.bits + bits <= i64::BITS).unwrap_or_else(|| {
+            let fits = |word: &Word| word.bits + bits <= i64::BITS;
+            let alike = words.iter().position(|word| fits(word) && word.has_coefficients_of(&linear));
+            // A pair's second word is free, and keeps a different coefficient apart.
+            let any = || words.iter().position(fits).filter(|_| words.len().is_multiple_of(2));
+            let word = alike.or_else(any).unwrap_or_else(|| {
                 words.push(Word::default());
                 words.len() - 1
             });
@@ -61,102 +81,206 @@ impl Lanes {
             linear.monomials.iter().for_each(|monomial| words[word].include(monomial, shift));
             lanes.push(Lane { column, word, shift, bits });
         }
-        words.resize_with(words.len().next_multiple_of(2), Word::default);
-        Lanes { sums: words.chunks(2).map(|_| vec![[0; 2]; slots]).collect(), lanes, words, witness }
+        let (mut words, mut pairs) = (words.into_iter(), vec![]);
+        while let Some(low) = words.next() {
+            pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![[0; 2]; slots]));
+        }
+        Lanes { lanes, pairs, witness }
     }
 
-    pub fn add(&mut self, chunk: &Chunk, slots: &[u32]) {
-        for (sums, [low, high]) in self.sums.iter_mut().zip(self.words.as_chunks().0) {
-            scatter(sums, slots, &low.values(chunk), &high.values(chunk));
+    pub fn is_tabulated_over(&self, over: usize) -> bool {
+        self.pairs.iter().all(|(addend, _)| matches!(addend, Addend::Tabulated { dimension, .. } if *dimension == over))
+    }
+
+    /// Makes rows add nothing unless their code passes, in the dimension that all is tabulated over.
+    pub fn filter(&mut self, passing: &BooleanBuffer) {
+        for (addend, _) in &mut self.pairs {
+            let Addend::Tabulated { table, .. } = addend else { unreachable!("only a table can hold a filter") };
+            (!passing).set_indices().for_each(|code| table[code] = [0; 2]);
         }
     }
 
-    /// Those of the first `count` slots that some row reached.
-    pub fn used(&self, count: usize) -> ScalarBuffer<u32> {
-        let lane = &self.lanes[self.witness];
+    pub fn add(&mut self, chunk: &Chunk, slots: &[u32]) {
+        for (addend, sums) in &mut self.pairs {
+            match addend {
+                Addend::Tabulated { coefficients, dimension, table } => {
+                    let factors = chunk.codes(*dimension).iter().map(|&code| table[code as usize]);
+                    let times = |([x, y], [a, b]): (Words, Words)| [x.wrapping_mul(a), y.wrapping_mul(b)];
+                    match coefficients.map(|column| column.map(|column| integers(chunk, column))) {
+                        [None, None] => scatter(sums, slots, factors),
+                        [Some(a), None] => scatter(sums, slots, factors.zip(a.iter().map(|&a| [a, 1])).map(times)),
+                        [None, Some(b)] => scatter(sums, slots, factors.zip(b.iter().map(|&b| [1, b])).map(times)),
+                        [Some(a), Some(b)] => scatter(sums, slots, factors.zip(side_by_side(&a, &b)).map(times)),
+                    }
+                }
+                Addend::Computed([low, high]) => match (low.constant(), high.constant()) {
+                    (Some(a), Some(b)) => scatter(sums, slots, (0..slots.len()).map(|_| [a, b])),
+                    (Some(a), None) => scatter(sums, slots, high.values(chunk).iter().map(|&b| [a, b])),
+                    (None, Some(b)) => scatter(sums, slots, low.values(chunk).iter().map(|&a| [a, b])),
+                    (None, None) => scatter(sums, slots, side_by_side(&low.values(chunk), &high.values(chunk))),
+                },
+            }
+        }
+    }
+
+    /// Those of the first `count` slots that some row reached. Their sums move to the front, in order.
+    pub fn used(&mut self, count: usize) -> ScalarBuffer<u32> {
+        let lane = self.lanes[self.witness];
+        let witnesses = &self.pairs[lane.word / 2].1[..count];
+        if count_used(witnesses, lane) == count {
+            return (0..count as u32).collect();
+        }
         let (mut used, mut len) = (vec![0; count], 0);
-        for (slot, words) in self.sums[lane.word / 2][..count].iter().enumerate() {
+        for (slot, words) in witnesses.iter().enumerate() {
             used[len] = slot as u32;
             len += usize::from(lane.unpack(words) != 0);
         }
         used.truncate(len);
+        for (_, sums) in &mut self.pairs {
+            used.iter().enumerate().for_each(|(place, &slot)| sums[place] = sums[slot as usize]);
+        }
         used.into()
     }
 
-    pub fn sums(&self, slots: &[u32]) -> impl Iterator<Item = (Column, Vector)> {
-        self.lanes.iter().filter_map(|lane| {
-            let (column, sums) = (lane.column?, &self.sums[lane.word / 2]);
-            let values: Vec<i64> = slots.iter().map(|&slot| lane.unpack(&sums[slot as usize])).collect();
-            let range = integers::range(&values);
+    /// The sums of the slots that were found to be used, which are this many.
+    pub fn sums(&self, used: usize) -> impl Iterator<Item = (Column, Vector)> {
+        self.lanes.iter().filter_map(move |lane| {
+            let (column, mut values) = (lane.column?, vec![0; used]);
+            let range = unpack_all(&self.pairs[lane.word / 2].1, *lane, &mut values);
             Some((column, Integers { values: values.into(), nulls: None }.into_vector(column.ty, range)))
         })
     }
 }
 
+fn integers(chunk: &Chunk, column: Column) -> ScalarBuffer<i64> {
+    Integers::of(&chunk.vector(column)).expect("coefficients are integers").values
+}
+
+fn side_by_side<'a>(low: &'a [i64], high: &'a [i64]) -> impl Iterator<Item = Words> {
+    low.iter().zip(high).map(|(&low, &high)| [low, high])
+}
+
+/// The innermost loop of every scenario. As a function of its own, it is known to be all that writes to the sums.
+#[inline(never)]
+fn scatter(sums: &mut [Words], slots: &[u32], addends: impl Iterator<Item = Words>) {
+    for (&slot, [low, high]) in slots.iter().zip(addends) {
+        let sum = &mut sums[slot as usize];
+        *sum = [sum[0].wrapping_add(low), sum[1].wrapping_add(high)];
+    }
+}
+
 impl Lane {
-    #[inline]
-    fn unpack(&self, words: &[i64; 2]) -> i64 {
+    #[inline(always)]
+    fn unpack(self, [low, high]: &Words) -> i64 {
+        let word = if self.word.is_multiple_of(2) { *low } else { *high };
         // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
-        let rounded = words[self.word % 2].wrapping_add(((1_u64 << self.shift) >> 1) as i64);
+        let rounded = word.wrapping_add(((1_u64 << self.shift) >> 1) as i64);
         rounded << (i64::BITS - self.shift - self.bits) >> (i64::BITS - self.bits)
     }
 }
 
+vectorised! {
+    fn count_used(sums: &[Words], witness: Lane) -> usize {
+        sums.iter().map(|words| usize::from(witness.unpack(words) != 0)).sum()
+    }
+}
+
+vectorised! {
+    /// Returns bounds on the values.
+    fn unpack_all(sums: &[Words], lane: Lane, values: &mut [i64]) -> (i64, i64) {
+        let (mut min, mut max) = (0, 0);
+        for (value, words) in values.iter_mut().zip(sums) {
+            *value = lane.unpack(words);
+            (min, max) = (min.min(*value), max.max(*value));
+        }
+        (min, max)
+    }
+}
+
+impl Addend {
+    fn new(words: [Word; 2]) -> Addend {
+        let nothing = Product::default();
+        let products = words.each_ref().map(|word| word.products.first().unwrap_or(&nothing));
+        let factors = || products.iter().filter_map(|product| product.factor.as_ref());
+        let Some((dimension, values)) = factors().next() else { return Addend::Computed(words) };
+        if words.iter().any(|word| word.products.len() > 1) || factors().any(|(other, _)| other != dimension) {
+            return Addend::Computed(words);
+        }
+        let mut table = vec![products.map(|product| product.constant); values.len()];
+        for (word, product) in products.iter().enumerate() {
+            let values = product.factor.as_ref().map_or(&[][..], |(_, values)| values);
+            table.iter_mut().zip(values).for_each(|(words, value)| words[word] = words[word].wrapping_add(*value));
+        }
+        Addend::Tabulated { coefficients: products.map(|product| product.coefficient), dimension: *dimension, table }
+    }
+}
+
 impl Word {
+    fn has_coefficients_of(&self, linear: &Linear) -> bool {
+        let has = |monomial: &Monomial| self.products.iter().any(|product| product.coefficient == monomial.coefficient);
+        linear.monomials.iter().all(has)
+    }
+
     fn include(&mut self, monomial: &Monomial, shift: u32) {
         let shares = |product: &Product| {
             product.coefficient == monomial.coefficient
                 && product.factor.as_ref().zip(monomial.factor.as_ref()).is_none_or(|(a, b)| a.0 == b.0)
         };
         let index = self.products.iter().position(shares).unwrap_or_else(|| {
-            self.products.push(Product { coefficient: monomial.coefficient, factor: None, constant: 0 });
+            self.products.push(Product { coefficient: monomial.coefficient, ..Product::default() });
             self.products.len() - 1
         });
         let (product, multiplier) = (&mut self.products[index], monomial.multiplier << shift);
         let Some((dimension, values)) = &monomial.factor else {
-            return product.constant = product.constant.wrapping_add(multiplier);
+            product.constant = product.constant.wrapping_add(multiplier);
+            return;
         };
         let (_, factors) = product.factor.get_or_insert_with(|| (*dimension, vec![0; values.len()]));
-        for (factor, value) in factors.iter_mut().zip(values.iter()) {
-            *factor = factor.wrapping_add(value.wrapping_mul(multiplier));
+        add_multiples(factors, values, multiplier);
+    }
+
+    fn constant(&self) -> Option<i64> {
+        match self.products[..] {
+            [] => Some(0),
+            [Product { coefficient: None, factor: None, constant }] => Some(constant),
+            _ => None,
         }
     }
 
-    fn values(&self, chunk: &Chunk) -> Vec<i64> {
+    fn values(&self, chunk: &Chunk) -> ScalarBuffer<i64> {
+        if let [Product { coefficient: Some(column), factor: None, constant: 1 }] = self.products[..] {
+            return integers(chunk, column);
+        }
         let mut values = vec![0; chunk.rows()];
         for Product { coefficient, factor, constant } in &self.products {
-            let integers = |column| Integers::of(&chunk.vector(column)).expect("coefficients are integers").values;
-            let coefficients = coefficient.map(integers);
-            let factors = factor.as_ref().map(|(dimension, factors)| (&chunk.codes(*dimension)[..], &factors[..]));
-            add_products(&mut values, coefficients.as_deref(), factors, *constant);
+            let coefficients =
+                coefficient.map_or_else(|| vec![1; values.len()].into(), |column| integers(chunk, column));
+            match factor {
+                Some((dimension, factors)) => {
+                    add_products(&mut values, &coefficients, chunk.codes(*dimension), factors, *constant)
+                }
+                None => add_multiples(&mut values, &coefficients, *constant),
+            }
         }
-        values
+        values.into()
     }
 }
 
 vectorised! {
-    fn add_products(values: &mut [i64], coefficients: Option<&[i64]>, factors: Option<(&[u32], &[i64])>, constant: i64) {
-        let add = |(value, more): (&mut i64, i64)| *value = value.wrapping_add(more);
-        match (coefficients, factors) {
-            (_, Some((_, []))) => {}
-            (None, None) => values.iter_mut().map(|value| (value, constant)).for_each(add),
-            (Some(coefficients), None) => {
-                values.iter_mut().zip(coefficients.iter().map(|c| c.wrapping_mul(constant))).for_each(add);
-            }
-            (_, Some((codes, factors))) => {
-                let factors = codes.iter().map(|&code| factors[(code as usize).min(factors.len() - 1)].wrapping_add(constant));
-                match coefficients {
-                    Some(coefficients) => values.iter_mut().zip(factors.zip(coefficients).map(|(f, c)| f.wrapping_mul(*c))).for_each(add),
-                    None => values.iter_mut().zip(factors).for_each(add),
-                }
-            }
+    fn add_multiples(sums: &mut [i64], values: &[i64], multiplier: i64) {
+        for (sum, value) in sums.iter_mut().zip(values) {
+            *sum = sum.wrapping_add(value.wrapping_mul(multiplier));
         }
     }
 }
 
-fn scatter(sums: &mut [[i64; 2]], slots: &[u32], low: &[i64], high: &[i64]) {
-    for ((&slot, low), high) in slots.iter().zip(low).zip(high) {
-        let sum = &mut sums[slot as usize];
-        *sum = [sum[0].wrapping_add(*low), sum[1].wrapping_add(*high)];
+vectorised! {
+    fn add_products(sums: &mut [i64], coefficients: &[i64], codes: &[u32], factors: &[i64], constant: i64) {
+        // Clamping, unlike checking, lets the loop be vectorised.
+        let Some(last) = factors.len().checked_sub(1) else { return };
+        for ((sum, coefficient), &code) in sums.iter_mut().zip(coefficients).zip(codes) {
+            let factor = factors[last.min(code as usize)].wrapping_add(constant);
+            *sum = sum.wrapping_add(coefficient.wrapping_mul(factor));
+        }
     }
 }

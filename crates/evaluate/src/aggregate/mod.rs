@@ -115,9 +115,16 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     }
     context.trace.packed_sums += packed.len() as u64;
     context.trace.general_aggregates += general.len() as u64;
-    groups.absorb_filters(&mut frame, &general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>());
     context.claim(groups.slots(), 1 + general.len())?;
     let mut lanes = Lanes::new(packed, frame.rows, groups.slots());
+    for (dimension, passing) in frame.take_filters(&general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>())
+    {
+        if general.is_empty() && lanes.is_tabulated_over(dimension) {
+            lanes.filter(&passing);
+        } else {
+            groups.filter(dimension, &passing);
+        }
+    }
 
     let scan = Scan::new(frame);
     for start in scan.starts() {
@@ -137,7 +144,7 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
         return Ok(of_no_rows(aggregates));
     }
     let mut table = groups.keys_of(&used);
-    table.columns.extend(lanes.sums(&used));
+    table.columns.extend(lanes.sums(used.len()));
     for (column, mut accumulator, _) in general {
         let vector = if used.is_empty() {
             Vector::from_values(&[], column.ty)

@@ -8,7 +8,7 @@ mod hoist;
 mod ranges;
 mod scan;
 
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Data, Expr, Result, Value, Vector};
 
 use crate::context::Context;
@@ -25,7 +25,7 @@ pub struct Frame {
     pub rows: usize,
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
-    pub steps: Vec<Step>,
+    steps: Vec<Step>,
     /// Expressions that already have a column in some dimension.
     hoisted: Vec<(Expr, Column)>,
 }
@@ -36,7 +36,7 @@ pub enum Plain {
     Memory(Vector),
 }
 
-pub enum Step {
+enum Step {
     Extend(Column, Expr),
     Filter(Expr),
 }
@@ -80,7 +80,7 @@ impl From<Table> for Frame {
 }
 
 impl Step {
-    pub fn expr(&self) -> &Expr {
+    fn expr(&self) -> &Expr {
         let (Step::Extend(_, expr) | Step::Filter(expr)) = self;
         expr
     }
@@ -179,6 +179,27 @@ impl Frame {
         context.trace.terms_read -= skipped;
         *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };
         Some(())
+    }
+
+    /// Takes out the filters that read only a dimension, as which of its rows pass, for the caller to apply last.
+    /// `later` is what the caller will compute for each row: rejected rows must not make that fail, or slow.
+    pub fn take_filters(&mut self, later: &[&Expr]) -> Vec<(usize, BooleanBuffer)> {
+        let (mut filters, mut rejected_rows_cost) = (vec![], !later.is_empty());
+        let mut is_guard = later.iter().any(|expr| expr.can_fail());
+        for index in (0..self.steps.len()).rev() {
+            if !is_guard
+                && let Step::Filter(Expr::Column(column)) = self.steps[index]
+                && let Some(dimension) = self.dimension_of(column)
+                && let passing = self.dimensions[dimension].1.vector(column).truths()
+                && (!rejected_rows_cost || passing.count_set_bits() * 2 >= passing.len())
+            {
+                filters.push((dimension, passing));
+                self.steps.remove(index);
+            } else {
+                (is_guard, rejected_rows_cost) = (is_guard || self.steps[index].expr().can_fail(), true);
+            }
+        }
+        filters
     }
 
     /// Runs the steps, and writes what is needed of the rows that pass to memory.

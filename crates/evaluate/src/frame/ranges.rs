@@ -39,9 +39,9 @@ impl RangeTest {
 
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
-        let (mut runs, mut count, mut buffer) = (vec![], 0, [0; BLOCK_ROWS]);
+        let (mut runs, mut count, mut near) = (vec![], 0, 0..0);
         for index in 0..self.values.blocks().len() {
-            self.passing(index, &mut buffer, &mut |run| {
+            self.passing(index, &mut near, &mut |run| {
                 count += run.len();
                 runs.push((index * BLOCK_ROWS + run.start) as u32..(index * BLOCK_ROWS + run.end) as u32);
             });
@@ -52,55 +52,38 @@ impl RangeTest {
 
     /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
     pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
-        let mut buffer = None;
+        let mut near = 0..0;
         for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
-            match self.decided(index) {
-                Some(false) => {}
-                Some(true) => add(codes, radix),
-                None => {
-                    self.passing(index, buffer.get_or_insert([0; BLOCK_ROWS]), &mut |run| add(&mut codes[run], radix))
-                }
+            self.passing(index, &mut near, &mut |run| add(&mut codes[run], radix));
+        }
+    }
+
+    /// Reports, in order, the runs of a block's rows that pass. `near` is kept from block to block: the ranges that
+    /// reach into the zone, which in a column that ascends are those just after the last block's.
+    fn passing(&self, index: usize, near: &mut Range<usize>, report: &mut impl FnMut(Range<usize>)) {
+        let (block, len) = (&self.values.blocks()[index], BLOCK_ROWS.min(self.values.len() - index * BLOCK_ROWS));
+        near.start = partition_near(&self.ranges, near.end, |(_, high)| *high < block.min);
+        near.end = partition_near(&self.ranges, near.start, |(low, _)| *low <= block.max);
+        let mut end = 0;
+        let mut inside = |run: Range<usize>| match self.outside {
+            true => report(std::mem::replace(&mut end, run.end)..run.start),
+            false => report(run),
+        };
+        match &self.ranges[near.clone()] {
+            [] => {}
+            [(low, high)] if *low <= block.min && block.max <= *high => inside(0..len),
+            near if block.ascending && near.len() <= RANGES_TRIED_MAX => {
+                let rank = |value| self.values.rank(index, value);
+                near.iter().for_each(|(low, high)| inside(rank(*low)..high.checked_add(1).map_or(len, rank)));
             }
+            near => self.try_each(self.values.read_block(index, &mut vec![]), near, &mut inside),
+        }
+        if self.outside {
+            report(end..len);
         }
     }
 
-    fn near(&self, index: usize) -> &[(i64, i64)] {
-        let block = &self.values.blocks()[index];
-        let from = &self.ranges[self.ranges.partition_point(|(_, high)| *high < block.min)..];
-        &from[..from.partition_point(|(low, _)| *low <= block.max)]
-    }
-
-    /// Whether all rows of a block pass or none does, if its zone tells.
-    fn decided(&self, index: usize) -> Option<bool> {
-        let block = &self.values.blocks()[index];
-        match self.near(index) {
-            [] => Some(self.outside),
-            [(low, high)] if *low <= block.min && block.max <= *high => Some(!self.outside),
-            _ => None,
-        }
-    }
-
-    /// Reports, in order, the runs of a block's rows that pass.
-    fn passing(&self, index: usize, buffer: &mut [i64; BLOCK_ROWS], report: &mut impl FnMut(Range<usize>)) {
-        let len = BLOCK_ROWS.min(self.values.len() - index * BLOCK_ROWS);
-        match self.decided(index) {
-            Some(false) => {}
-            Some(true) => report(0..len),
-            None if self.outside => {
-                let mut end = 0;
-                self.inside(index, buffer, &mut |run| report(std::mem::replace(&mut end, run.end)..run.start));
-                report(end..len);
-            }
-            None => self.inside(index, buffer, report),
-        }
-    }
-
-    fn inside(&self, index: usize, buffer: &mut [i64; BLOCK_ROWS], report: &mut impl FnMut(Range<usize>)) {
-        let (near, values) = (self.near(index), self.values.read_block(index, buffer));
-        if self.values.blocks()[index].ascending {
-            let rows = |&(low, high)| values.partition_point(|v| *v < low)..values.partition_point(|v| *v <= high);
-            return near.iter().map(rows).for_each(report);
-        }
+    fn try_each(&self, values: &[i64], near: &[(i64, i64)], report: &mut impl FnMut(Range<usize>)) {
         let sieve = (near.len() > RANGES_TRIED_MAX).then(|| self.sieve.get_or_init(|| self.make_sieve()));
         let inside = |value: i64| match sieve {
             Some(sieve) if !sieve[value as usize % SIEVE_SLOTS] => false,
@@ -115,6 +98,14 @@ impl RangeTest {
         values.by_ref().take(SIEVE_SLOTS).for_each(|value| sieve[value as usize % SIEVE_SLOTS] = true);
         if values.next().is_some() { vec![true; SIEVE_SLOTS] } else { sieve }
     }
+}
+
+/// `partition_point`, which first looks at a guess and the place after it.
+fn partition_near<T>(items: &[T], guess: usize, before: impl Fn(&T) -> bool) -> usize {
+    let is_point = |&place: &usize| {
+        place <= items.len() && items[..place].last().is_none_or(&before) && !items.get(place).is_some_and(&before)
+    };
+    (guess..guess + 2).find(is_point).unwrap_or_else(|| items.partition_point(&before))
 }
 
 vectorised! {

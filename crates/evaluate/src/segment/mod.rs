@@ -107,7 +107,7 @@ impl Terms {
 }
 
 fn decode(stored: &StoredTable, types: &[Type]) -> Result<Table> {
-    let mut table = Table::new(stored.rows);
+    let mut table = Table { distinct: true, ..Table::new(stored.rows) };
     let name = |position: usize| Column { id: position as u32, ty: types[position] };
     for (position, column) in &stored.columns {
         table.columns.push((name(*position), column.read(0, stored.rows)));

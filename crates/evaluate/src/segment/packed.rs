@@ -92,15 +92,16 @@ impl Packed {
         &self.bits.as_chunks().0[block.stripe as usize..][..block.width.into()]
     }
 
-    /// The values of a block, without the padding of the last.
-    pub fn read_block<'a>(&self, index: usize, buffer: &'a mut [i64; BLOCK_ROWS]) -> &'a [i64] {
+    /// The values of a block, which replace those in the buffer.
+    pub fn read_block<'a>(&self, index: usize, buffer: &'a mut Vec<i64>) -> &'a [i64] {
         let block = &self.blocks()[index];
+        buffer.clear();
         unpack_values(self.stripes(block), block, buffer);
         &buffer[..BLOCK_ROWS.min(self.len - index * BLOCK_ROWS)]
     }
 
     pub fn for_each_block(&self, mut visit: impl FnMut(&[i64])) {
-        let mut buffer = [0; BLOCK_ROWS];
+        let mut buffer = vec![];
         (0..self.blocks().len()).for_each(|index| visit(self.read_block(index, &mut buffer)));
     }
 
@@ -119,24 +120,29 @@ impl Packed {
         self.range.0 >= 0 && (self.range.1 as u64) < count as u64 && self.blocks().iter().all(narrow)
     }
 
-    fn read_with<T: Copy + Default>(
-        &self,
-        start: usize,
-        len: usize,
-        unpack: impl Fn(&[[u8; STRIPE_BYTES]], &Block, &mut [T; BLOCK_ROWS]),
-    ) -> Vec<T> {
+    fn read_with<T>(&self, start: usize, len: usize, unpack: impl Fn(&Plane, &Block, &mut Vec<T>)) -> Vec<T> {
         assert!(start.is_multiple_of(BLOCK_ROWS) && start + len <= self.len);
-        let mut values = vec![T::default(); len.next_multiple_of(BLOCK_ROWS)];
-        for (out, block) in values.as_chunks_mut().0.iter_mut().zip(&self.blocks()[start / BLOCK_ROWS..]) {
-            unpack(self.stripes(block), block, out);
+        let mut values = Vec::with_capacity(len.next_multiple_of(BLOCK_ROWS));
+        for block in &self.blocks()[start / BLOCK_ROWS..][..len.div_ceil(BLOCK_ROWS)] {
+            unpack(self.stripes(block), block, &mut values);
         }
         values.truncate(len);
         values
     }
 
+    /// In an ascending block, how many values are below this one.
+    pub fn rank(&self, index: usize, value: i64) -> usize {
+        let (block, len) = (&self.blocks()[index], BLOCK_ROWS.min(self.len - index * BLOCK_ROWS));
+        match value {
+            _ if value <= block.min => 0,
+            _ if value > block.max => len,
+            _ => steps_below(self.stripes(block), value.abs_diff(block.min)).min(len),
+        }
+    }
+
     /// The values of these rows, which had best ascend.
     pub fn take(&self, rows: &[u32]) -> Vec<i64> {
-        let (mut unpacked, mut buffer) = (None, [0; BLOCK_ROWS]);
+        let (mut unpacked, mut buffer) = (None, vec![]);
         let value = |&row: &u32| {
             let (index, place) = (row as usize / BLOCK_ROWS, row as usize % BLOCK_ROWS);
             let block = &self.blocks()[index];
@@ -185,39 +191,72 @@ fn pick(plane: &Plane, place: usize) -> u32 {
     unpack_row(plane, place / LANES)(place % LANES)
 }
 
+/// Appends the whole block, padding included.
 #[inline(always)]
-fn unpack_plane<T>(plane: &Plane, out: &mut [T; BLOCK_ROWS], mut store: impl FnMut(&mut T, u32)) {
-    for (row, out) in out.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
-        let lanes: [u32; LANES] = std::array::from_fn(unpack_row(plane, row));
-        out.iter_mut().zip(lanes).for_each(|(out, distance)| store(out, distance));
+fn unpack_plane<T: Copy + Default>(plane: &Plane, out: &mut Vec<T>, value: impl Fn(u32) -> T) {
+    for row in 0..BLOCK_ROWS / LANES {
+        let (bits, mut values) = (unpack_row(plane, row), [T::default(); LANES]);
+        for (lane, slot) in values.iter_mut().enumerate() {
+            *slot = value(bits(lane));
+        }
+        out.extend_from_slice(&values);
     }
 }
 
 vectorised! {
-    fn unpack_codes(stripes: &Plane, block: &Block, out: &mut [u32; BLOCK_ROWS]) {
+    fn unpack_codes(stripes: &Plane, block: &Block, out: &mut Vec<u32>) {
         let (min, span) = (block.min as u32, (block.max - block.min) as u32);
-        unpack_plane(stripes, out, |out, distance| *out = min + distance.min(span));
+        unpack_plane(stripes, out, |distance| min + distance.min(span));
     }
 }
 
 vectorised! {
-    fn unpack_values(stripes: &Plane, block: &Block, out: &mut [i64; BLOCK_ROWS]) {
-        let (block, (low, high)) = (*block, planes(stripes));
+    fn unpack_values(stripes: &Plane, block: &Block, out: &mut Vec<i64>) {
+        let (block, (low, high), start) = (*block, planes(stripes), out.len());
         if high.is_empty() && !block.ascending {
             let span = u32::try_from(block.max.abs_diff(block.min)).unwrap_or(u32::MAX);
-            return unpack_plane(low, out, |out, distance| *out = block.min + i64::from(distance.min(span)));
+            return unpack_plane(low, out, |distance| block.min + i64::from(distance.min(span)));
         }
-        unpack_plane(low, out, |out, bits| *out = bits.into());
+        unpack_plane(low, out, i64::from);
+        let values = &mut out[start..];
         if block.ascending {
             let mut sum = 0;
-            for value in out.iter_mut() {
+            for value in values.iter_mut() {
                 sum += *value;
                 *value = sum;
             }
         } else {
-            unpack_plane(high, out, |out, bits| *out |= i64::from(bits) << 32);
+            for (row, values) in values.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
+                let bits = unpack_row(high, row);
+                for (lane, value) in values.iter_mut().enumerate() {
+                    *value |= i64::from(bits(lane)) << 32;
+                }
+            }
         }
-        out.iter_mut().for_each(|value| *value = block.at(*value as u64));
+        for value in values {
+            *value = block.at(*value as u64);
+        }
+    }
+}
+
+vectorised! {
+    /// How many of a block's differences can be added up before the sum reaches `distance`.
+    fn steps_below(plane: &Plane, distance: u64) -> usize {
+        let mut sum = 0;
+        for row in 0..BLOCK_ROWS / LANES {
+            let (step, before) = (unpack_row(plane, row), sum);
+            for lane in 0..LANES {
+                sum += u64::from(step(lane));
+            }
+            if sum >= distance {
+                let sums = (0..LANES).scan(before, |sum, lane| {
+                    *sum += u64::from(step(lane));
+                    Some(*sum)
+                });
+                return row * LANES + sums.filter(|sum| *sum < distance).count();
+            }
+        }
+        BLOCK_ROWS
     }
 }
 
