@@ -7,6 +7,8 @@ use algebra::{Fresh, Plan};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::table::{Columns, Table};
+
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
 const VALUE_BYTES: usize = 16;
 
@@ -81,5 +83,12 @@ impl<'a> Context<'a> {
             return Err(Error::new(Code::OUT_OF_MEMORY, "the plan is too large to evaluate in memory"));
         }
         self.check_cancel()
+    }
+
+    pub fn concat(&mut self, tables: Vec<Table>, columns: &Columns) -> Result<Table> {
+        if tables.len() != 1 {
+            self.claim(tables.iter().map(|table| table.rows).sum(), columns.len())?;
+        }
+        Ok(Table::concat(tables, columns))
     }
 }

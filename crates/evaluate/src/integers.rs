@@ -48,7 +48,7 @@ pub struct Integers {
 impl Integers {
     pub fn of(vector: &Vector) -> Option<Integers> {
         limit(vector.ty)?;
-        let mut nulls = vector.nulls.clone();
+
         let values = match &vector.data {
             Data::Narrow { values, .. } => values.clone(),
             Data::Bool(bits) => bits.iter().map(i64::from).collect(),
@@ -57,12 +57,11 @@ impl Integers {
             }
             Data::Constant(value) if *value != Value::Null => vec![of_value(value, vector.ty)?; vector.len].into(),
             _ => {
-                nulls = Some((0..vector.len).map(|row| !vector.is_null(row)).collect());
                 let integer = |row| if vector.is_null(row) { Some(0) } else { of_value(&vector.value(row), vector.ty) };
                 (0..vector.len).map(integer).collect::<Option<Vec<_>>>()?.into()
             }
         };
-        Some(Integers { values, nulls: nulls.filter(|nulls| nulls.null_count() > 0) })
+        Some(Integers { values, nulls: vector.validity() })
     }
 
     /// The inverse of [`Integers::of`]. All values lie in `min..=max`.
@@ -75,10 +74,6 @@ impl Integers {
         };
         Vector { ty, len, data, nulls }
     }
-}
-
-pub fn booleans(bits: BooleanBuffer) -> Vector {
-    Vector { ty: Type::Bool, len: bits.len(), data: Data::Bool(bits), nulls: None }
 }
 
 vectorised! {

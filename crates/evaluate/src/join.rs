@@ -10,7 +10,7 @@ use exact::{Column, Expr, Function, Result, Type, Vector};
 
 use crate::context::Context;
 use crate::frame::Frame;
-use crate::integers::booleans;
+
 use crate::numbering::{Keys, Numbered};
 use crate::table::{Columns, Table};
 
@@ -95,8 +95,8 @@ impl<'a> Join<'a> {
         let mut null_rows = vec![];
         for ((key, column), right) in self.keys.iter().zip(keys).zip(&self.right_keys) {
             digits.push_vector(&Vector::concat(&[right.clone(), left.vector(*column)], column.ty));
-            if !key.nulls_equal && right.bounds().nullable {
-                null_rows.extend((0..right.len).filter(|row| right.is_null(*row)));
+            if !key.nulls_equal {
+                null_rows.extend((!&right.present()).set_indices());
             }
         }
         let Numbered { ids, firsts } = digits.number();
@@ -114,8 +114,11 @@ impl<'a> Join<'a> {
         let mut partners = self.partners(left, keys).first;
         let found = BooleanBuffer::collect_bool(left.rows, |row| partners[row] != NO_ROW);
         let all_found = found.count_set_bits() == left.rows;
-        let found =
-            if all_found { Vector::constant(exact::Value::Bool(true), Type::Bool, left.rows) } else { booleans(found) };
+        let found = if all_found {
+            Vector::constant(exact::Value::Bool(true), Type::Bool, left.rows)
+        } else {
+            Vector::booleans(found, None)
+        };
         left.columns.push((matched, found));
         if let JoinKind::Inner | JoinKind::Left = self.kind {
             // An inner join is about to drop the rows without a partner, so any will do, and no NULLs slow it down.
@@ -157,7 +160,7 @@ impl<'a> Join<'a> {
             }
         }
         if !keeps_pairs {
-            left.columns.push((matched, booleans(left_found.into())));
+            left.columns.push((matched, Vector::booleans(left_found.into(), None)));
             return Ok(left);
         }
 

@@ -1,4 +1,6 @@
 //! Walks a plan from its sources up. Each operator yields frames: at least one, and mostly one for each segment.
+//!
+//! A frame is handed all the way up before the next is begun, so what is made of a segment is used while in the cache.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +8,7 @@ use algebra::{JoinKind, Plan, SortKey, Source, join_keys};
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices};
 use exact::{Column, Error, Expr, Function, Result, Value, Vector};
 
-use crate::aggregate::aggregate;
+use crate::aggregate::Aggregation;
 use crate::context::{Context, Limits, Trace};
 use crate::frame::Frame;
 use crate::join::Join;
@@ -57,38 +59,51 @@ fn constant(expr: &Expr) -> Result<Value> {
     Ok(expr.evaluate(1, &|_| unreachable!("it reads no column"))?.value(0))
 }
 
+/// Takes an operator's frames.
+type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
+
 impl Run<'_> {
-    /// The plan's rows, with at least the `needed` columns.
-    fn frames(&mut self, plan: &Plan, needed: &Columns) -> Result<Vec<Frame>> {
+    /// Yields the plan's rows, with at least the `needed` columns.
+    fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
         self.context.check_cancel()?;
         let and_reads = || needed | &plan.reads();
         let table = match plan {
-            Plan::Scan { source, columns } => return self.scan(source, columns, needed),
-            Plan::Keep { input, .. } => return self.frames(input, needed),
+            Plan::Scan { source, columns } => return self.scan(source, columns, needed, sink),
+            Plan::Keep { input, .. } => return self.frames(input, needed, sink),
             Plan::Extend { input, column, value } if !needed.contains(column) && !value.can_fail() => {
-                return self.frames(input, needed);
+                return self.frames(input, needed, sink);
             }
             Plan::Extend { input, column, value } => {
                 let mut below = and_reads();
                 below.remove(column);
-                let mut frames = self.frames(input, &below)?;
-                frames.iter_mut().for_each(|frame| frame.extend(*column, value, &mut self.context));
-                return Ok(frames);
+                return self.frames(input, &below, &mut |mut frame, context| {
+                    frame.extend(*column, value, context);
+                    sink(frame, context)
+                });
             }
             Plan::Filter { input, conditions } => {
-                let mut frames = self.frames(input, &and_reads())?;
-                for frame in &mut frames {
-                    conditions.iter().for_each(|condition| frame.filter(condition, &mut self.context));
-                }
-                return Ok(frames);
+                return self.frames(input, &and_reads(), &mut |mut frame, context| {
+                    conditions.iter().for_each(|condition| frame.filter(condition, context));
+                    sink(frame, context)
+                });
             }
-            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, needed),
-            Plan::Union { inputs, columns } => return self.union(inputs, columns, needed),
+            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, needed, sink),
+            Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
-                let frames = self.frames(input, &plan.reads())?;
-                let tables =
-                    aggregate(frames, &keys.iter().copied().collect(), aggregates, *additive, &mut self.context)?;
-                return Ok(tables.into_iter().map(Frame::from).collect());
+                let aggregation = Aggregation::new(keys, aggregates, &mut self.context.fresh);
+                let mut parts = vec![];
+                self.frames(input, &plan.reads(), &mut |frame, context| {
+                    let part = aggregation.part(frame, context)?;
+                    if *additive && aggregation.parts_are_rows() {
+                        return sink(part.into(), context);
+                    }
+                    parts.push(part);
+                    Ok(())
+                })?;
+                if parts.is_empty() {
+                    return Ok(());
+                }
+                aggregation.merge(parts, &mut self.context)?
             }
             Plan::Values { columns, rows } => {
                 let vector = |(index, column): (usize, &Column)| {
@@ -101,31 +116,24 @@ impl Run<'_> {
             Plan::Limit { input, offset, count } => limit(&self.table(input, needed)?, offset, count)?,
             Plan::Vary { .. } => return Err(Error::internal("a plan was run before its scenario was filled in")),
         };
-        Ok(vec![table.into()])
+        sink(table.into(), &mut self.context)
     }
 
     fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {
-        let frames = self.frames(plan, needed)?;
-        let tables = frames.into_iter().map(|frame| frame.settle(needed, &mut self.context)).collect::<Result<_>>()?;
-        self.concat(tables, needed)
+        let mut tables = vec![];
+        self.frames(plan, needed, &mut |frame, context| frame.settle(needed, context).map(|table| tables.push(table)))?;
+        self.context.concat(tables, needed)
     }
 
-    fn concat(&mut self, tables: Vec<Table>, columns: &Columns) -> Result<Table> {
-        if tables.len() != 1 {
-            self.context.claim(tables.iter().map(|table| table.rows).sum(), columns.len())?;
-        }
-        Ok(Table::concat(tables, columns))
-    }
-
-    fn scan(&mut self, source: &Source, columns: &[(usize, Column)], needed: &Columns) -> Result<Vec<Frame>> {
+    fn scan(&mut self, source: &Source, columns: &[(usize, Column)], needed: &Columns, sink: Sink) -> Result<()> {
         let parts = self.inputs.get(source).ok_or_else(|| Error::internal(format!("{source:?} was not supplied")))?;
         let columns: Vec<_> = columns.iter().copied().filter(|(_, column)| needed.contains(column)).collect();
-        let (mut frames, mut batches) = (vec![], vec![]);
+        let mut batches = vec![];
         for part in parts {
             match part {
                 Part::Terms(terms) => {
                     self.context.trace.terms_read += terms.rows() as u64;
-                    frames.push(terms.frame(&columns)?);
+                    sink(terms.frame(&columns)?, &mut self.context)?;
                 }
                 Part::Rows(batch) => {
                     let vectors = columns.iter().map(|(position, column)| (*column, batch.columns[*position].clone()));
@@ -133,10 +141,10 @@ impl Run<'_> {
                 }
             }
         }
-        if frames.is_empty() || !batches.is_empty() {
-            frames.push(self.concat(batches, needed)?.into());
+        if parts.is_empty() || !batches.is_empty() {
+            sink(self.context.concat(batches, needed)?.into(), &mut self.context)?;
         }
-        Ok(frames)
+        Ok(())
     }
 
     fn join(
@@ -145,34 +153,34 @@ impl Run<'_> {
         (left, right): (&Plan, &Plan),
         on: &[Expr],
         needed: &Columns,
-    ) -> Result<Vec<Frame>> {
+        sink: Sink,
+    ) -> Result<()> {
         let (keys, rest) = join_keys(on, &left.columns());
         let with = |exprs: &[Expr]| needed.iter().copied().chain(exprs.iter().flat_map(Expr::columns)).collect();
         let (read, kept): (Columns, Columns) = (with(on), with(&rest));
         let table = self.table(right, &within(&read, right))?;
         let join = Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?;
-        // Which right rows have no partner can be told only from all left rows together.
-        let frames = match kind {
-            JoinKind::Full => vec![self.table(left, &within(&read, left))?.into()],
-            _ => self.frames(left, &within(&read, left))?,
-        };
-        frames.into_iter().map(|frame| join.apply(frame, &mut self.context)).collect()
+        let mut apply = |frame, context: &mut Context| sink(join.apply(frame, context)?, context);
+        match kind {
+            // Which right rows have no partner can be told only from all left rows together.
+            JoinKind::Full => apply(self.table(left, &within(&read, left))?.into(), &mut self.context),
+            _ => self.frames(left, &within(&read, left), &mut apply),
+        }
     }
 
-    fn union(&mut self, inputs: &[Plan], columns: &[Column], needed: &Columns) -> Result<Vec<Frame>> {
-        let mut all = vec![];
+    fn union(&mut self, inputs: &[Plan], columns: &[Column], needed: &Columns, sink: Sink) -> Result<()> {
+        if inputs.is_empty() {
+            return sink(Table::concat(vec![], needed).into(), &mut self.context);
+        }
         for input in inputs {
             let names: Vec<_> =
                 input.columns().into_iter().zip(columns).filter(|(_, name)| needed.contains(name)).collect();
-            for mut frame in self.frames(input, &names.iter().map(|(column, _)| *column).collect())? {
-                names.iter().for_each(|(column, name)| frame.extend(**name, &Expr::Column(*column), &mut self.context));
-                all.push(frame);
-            }
+            self.frames(input, &names.iter().map(|(column, _)| *column).collect(), &mut |mut frame, context| {
+                names.iter().for_each(|(column, name)| frame.extend(**name, &Expr::Column(*column), context));
+                sink(frame, context)
+            })?;
         }
-        if all.is_empty() {
-            all.push(Table::concat(vec![], needed).into());
-        }
-        Ok(all)
+        Ok(())
     }
 }
 

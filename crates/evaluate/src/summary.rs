@@ -48,7 +48,7 @@ impl Summary {
         let mut hashes = vec![0; vector.len];
         vector.mix_hashes(&mut hashes);
         hashes.into_iter().for_each(|hash| column.sketch.insert(hash));
-        if (0..vector.len).all(|row| vector.is_null(row)) {
+        if vector.present().count_set_bits() == 0 {
             column.nullable |= vector.len > 0;
             return;
         }

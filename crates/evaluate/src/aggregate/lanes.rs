@@ -46,7 +46,6 @@ enum Addend {
 /// What a row adds to a word is the sum of some products.
 #[derive(Default)]
 struct Word {
-    bits: u32,
     products: Vec<Product>,
 }
 
@@ -65,27 +64,36 @@ impl Lanes {
             sums.push((None, Linear::count(rows)));
             sums.len() - 1
         });
-        let (mut lanes, mut words) = (vec![], Vec::<Word>::new());
-        for (column, linear) in sums {
-            let bits = 1 + u128::BITS - linear.total().leading_zeros();
-            let fits = |word: &Word| word.bits + bits <= i64::BITS;
-            let alike = words.iter().position(|word| fits(word) && word.has_coefficients_of(&linear));
-            // A pair's second word is free, and keeps a different coefficient apart.
-            let any = || words.iter().position(fits).filter(|_| words.len().is_multiple_of(2));
-            let word = alike.or_else(any).unwrap_or_else(|| {
-                words.push(Word::default());
-                words.len() - 1
-            });
-            let shift = words[word].bits;
-            words[word].bits += bits;
-            linear.monomials.iter().for_each(|monomial| words[word].include(monomial, shift));
-            lanes.push(Lane { column, word, shift, bits });
+        // Words with one coefficient each are the quickest to compute, unless they take a further pair.
+        let ((apart, more_words), (mixed, words)) = (Lanes::pack(&sums, true), Lanes::pack(&sums, false));
+        let lanes = if more_words.div_ceil(2) <= words.div_ceil(2) { apart } else { mixed };
+        let mut words: Vec<Word> =
+            (0..=lanes.iter().map(|lane| lane.word).max().unwrap_or(0)).map(|_| Word::default()).collect();
+        for (lane, (_, linear)) in lanes.iter().zip(&sums) {
+            linear.monomials.iter().for_each(|monomial| words[lane.word].include(monomial, lane.shift));
         }
         let (mut words, mut pairs) = (words.into_iter(), vec![]);
         while let Some(low) = words.next() {
             pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![[0; 2]; slots]));
         }
         Lanes { lanes, pairs, witness }
+    }
+
+    /// Puts each sum in the first word with room, and tells how many words that takes.
+    fn pack(sums: &[(Option<Column>, Linear)], coefficients_apart: bool) -> (Vec<Lane>, usize) {
+        let mut words: Vec<(u32, Option<Column>)> = vec![];
+        let lane = |(column, linear): &(Option<Column>, Linear)| {
+            let bits = 1 + u128::BITS - linear.total().leading_zeros();
+            let coefficient = linear.monomials[0].coefficient.filter(|_| coefficients_apart);
+            let fits = |(used, other): &(u32, _)| used + bits <= i64::BITS && *other == coefficient;
+            let word = words.iter().position(fits).unwrap_or_else(|| {
+                words.push((0, coefficient));
+                words.len() - 1
+            });
+            words[word].0 += bits;
+            Lane { column: *column, word, shift: words[word].0 - bits, bits }
+        };
+        (sums.iter().map(lane).collect(), words.len())
     }
 
     pub fn is_tabulated_over(&self, over: usize) -> bool {
@@ -181,7 +189,11 @@ impl Lane {
 
 vectorised! {
     fn count_used(sums: &[Words], witness: Lane) -> usize {
-        sums.iter().map(|words| usize::from(witness.unpack(words) != 0)).sum()
+        let mut used = 0;
+        for words in sums {
+            used += usize::from(witness.unpack(words) != 0);
+        }
+        used
     }
 }
 
@@ -216,11 +228,6 @@ impl Addend {
 }
 
 impl Word {
-    fn has_coefficients_of(&self, linear: &Linear) -> bool {
-        let has = |monomial: &Monomial| self.products.iter().any(|product| product.coefficient == monomial.coefficient);
-        linear.monomials.iter().all(has)
-    }
-
     fn include(&mut self, monomial: &Monomial, shift: u32) {
         let shares = |product: &Product| {
             product.coefficient == monomial.coefficient

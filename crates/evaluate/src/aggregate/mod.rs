@@ -8,12 +8,13 @@ mod groups;
 mod lanes;
 mod linear;
 
+use algebra::Fresh;
 use arrow::buffer::BooleanBuffer;
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
 use crate::frame::{Frame, Scan};
-use crate::integers::booleans;
+
 use crate::table::{Columns, Table};
 use groups::Groups;
 use lanes::Lanes;
@@ -21,72 +22,73 @@ use linear::Linear;
 
 type Aggregates = [(Column, Aggregate)];
 
-/// With `additive`, a group may come in several parts.
-pub fn aggregate(
-    frames: Vec<Frame>,
-    keys: &Columns,
-    aggregates: &Aggregates,
-    additive: bool,
-    context: &mut Context,
-) -> Result<Vec<Table>> {
-    if aggregates.iter().any(|(_, aggregate)| aggregate.distinct) {
-        return Ok(vec![with_distinct(frames, keys, aggregates, context)?]);
-    }
-    let parts: Vec<_> =
-        frames.into_iter().map(|frame| fold(frame, keys, aggregates, context)).collect::<Result<_>>()?;
-    if additive || parts.len() == 1 {
-        return Ok(parts);
-    }
-    let merges: Vec<_> = aggregates.iter().map(|(column, part)| (*column, part.merge((*column).into()))).collect();
-    let all = concat(parts, keys, aggregates, context)?;
-    Ok(vec![fold(all.into(), keys, &merges, context)?])
+/// An aggregate in two halves: one for each frame, and one for all of their parts.
+///
+/// For `DISTINCT` the parts are also grouped by the distinct arguments. Each such aggregate then sees, of the few rows
+/// that leaves, only the first with each value.
+pub struct Aggregation<'a> {
+    keys: Columns,
+    aggregates: &'a Aggregates,
+    ordinary: Vec<(Column, Aggregate)>,
+    /// Each with a column for its argument.
+    distinct: Vec<(&'a (Column, Aggregate), Column)>,
+    part_keys: Columns,
 }
 
-fn concat(parts: Vec<Table>, keys: &Columns, aggregates: &Aggregates, context: &mut Context) -> Result<Table> {
-    let columns: Columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
-    context.claim(parts.iter().map(|part| part.rows).sum(), columns.len())?;
-    Ok(Table::concat(parts, &columns))
-}
-
-/// Groups first by the keys and the distinct arguments. Each distinct aggregate then sees, of the few rows that leaves,
-/// only the first with each value.
-fn with_distinct(
-    mut frames: Vec<Frame>,
-    keys: &Columns,
-    aggregates: &Aggregates,
-    context: &mut Context,
-) -> Result<Table> {
-    let (distinct, ordinary): (Vec<_>, Vec<_>) =
-        aggregates.iter().cloned().partition(|(_, aggregate)| aggregate.distinct);
-    let values: Vec<_> = distinct.iter().map(|(_, aggregate)| context.fresh.column(aggregate.argument.ty())).collect();
-    for frame in &mut frames {
-        distinct
-            .iter()
-            .zip(&values)
-            .for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
-    }
-    let fine_keys = keys.iter().chain(&values).copied().collect();
-    let parts = aggregate(frames, &fine_keys, &ordinary, true, context)?;
-    let mut fine = concat(parts, &fine_keys, &ordinary, context)?;
-    if fine.rows == 0 && keys.is_empty() {
-        return Ok(of_no_rows(aggregates));
+impl<'a> Aggregation<'a> {
+    pub fn new(keys: &[Column], aggregates: &'a Aggregates, fresh: &mut Fresh) -> Aggregation<'a> {
+        let (distinct, ordinary): (Vec<_>, Vec<_>) = aggregates.iter().partition(|(_, aggregate)| aggregate.distinct);
+        let distinct: Vec<_> = distinct.into_iter().map(|each| (each, fresh.column(each.1.argument.ty()))).collect();
+        Aggregation {
+            keys: keys.iter().copied().collect(),
+            part_keys: keys.iter().copied().chain(distinct.iter().map(|(_, value)| *value)).collect(),
+            aggregates,
+            ordinary: ordinary.into_iter().cloned().collect(),
+            distinct,
+        }
     }
 
-    let mut merges: Vec<_> = ordinary.iter().map(|(column, part)| (*column, part.merge((*column).into()))).collect();
-    for ((column, aggregate), value) in distinct.into_iter().zip(values) {
+    /// Whether a part is what the aggregate would give if its frame were the only one.
+    pub fn parts_are_rows(&self) -> bool {
+        self.distinct.is_empty()
+    }
+
+    pub fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
+        self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
+        fold(frame, &self.part_keys, &self.ordinary, context)
+    }
+
+    pub fn merge(&self, mut parts: Vec<Table>, context: &mut Context) -> Result<Table> {
+        if parts.len() == 1 && self.parts_are_rows() {
+            return Ok(parts.remove(0));
+        }
+        let columns = self.part_keys.iter().copied().chain(self.ordinary.iter().map(|(column, _)| *column)).collect();
+        let mut all = context.concat(parts, &columns)?;
+        if all.rows == 0 && self.keys.is_empty() {
+            return Ok(of_no_rows(self.aggregates));
+        }
+        let merge = |(column, part): &(Column, Aggregate)| (*column, part.merge((*column).into()));
+        let mut merges: Vec<_> = self.ordinary.iter().map(merge).collect();
+        for ((column, aggregate), value) in &self.distinct {
+            let argument = self.once_each(&mut all, *value, &mut context.fresh)?;
+            merges.push((*column, Aggregate { argument, distinct: false, ..aggregate.clone() }));
+        }
+        fold(all.into(), &self.keys, &merges, context)
+    }
+
+    /// The value in the first row of each group that has it, and NULL in the others.
+    fn once_each(&self, table: &mut Table, value: Column, fresh: &mut Fresh) -> Result<Expr> {
         let canonical = Expr::Call { function: Function::Canonical, args: vec![value.into()], ty: value.ty };
-        let key = if value.ty.has_synonyms() { fine.compute(canonical, &mut context.fresh)? } else { value };
-        let classes = fine.classes(&(keys | &Columns::from([key])));
+        let key = if value.ty.has_synonyms() { table.compute(canonical, fresh)? } else { value };
+        let classes = table.classes(&(&self.keys | &Columns::from([key])));
         let (ids, mut seen) = (classes.all_ids(), vec![false; classes.keys.rows]);
         let firsts =
-            BooleanBuffer::collect_bool(fine.rows, |row| !std::mem::replace(&mut seen[ids[row] as usize], true));
-        let first = context.fresh.column(Type::Bool);
-        fine.columns.push((first, booleans(firsts)));
+            BooleanBuffer::collect_bool(table.rows, |row| !std::mem::replace(&mut seen[ids[row] as usize], true));
+        let first = fresh.column(Type::Bool);
+        table.columns.push((first, Vector::booleans(firsts, None)));
         let args = vec![first.into(), value.into(), Expr::null(value.ty)];
-        let argument = Expr::Call { function: Function::Case, args, ty: value.ty };
-        merges.push((column, Aggregate { argument, distinct: false, ..aggregate }));
+        Ok(Expr::Call { function: Function::Case, args, ty: value.ty })
     }
-    fold(fine.into(), keys, &merges, context)
 }
 
 fn of_no_rows(aggregates: &Aggregates) -> Table {

@@ -123,9 +123,7 @@ impl Chunk<'_> {
                 Digit::Truth(condition) => {
                     let truth = condition.evaluate(len, &|column| self.unfiltered(column)).expect("it cannot fail");
                     truth.truths().set_indices().for_each(|row| codes[row] += radix);
-                    if truth.bounds().nullable {
-                        (0..len).filter(|row| truth.is_null(*row)).for_each(|row| codes[row] += 2 * radix);
-                    }
+                    (!&truth.present()).set_indices().for_each(|row| codes[row] += 2 * radix);
                 }
             }
         }

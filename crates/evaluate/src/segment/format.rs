@@ -11,7 +11,7 @@ use exact::{Error, Result, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::column::StoredColumn;
-use super::packed::{Directory, Packed};
+use super::packed::{CACHE_LINE_BYTES, Directory, Packed};
 use crate::integers;
 
 const MAGIC: &[u8; 4] = b"WIT1";
@@ -87,7 +87,6 @@ impl Writer {
     }
 
     fn extent(&mut self, bytes: &[u8]) -> Extent {
-        const CACHE_LINE_BYTES: usize = 64;
         let start = self.bytes.len().next_multiple_of(CACHE_LINE_BYTES);
         self.bytes.resize(start, 0);
         self.bytes.extend_from_slice(bytes);

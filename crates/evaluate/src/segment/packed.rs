@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::integers;
 
 pub const BLOCK_ROWS: usize = 1024;
+pub const CACHE_LINE_BYTES: usize = 64;
 const LANES: usize = 32;
 /// One word of every lane. A block has one for each bit of its width.
 const STRIPE_BYTES: usize = LANES * size_of::<u32>();
@@ -123,7 +124,10 @@ impl Packed {
     fn read_with<T>(&self, start: usize, len: usize, unpack: impl Fn(&Plane, &Block, &mut Vec<T>)) -> Vec<T> {
         assert!(start.is_multiple_of(BLOCK_ROWS) && start + len <= self.len);
         let mut values = Vec::with_capacity(len.next_multiple_of(BLOCK_ROWS));
-        for block in &self.blocks()[start / BLOCK_ROWS..][..len.div_ceil(BLOCK_ROWS)] {
+        let (blocks, later) = self.blocks()[start / BLOCK_ROWS..].split_at(len.div_ceil(BLOCK_ROWS));
+        // A scan will ask for as many again, and they can be on their way from memory while it works on these.
+        later.iter().take(blocks.len()).for_each(|block| prefetch(self.stripes(block).as_flattened()));
+        for block in blocks {
             unpack(self.stripes(block), block, &mut values);
         }
         values.truncate(len);
@@ -165,6 +169,18 @@ impl Block {
         self.min.wrapping_add_unsigned(distance.min(self.max.abs_diff(self.min)))
     }
 }
+
+#[cfg(target_arch = "x86_64")]
+fn prefetch(bytes: &[u8]) {
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    for line in bytes.chunks(CACHE_LINE_BYTES) {
+        // SAFETY: every x86-64 has the instruction, and it has no effect but on the cache.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch(_: &[u8]) {}
 
 type Plane = [[u8; STRIPE_BYTES]];
 
