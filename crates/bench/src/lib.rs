@@ -7,6 +7,7 @@ mod outcome;
 pub mod random;
 mod service;
 pub mod sql;
+pub mod tpch;
 
 pub use connection::{Connection, Login};
 pub use outcome::{Agreement, Answer, Failure, Outcome};
