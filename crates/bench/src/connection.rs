@@ -93,20 +93,17 @@ pub struct Connection {
 impl Connection {
     /// Connects to `HOST:PORT`, giving each step of signing in `timeout`.
     pub fn open(address: &str, login: &Login, timeout: Duration) -> Result<Connection> {
-        let socket = address.to_socket_addrs()?.next().with_context(|| format!("{address} has no address"))?;
-        let mut tcp = TcpStream::connect_timeout(&socket, timeout)?;
-        tcp.set_nodelay(true)?;
-        tcp.set_patience(timeout)?;
+        let mut tcp = dial(address, timeout)?;
         let Some((config, name)) = &login.tls else { return Connection::sign_in(Box::new(tcp), login) };
-
-        let (mut request, mut reply) = (BytesMut::new(), [0]);
-        frontend::ssl_request(&mut request);
-        tcp.write_all(&request)?;
-        tcp.read_exact(&mut reply)?;
-        ensure!(reply == *b"S", "{address} does not offer TLS");
+        ensure!(offers_tls(&mut tcp)?, "{address} does not offer TLS");
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let name = ServerName::try_from(name.as_deref().unwrap_or(host).to_owned())?;
         Connection::sign_in(Box::new(StreamOwned::new(ClientConnection::new(config.clone(), name)?, tcp)), login)
+    }
+
+    /// Succeeds if a process answers at `address`. The kernel of a frozen one would still accept the connection.
+    pub fn probe(address: &str, timeout: Duration) -> Result<()> {
+        offers_tls(&mut dial(address, timeout)?).map(drop)
     }
 
     pub fn to_oracle(oracle: &Oracle) -> Result<Connection> {
@@ -223,6 +220,22 @@ impl Connection {
             }
         }
     }
+}
+
+fn dial(address: &str, timeout: Duration) -> Result<TcpStream> {
+    let socket = address.to_socket_addrs()?.next().with_context(|| format!("{address} has no address"))?;
+    let tcp = TcpStream::connect_timeout(&socket, timeout)?;
+    tcp.set_nodelay(true)?;
+    tcp.set_patience(timeout)?;
+    Ok(tcp)
+}
+
+fn offers_tls(tcp: &mut TcpStream) -> Result<bool> {
+    let (mut request, mut reply) = (BytesMut::new(), [0]);
+    frontend::ssl_request(&mut request);
+    tcp.write_all(&request)?;
+    tcp.read_exact(&mut reply)?;
+    Ok(reply == *b"S")
 }
 
 fn failure(mut fields: ErrorFields) -> io::Result<Failure> {

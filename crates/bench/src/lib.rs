@@ -3,6 +3,8 @@
 
 mod connection;
 pub mod fuzz;
+pub mod golden;
+pub mod load;
 mod outcome;
 pub mod random;
 mod service;

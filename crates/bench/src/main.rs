@@ -1,16 +1,27 @@
-//! `whatif-bench`: the checks that are too long for `cargo test`.
+//! `whatif-bench`: the checks and loads that are too long for `cargo test`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bench::fuzz;
+use bench::load::{self, Pattern, Summary, Target};
+use bench::{Login, Service, fuzz, tpch};
 use clap::{Args, Parser};
+use larkspur::Generator;
 
 #[derive(Parser)]
 #[command(name = "whatif-bench", about = "Checks and measures whatif from outside")]
 enum Command {
     /// Holds random queries and scenarios to PostgreSQL.
     Fuzz(FuzzFlags),
+    /// Captures TPC-H's queries, holds their scenarios to PostgreSQL, and times each step.
+    Tpch(TpchFlags),
+    /// Fills a running service with Larkspur's tables and captures.
+    Setup(SetupFlags),
+    /// Sends Larkspur's analysts to a service that is set up. By default, the working day.
+    Load(LoadFlags),
+    /// Summarises the CSV files of one or more senders together.
+    Report { files: Vec<PathBuf> },
 }
 
 #[derive(Args)]
@@ -47,9 +58,108 @@ struct FuzzFlags {
     findings: PathBuf,
 }
 
+#[derive(Args)]
+struct TpchFlags {
+    #[command(flatten)]
+    service: ServiceFlags,
+    #[arg(long, default_value_t = 0.01)]
+    scale: f64,
+    /// Such as `q1,q21`.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+}
+
+/// A running service, and the Larkspur that it holds.
+#[derive(Args)]
+struct LarkspurFlags {
+    /// Each node's HOST:PORT, with commas between. CPU time is summed over these.
+    #[arg(long, required = true, value_delimiter = ',')]
+    addresses: Vec<String>,
+    #[arg(long, default_value = "whatif")]
+    user: String,
+    #[arg(long, env = "PGPASSWORD", hide_env_values = true)]
+    password: Option<String>,
+    /// Use TLS, and trust the certificate authority in this PEM file.
+    #[arg(long)]
+    authority: Option<PathBuf>,
+    /// The name that certificates must have, if not the host's.
+    #[arg(long, requires = "authority")]
+    server_name: Option<String>,
+    /// The rows of the largest table.
+    #[arg(long)]
+    calls: u64,
+    /// How many copies of each capture are stored and asked.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
+    copies: u16,
+}
+
+#[derive(Args)]
+struct SetupFlags {
+    #[command(flatten)]
+    larkspur: LarkspurFlags,
+    /// One customer makes 30% of all calls.
+    #[arg(long)]
+    hot_key: bool,
+    /// The length of a further column of `calls` that no query reads.
+    #[arg(long, default_value_t = 0)]
+    padding_bytes: u32,
+    /// Leave the tables as they are, and only capture.
+    #[arg(long)]
+    keep_tables: bool,
+    /// The captures to make, if not all.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+}
+
+#[derive(Args)]
+struct LoadFlags {
+    #[command(flatten)]
+    larkspur: LarkspurFlags,
+    #[arg(long, default_value_t = 300)]
+    seconds: u64,
+    #[arg(long, default_value_t = 40)]
+    analysts: usize,
+    /// Each analyst sends again as soon as it is answered. There are no bursts, and no capture is being made.
+    #[arg(long)]
+    flat_out: bool,
+    /// The mean time between one analyst's requests.
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..))]
+    gap_ms: u64,
+    /// How many requests are sent at the same instant. With `--analysts 0` there are only bursts.
+    #[arg(long, default_value_t = 40)]
+    burst: usize,
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
+    burst_gap_s: u64,
+    /// Do not make one more capture throughout. Of several senders, only one should.
+    #[arg(long)]
+    no_capturing: bool,
+    /// Groups (everyday, others, every_term, why_not) or parts of classes' names.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// How many answers of each class are compared with a rerun afterwards. The slowest is the first.
+    #[arg(long, default_value_t = 2)]
+    checks: usize,
+    /// Where to write each request's wait.
+    #[arg(long)]
+    csv: Option<PathBuf>,
+    /// By default a new one, so that no request repeats an earlier run's.
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+const DATA_SEED: u64 = 1;
+
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Fuzz(flags) => run_fuzzer(flags),
+        Command::Tpch(flags) => run_tpch(flags),
+        Command::Setup(flags) => set_up(flags),
+        Command::Load(flags) => run_load(flags),
+        Command::Report { files } => {
+            let samples = files.iter().map(|file| load::read_csv(file)).collect::<Result<Vec<_>>>()?;
+            println!("{}", Summary(&samples.concat()));
+            Ok(())
+        }
     }
 }
 
@@ -67,4 +177,70 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
     println!("{report}");
     ensure!(report.differences() == 0, "whatif differs from PostgreSQL");
     Ok(())
+}
+
+fn run_tpch(flags: TpchFlags) -> Result<()> {
+    let service = Service::start(flags.service.binary, flags.service.nodes)?;
+    let mut problems = 0;
+    tpch::run(&service, flags.scale, &flags.only, |measurement| {
+        problems += usize::from(measurement.problem.is_some());
+        println!("{measurement}");
+    })?;
+    ensure!(problems == 0, "{problems} outcomes differ from PostgreSQL's");
+    Ok(())
+}
+
+fn set_up(flags: SetupFlags) -> Result<()> {
+    let SetupFlags { larkspur, hot_key, padding_bytes, keep_tables, only } = flags;
+    let target = larkspur.target()?;
+    if !keep_tables {
+        let generator = Generator { calls: larkspur.calls, seed: DATA_SEED, hot_key, padding_bytes };
+        load::fill_tables(&target, &generator, |line| println!("{line}"))?;
+    }
+    load::capture_all(&target, larkspur.copies.into(), &only, |line| println!("{line}"))
+}
+
+fn run_load(flags: LoadFlags) -> Result<()> {
+    let LoadFlags { larkspur, analysts, burst, flat_out, .. } = flags;
+    let (mean_gap, burst_gap) = (Duration::from_millis(flags.gap_ms), Duration::from_secs(flags.burst_gap_s));
+    let options = load::Options {
+        generator: Generator::new(larkspur.calls, DATA_SEED),
+        copies: larkspur.copies.into(),
+        pattern: if flat_out {
+            Pattern::FlatOut { analysts }
+        } else {
+            Pattern::WorkingDay { analysts, mean_gap, burst, burst_gap }
+        },
+        duration: Duration::from_secs(flags.seconds),
+        only: flags.only,
+        capturing: !flat_out && !flags.no_capturing,
+        checks_a_class: flags.checks,
+        seed: flags.seed.unwrap_or_else(rand::random),
+    };
+    println!("seed {}", options.seed);
+    let target = larkspur.target()?;
+    let run = load::run(&target, &options)?;
+    if let Some(path) = flags.csv {
+        load::write_csv(&path, &run.samples)?;
+    }
+    let (cpu_s, nodes) = (run.cpu.0.as_secs_f64(), run.cpu.1);
+    println!("{}", Summary(&run.samples));
+    println!(
+        "{:.4} CPU-seconds a request: {cpu_s:.1} in all on {nodes} nodes, which also committed {} captures.",
+        cpu_s / run.samples.len() as f64,
+        run.captures_made
+    );
+    println!("{} answers were checked, and all are right.", run.check(&target)?);
+    Ok(())
+}
+
+impl LarkspurFlags {
+    fn target(&self) -> Result<Target> {
+        let mut login = Login::default();
+        (login.user, login.password) = (self.user.clone(), self.password.clone());
+        if let Some(authority) = &self.authority {
+            login = login.with_tls(authority, self.server_name.clone())?;
+        }
+        Target::new(self.addresses.clone(), login)
+    }
 }

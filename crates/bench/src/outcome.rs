@@ -99,6 +99,11 @@ impl fmt::Display for Answer {
 }
 
 impl Failure {
+    /// Stands for a crash or a hang, under PostgreSQL's code for a broken connection.
+    pub(crate) fn connection_lost(message: String) -> Failure {
+        Failure { code: "08006".into(), message, hint: None }
+    }
+
     /// The first two characters of the SQLSTATE.
     pub fn class(&self) -> &str {
         self.code.get(..2).unwrap_or_default()

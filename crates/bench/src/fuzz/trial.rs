@@ -13,8 +13,6 @@ use crate::{Connection, Failure, Outcome, Service};
 
 /// Cases are small, so a node that takes this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// PostgreSQL's code for a broken connection. It stands for a crash or a hang.
-const CONNECTION_LOST: &str = "08006";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
@@ -114,8 +112,7 @@ impl Trial {
         self.connections.rotate_left(1);
         self.connections[0].run(sql).unwrap_or_else(|error| {
             self.connections.clear();
-            let message = format!("{error:#}\n{}", self.service.log_tail());
-            Err(Failure { code: CONNECTION_LOST.into(), message, hint: None })
+            Err(Failure::connection_lost(format!("{error:#}\n{}", self.service.log_tail())))
         })
     }
 }

@@ -44,7 +44,13 @@ pub fn run(service: &Service, scale: f64, only: &[String], mut measured: impl Fn
                 Ok(answer) => Some(format!("whatif:\n{answer}\nPostgreSQL:\n{expected}")),
                 Err(failure) => Some(failure.to_string()),
             };
-            measured(Measurement { query: capture.name.clone(), step: step.into(), took, rows: expected.rows.len(), problem });
+            measured(Measurement {
+                query: capture.name.clone(),
+                step: step.into(),
+                took,
+                rows: expected.rows.len(),
+                problem,
+            });
             anyhow::Ok(())
         };
         let baseline = rerun(&mut reference, capture, &[])?;
@@ -52,7 +58,11 @@ pub fn run(service: &Service, scale: f64, only: &[String], mut measured: impl Fn
         measure("capture", &capture.create(&capture.name), &Answer::default())?;
         measure("baseline", &Capture::what_if(&capture.name, &[]), &baseline)?;
         for (step, statements) in scenarios(capture) {
-            measure(step, &Capture::what_if(&capture.name, &statements), &rerun(&mut reference, capture, &statements)?)?;
+            measure(
+                step,
+                &Capture::what_if(&capture.name, &statements),
+                &rerun(&mut reference, capture, &statements)?,
+            )?;
         }
         connection.execute(&format!("DROP CAPTURE IF EXISTS {}", capture.name))?;
     }
