@@ -5,6 +5,8 @@ use std::fmt;
 use itertools::Itertools;
 
 const NUMERIC_OID: u32 = 1700;
+const TEXT_OID: u32 = 25;
+const VARCHAR_OID: u32 = 1043;
 const MAX_ROWS_SHOWN: usize = 20;
 
 pub type Outcome = Result<Answer, Failure>;
@@ -37,7 +39,7 @@ impl Answer {
     /// Compares names, types and rows: as sequences if `ordered`, or else as bags.
     pub fn compare(&self, other: &Answer, ordered: bool) -> Agreement {
         let same = |by_value| self.comparable(ordered, by_value) == other.comparable(ordered, by_value);
-        if self.names != other.names || self.type_oids != other.type_oids {
+        if self.names != other.names || !self.has_types_of(other) {
             Agreement::Different
         } else if same(false) {
             Agreement::Identical
@@ -46,6 +48,12 @@ impl Answer {
         } else {
             Agreement::Different
         }
+    }
+
+    /// whatif has one type for text, and calls a `varchar` by its name. Clients read the two alike.
+    pub fn has_types_of(&self, other: &Answer) -> bool {
+        let read_as = |oid: &u32| if *oid == VARCHAR_OID { TEXT_OID } else { *oid };
+        self.type_oids.iter().map(read_as).eq(other.type_oids.iter().map(read_as))
     }
 
     pub fn equals(&self, other: &Answer, ordered: bool) -> bool {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
 use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
+use nix::time::{ClockId, clock_gettime};
 
 use crate::call::{Call, Canceller, Interrupt};
 use crate::catalog::{Kind, Scope};
@@ -172,6 +173,7 @@ impl Session {
         let field = |name: &str| Field { name: name.to_owned(), ty: Type::Text };
         let text = |text: &str| Value::Text(text.into());
         let rows = match name {
+            Some(name @ "cpu_seconds") => Rows::of_values(vec![field(name)], &[vec![text(&cpu_seconds()?)]]),
             Some(name) => Rows::of_values(vec![field(name)], &[vec![text(settings.get(name)?)]]),
             None => {
                 let rows: Vec<_> = settings.all().map(|(name, value)| vec![text(name), text(value)]).collect();
@@ -180,6 +182,12 @@ impl Session {
         };
         Ok(Rows { tag: Some("SHOW"), ..rows })
     }
+}
+
+/// The CPU time that this node's process has used, by which a load driver tells what a scenario costs.
+fn cpu_seconds() -> Result<String> {
+    let used = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_err(|error| Error::internal(error.desc()))?;
+    Ok(format!("{:.6}", std::time::Duration::from(used).as_secs_f64()))
 }
 
 /// Runs a statement that reads or writes what is stored.

@@ -7,10 +7,19 @@ use crate::sql::{Capture, Query, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
 
+/// Tables this small would always be merged and read directly. These send them down the ways meant for large ones.
+const SETTINGS: &[(u32, &[&str])] = &[
+    (50, &["SET merge_limit_terms = 0", "SET merge_limit_terms = 4", "SET merge_limit_terms = 20"]),
+    (65, &["SET long_scan_terms = 0", "SET long_scan_terms = 0", "SET long_scan_terms = 10"]),
+    (15, &["SET fast_paths = off"]),
+];
+
 #[derive(Clone, Debug)]
 pub struct Case {
     pub tables: Vec<Table>,
     pub capture: Capture,
+    /// `SET` statements for whatif alone. None may change an answer.
+    pub settings: Vec<&'static str>,
     pub requests: Vec<Request>,
 }
 
@@ -33,7 +42,8 @@ impl Case {
             let outer = if random.chance(8) { random.query_over(&capture) } else { None };
             requests.push(Request::Scenario { statements, outer });
         }
-        Case { tables, capture, requests }
+        let settings = SETTINGS.iter().filter_map(|(percent, ones)| random.chance(*percent).then(|| *random.pick(ones)));
+        Case { tables, capture, settings: settings.collect(), requests }
     }
 
     /// The statements that make the tables in whatif.

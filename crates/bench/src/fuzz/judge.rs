@@ -58,7 +58,7 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
             Agreement::Identical => Verdict::SameRows,
             Agreement::EqualByValue => Verdict::EqualButForTrailingZeros,
             Agreement::Different if ours.names != theirs.names => difference("other column names"),
-            Agreement::Different if ours.type_oids != theirs.type_oids => difference("other column types"),
+            Agreement::Different if !ours.has_types_of(theirs) => difference("other column types"),
             Agreement::Different => {
                 let reruns = reference.with_other_plans(case, request)?;
                 if reruns.iter().any(|rerun| gives(rerun, ours, case.is_ordered(request))) {
@@ -93,5 +93,7 @@ fn only_we_failed(
 }
 
 fn gives(rerun: &Expected, answer: &Answer, ordered: bool) -> bool {
-    rerun.outcome.as_ref().is_ok_and(|theirs| theirs.equals(answer, ordered))
+    // A stand-in changes the name of a column that has no alias.
+    let renamed = |theirs: &Answer| Answer { names: answer.names.clone(), ..theirs.clone() };
+    rerun.outcome.as_ref().is_ok_and(|theirs| renamed(theirs).equals(answer, ordered))
 }

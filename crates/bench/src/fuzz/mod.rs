@@ -21,7 +21,7 @@ pub use case::{Case, Request};
 pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;
-pub use trial::Step;
+pub use trial::{Step, WAYS};
 use trial::{Check, Trial};
 
 pub struct Options {
@@ -48,6 +48,8 @@ pub struct Report {
     pub cases: u64,
     /// How often each verdict was given, and the first seed that got it.
     pub verdicts: BTreeMap<(Step, Verdict), (u64, u64)>,
+    /// How many scenarios with the same rows took each of [`WAYS`].
+    pub ways: BTreeMap<&'static str, u64>,
     shrunk: BTreeMap<(Step, Verdict), usize>,
 }
 
@@ -100,6 +102,7 @@ impl Report {
         self.cases += 1;
         for check in &checks {
             self.verdicts.entry((check.step, check.verdict.clone())).or_insert((0, seed)).0 += 1;
+            check.ways.iter().for_each(|way| *self.ways.entry(way).or_default() += 1);
         }
         let first = checks.into_iter().find(|check| match check.verdict {
             Verdict::Difference(_) => true,
@@ -117,6 +120,7 @@ impl fmt::Display for Report {
         for ((step, verdict), (count, seed)) in &self.verdicts {
             writeln!(f, "{count:>8}  {:<11} {verdict:?}  (first at seed {seed})", format!("{step:?}"))?;
         }
+        writeln!(f, "Ways to the same rows: {:?}", self.ways)?;
         let unsupported = |at| self.count(|step, verdict| step == at && matches!(verdict, Verdict::Unsupported(_)));
         let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
         let scenarios = self.count(|step, verdict| step == Step::Scenario && !matches!(verdict, Verdict::Unjudged(_)));

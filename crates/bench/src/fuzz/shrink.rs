@@ -84,6 +84,7 @@ impl Walk {
                 self.clear(outer)?;
             }
         }
+        self.drop_one(&mut case.settings, 0)?;
         self.drop_one(&mut case.capture.classes, 0)?;
         self.query(&mut case.capture.query)?;
         self.drop_one(&mut case.tables, 1)?;

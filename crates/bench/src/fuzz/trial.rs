@@ -13,6 +13,8 @@ use crate::{Connection, Failure, Outcome, Service};
 
 /// Cases are small, so a node that takes this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
+pub const WAYS: [&str; 5] = ["Read directly", "Factorised", "Corrected", "fast executor", "general executor"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
@@ -30,6 +32,8 @@ pub struct Check {
     pub got: Outcome,
     pub expected: Expected,
     pub verdict: Verdict,
+    /// Which of [`WAYS`] gave the answer.
+    pub ways: Vec<&'static str>,
 }
 
 /// A service of its own, so that a crash is blamed on the right case, and a connection to PostgreSQL.
@@ -52,6 +56,8 @@ impl Trial {
         if self.reference.load(case)?.is_err() {
             return Ok(Vec::new());
         }
+        let settings = format!("RESET ALL; {}", case.settings.join("; "));
+        self.connections.iter_mut().try_for_each(|connection| connection.execute(&settings).map(drop))?;
         let checks = self.ask(case)?;
         if self.connections.is_empty() {
             (self.service, self.connections) = start(&self.binary, self.service.node_count())?;
@@ -74,7 +80,7 @@ impl Trial {
                     request: Request::Plain,
                     got: Err(failure),
                     expected,
-                    verdict,
+                    verdict, ways: Vec::new(),
                 }]);
             }
         }
@@ -105,7 +111,12 @@ impl Trial {
 
     fn check(&mut self, case: &Case, step: Step, request: &Request, got: Outcome) -> Result<Check> {
         let (verdict, expected) = judge(&mut self.reference, case, request, &got)?;
-        Ok(Check { step, request: request.clone(), got, expected, verdict })
+        let mut ways = Vec::new();
+        if step == Step::Scenario && verdict == Verdict::SameRows {
+            let explanation = self.connections[0].execute(&format!("EXPLAIN {}", case.sql(request)))?;
+            ways.extend(WAYS.iter().filter(|way| explanation.golden_rows().concat().iter().any(|line| line.contains(*way))));
+        }
+        Ok(Check { step, request: request.clone(), got, expected, verdict, ways })
     }
 
     fn send(&mut self, sql: &str) -> Outcome {
