@@ -42,7 +42,8 @@ impl Case {
             let outer = if random.chance(8) { random.query_over(&capture) } else { None };
             requests.push(Request::Scenario { statements, outer });
         }
-        let settings = SETTINGS.iter().filter_map(|(percent, ones)| random.chance(*percent).then(|| *random.pick(ones)));
+        let settings =
+            SETTINGS.iter().filter_map(|(percent, ones)| random.chance(*percent).then(|| *random.pick(ones)));
         Case { tables, capture, settings: settings.collect(), requests }
     }
 

@@ -21,8 +21,8 @@ pub use case::{Case, Request};
 pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;
-pub use trial::{Step, WAYS};
 use trial::{Check, Trial};
+pub use trial::{Step, WAYS};
 
 pub struct Options {
     pub binary: PathBuf,

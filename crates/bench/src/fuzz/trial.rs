@@ -80,7 +80,8 @@ impl Trial {
                     request: Request::Plain,
                     got: Err(failure),
                     expected,
-                    verdict, ways: Vec::new(),
+                    verdict,
+                    ways: Vec::new(),
                 }]);
             }
         }
@@ -114,7 +115,9 @@ impl Trial {
         let mut ways = Vec::new();
         if step == Step::Scenario && verdict == Verdict::SameRows {
             let explanation = self.connections[0].execute(&format!("EXPLAIN {}", case.sql(request)))?;
-            ways.extend(WAYS.iter().filter(|way| explanation.golden_rows().concat().iter().any(|line| line.contains(*way))));
+            ways.extend(
+                WAYS.iter().filter(|way| explanation.golden_rows().concat().iter().any(|line| line.contains(*way))),
+            );
         }
         Ok(Check { step, request: request.clone(), got, expected, verdict, ways })
     }

@@ -1,0 +1,37 @@
+//! The load driver, briefly and on little data.
+
+use std::time::Duration;
+
+use bench::load::{self, Options, Pattern, Target};
+use bench::{Login, Service};
+use larkspur::Generator;
+
+use crate::WHATIF;
+
+fn set_up(service: &Service, pattern: Pattern) -> (Target, Options) {
+    let target = Target::new(service.addresses(), Login::default()).unwrap();
+    let options = Options {
+        generator: Generator::new(50_000, 1),
+        copies: 2,
+        pattern,
+        duration: Duration::from_secs(3),
+        only: ["everyday", "others", "every_term"].map(String::from).to_vec(),
+        capturing: true,
+        checks_a_class: 2,
+        seed: 1,
+    };
+    load::fill_tables(&target, &options.generator, drop).unwrap();
+    load::capture_all(&target, options.copies, &[], drop).unwrap();
+    (target, options)
+}
+
+#[test]
+fn a_working_day_is_answered_as_reruns_are() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let (mean_gap, burst_gap) = (Duration::from_millis(100), Duration::from_secs(1));
+    let (target, options) = set_up(&service, Pattern::WorkingDay { analysts: 4, mean_gap, burst: 10, burst_gap });
+    let run = load::run(&target, &options).unwrap();
+    assert!(run.samples.len() > 100 && run.samples.iter().all(|sample| sample.miss.is_none()));
+    assert!(run.cpu.0 > Duration::ZERO);
+    assert!(run.check(&target).unwrap() > 10);
+}
