@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use store::SegmentWriter;
+use tonic::service::Routes;
+use tonic::transport::Channel;
 
 use crate::catalog::record;
 use crate::copies::unreachable;
@@ -46,6 +48,16 @@ impl Cluster {
     /// Starts to take tasks from other nodes. Only the first handler counts.
     pub fn serve(&self, handler: Arc<dyn Handler>) {
         self.node.handler.get_or_init(|| handler);
+    }
+
+    /// Serves more gRPC services on the peer port, if there is one. Only the first call counts.
+    pub fn mount(&self, routes: Routes) {
+        self.machine.mounted.get_or_init(|| routes);
+    }
+
+    /// The connection to a peer, for calling what it has mounted.
+    pub fn channel(&self, address: &str) -> Result<Channel> {
+        self.machine.links.channel(address)
     }
 
     /// Stops background work and lets go of the folder.

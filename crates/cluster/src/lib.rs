@@ -12,14 +12,18 @@
 //! | an answer is gathered, and known to be whole | `gather`, `receipt`, `peers` |
 //! | lost copies return and garbage goes | `repair` |
 //! | nodes come and go, and shards move | `steward`, `placement` |
+//! | the catalog outlives its voters | `voter` |
 
+mod address;
 mod catalog;
 mod cluster;
 mod config;
 mod copies;
+mod credentials;
 mod disk;
 mod error;
 mod gather;
+mod grpc;
 mod health;
 mod lease;
 mod message;
@@ -27,6 +31,7 @@ mod node;
 mod peers;
 mod placement;
 mod receipt;
+mod remote;
 mod repair;
 mod segment;
 mod snapshot;
@@ -34,14 +39,18 @@ mod start;
 mod steward;
 mod task;
 mod view;
+mod voter;
 mod write;
 
+pub use address::PEER_PORTS;
 pub use cluster::Cluster;
 pub use config::{Config, Peering};
+pub use credentials::{has_credentials, make_credentials};
 pub use error::{Error, Result};
 pub use health::{Health, NodeStatus};
 pub use placement::NodeId;
 pub use receipt::Complete;
+pub use remote::Remote;
 pub use segment::{Place, Segment, Shard, Staged, WriteId};
 pub use snapshot::Snapshot;
 pub use store::SegmentWriter;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Revision;
 use crate::gather::Order;
-use crate::health::Audit;
+use crate::health::{Audit, Health};
 use crate::lease::Notice;
 use crate::receipt::Receipt;
 use crate::{Error, Result, Segment};
@@ -57,6 +57,7 @@ pub(crate) enum Request {
         map: Revision,
     },
     FreeBytes,
+    Health,
     /// Begin to retire the node at this address.
     Retire(String),
 }
@@ -72,6 +73,7 @@ pub(crate) enum Reply {
     Held(Vec<bool>),
     Audit(Audit),
     FreeBytes(u64),
+    Health(Health),
 }
 
 impl Reply {

@@ -81,19 +81,18 @@ impl Node {
         })
     }
 
-    /// Starts to beat, and returns once the map has this node as up.
-    pub async fn join(self: &Arc<Self>) {
+    /// Starts the node's work, and returns once the map has it as up. `claim` is told which cluster this is,
+    /// before anything on the disk is judged by its catalog.
+    pub async fn join(self: &Arc<Self>, claim: impl FnOnce(u64) -> Result<()>) -> Result<()> {
         self.spawn(self.clone().keep_lease());
         self.spawn(self.clone().stand_for_steward());
         while !self.view().is_up() {
-            sleep(Duration::from_millis(5)).await;
+            sleep(RETRY_AFTER / 10).await;
         }
-    }
-
-    /// Starts the work that may remove segments, so the disk must be known to belong to this cluster.
-    pub fn maintain(self: &Arc<Self>) {
+        claim(self.view().map.cluster)?;
         self.spawn(self.clone().keep_copies());
         self.spawn(self.clone().keep_scrubbing());
+        Ok(())
     }
 
     /// Runs something in the background until the node stops.
@@ -133,6 +132,7 @@ impl Node {
                 self.keep(segment, sources, content).await.map(|()| Reply::Done)?
             }
             Request::Audit { state, map } => Reply::Audit(self.audit(state, map).await?),
+            Request::Health => Reply::Health(self.health().await?),
             Request::Retire(address) => self.retire(&address).await.map(|()| Reply::Done)?,
         })
     }

@@ -47,6 +47,8 @@ pub(crate) struct Repair {
     whole_shards: Mutex<BTreeSet<Shard>>,
     lent: Mutex<BTreeMap<Segment, Instant>>,
     shedding: RwLock<()>,
+    /// Set once the node knows which shards it has.
+    pub begun: CancellationToken,
     /// Set once this node is retiring, and nothing depends on it any more.
     pub drained: CancellationToken,
 }
@@ -128,6 +130,7 @@ impl Node {
         let held = (0..view.map.shard_count()).filter(|&shard| view.map.holders(shard).contains(&me));
         let whole = held.filter(|&shard| missing.iter().all(|segment| segment.place() != Place::Shard(shard)));
         *self.repair.whole_shards.lock() = whole.collect();
+        self.repair.begun.cancel();
     }
 
     /// Removes what nothing names, and tells whether every segment here could be judged.

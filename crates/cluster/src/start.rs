@@ -4,73 +4,107 @@ use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use parking_lot::Mutex;
 use store::Store;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
 
-use crate::catalog::embedded::Embedded;
+use crate::address::Address;
+use crate::catalog::Catalog;
+use crate::catalog::embedded::{self, Embedded};
+use crate::catalog::etcd::{Etcd, Members};
+use crate::credentials::Tls;
 use crate::disk::replace_file;
-use crate::message::{Network, Reply, Request};
+use crate::grpc::{self, Links};
 use crate::node::{Node, RETRY_AFTER, Settings};
-use crate::placement::SHARDS_MAX;
-use crate::{Config, Error, Result};
+use crate::placement::{SHARDS_MAX, voters_wanted};
+use crate::voter::{self, Voter};
+use crate::{Config, Error, Peering, Result};
 
-const SHARDS_ALONE: u32 = 8;
+const SHARDS_A_NODE: u32 = 4;
+const SHARDS_MIN: u32 = 8;
 const ADDRESS_ALONE: &str = "local";
+const CLAIM_FILE: &str = "cluster-id";
 /// How long an earlier process may take to die and let go of the folder.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
+/// How long a node waits for its first look at its own disk. Until that is done, others take its work.
+const FIRST_PASS_WAIT: Duration = Duration::from_secs(1);
 
 /// What a node has that its simulation has not.
 pub(crate) struct Machine {
     pub store: Store,
-    embedded: Embedded,
+    pub links: Arc<Links>,
+    pub mounted: Arc<OnceLock<Routes>>,
+    embedded: Option<Embedded>,
+    voter: Option<Arc<Voter>>,
     stop: CancellationToken,
     lock: Mutex<Option<File>>,
 }
 
-struct NoNetwork;
-
-#[async_trait]
-impl Network for NoNetwork {
-    async fn call(&self, address: &str, _: Request) -> Result<Reply> {
-        Err(Error::Unreachable(format!("a node that runs alone cannot reach {address}")))
-    }
-}
-
 impl Machine {
     pub async fn start(config: Config) -> Result<(Arc<Node>, Machine)> {
-        std::fs::create_dir_all(&config.data)?;
-        let lock = Mutex::new(Some(lock_folder(&config.data).await?));
-        let store = Store::open(&config.data.join("store"))?;
-        let settings = Settings {
-            address: ADDRESS_ALONE.into(),
-            label: config.label,
-            incarnation: RandomState::new().hash_one(std::process::id()),
-            founders: 1,
-            shard_count: config.shards.unwrap_or(SHARDS_ALONE),
-            unreachable_timeout: config.unreachable_timeout,
-        };
-        if !(1..=SHARDS_MAX).contains(&settings.shard_count) {
-            return Err(Error::Invalid(format!("the number of shards must be from 1 to {SHARDS_MAX}")));
+        let (settings, data) = (settings(&config)?, &config.data);
+        let links = Links::new(config.peering.as_ref().map(tls).transpose()?.flatten());
+        std::fs::create_dir_all(data)?;
+        let lock = Mutex::new(Some(lock_folder(data).await?));
+        let other_kind = if config.peering.is_some() { embedded::FILE } else { voter::FOLDER };
+        if data.join(other_kind).exists() {
+            let problem = "a node cannot change between running alone and in a cluster";
+            return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
         }
-        let (embedded, stop) = (Embedded::open(&config.data)?, CancellationToken::new());
-        let node =
-            Node::new(settings, Arc::new(embedded.clone()), Arc::new(NoNetwork), Arc::new(store.clone()), stop.clone());
-        let machine = Machine { store, embedded, stop, lock };
-        node.join().await;
-        claim_folder(&config.data, node.view().map.cluster)?;
-        node.maintain();
+        let (store, stop) = (Store::open(&data.join("store"))?, CancellationToken::new());
+        let mut machine = Machine { store, links, mounted: Arc::default(), embedded: None, voter: None, stop, lock };
+        let catalog = machine.open_catalog(&config, settings.incarnation)?;
+        let disk = Arc::new(machine.store.clone());
+        let node = Node::new(settings, catalog, machine.links.clone(), disk, machine.stop.clone());
+        if let Some(peering) = &config.peering {
+            let (tls, voter, mounted) = (machine.links.tls.as_ref(), machine.voter.clone(), machine.mounted.clone());
+            grpc::listen(&peering.address.parse()?, tls, Arc::downgrade(&node), voter, mounted, node.stop.clone())?;
+            tracing::info!(address = peering.address, seeds = ?peering.seeds, "looking for the cluster");
+        }
+        if let Some(voter) = &machine.voter {
+            node.spawn(voter.clone().run());
+        }
+        node.join(|cluster| claim_folder(data, cluster)).await?;
+        let _ = timeout(FIRST_PASS_WAIT, node.repair.begun.cancelled()).await;
+        match node.view().map.node_count() {
+            1 => tracing::info!("this node runs alone and keeps one copy: the loss of its disk is not survived"),
+            nodes @ 2..=4 => tracing::warn!(
+                "a cluster of {nodes} nodes survives the loss of {} of them; it takes five nodes to survive two",
+                voters_wanted(nodes) / 2
+            ),
+            nodes => tracing::info!(nodes, "joined the cluster"),
+        }
         Ok((node, machine))
+    }
+
+    fn open_catalog(&mut self, config: &Config, seed: u64) -> Result<Arc<dyn Catalog>> {
+        Ok(match &config.peering {
+            None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
+            Some(peering) if peering.etcd.is_empty() => {
+                let has_history = config.data.join(CLAIM_FILE).exists();
+                let voter = self.voter.insert(Voter::open(&config.data, peering, self.links.clone(), has_history)?);
+                Arc::new(Etcd::new(Members::Voters(voter.clone()), self.links.tls.clone(), seed))
+            }
+            Some(peering) => {
+                let tls = peering.credentials.as_deref().map(Tls::for_own_etcd).transpose()?.flatten();
+                Arc::new(Etcd::new(Members::Given(peering.etcd.clone()), tls.or(self.links.tls.clone()), seed))
+            }
+        })
     }
 
     pub async fn stop(&self) {
         self.stop.cancel();
-        self.embedded.close();
+        if let Some(voter) = &self.voter {
+            voter.stop().await;
+        }
+        if let Some(embedded) = &self.embedded {
+            embedded.close();
+        }
         self.lock.lock().take();
     }
 }
@@ -79,6 +113,34 @@ impl Drop for Machine {
     fn drop(&mut self) {
         self.stop.cancel();
     }
+}
+
+fn settings(config: &Config) -> Result<Settings> {
+    let founders = config.peering.as_ref().map_or(1, |peering| peering.founders.max(1));
+    let shard_count = config.shards.unwrap_or((founders as u32).saturating_mul(SHARDS_A_NODE).max(SHARDS_MIN));
+    if !(1..=SHARDS_MAX).contains(&shard_count) {
+        return Err(Error::Invalid(format!("the number of shards must be from 1 to {SHARDS_MAX}")));
+    }
+    Ok(Settings {
+        address: config.peering.as_ref().map_or(ADDRESS_ALONE.into(), |peering| peering.address.clone()),
+        label: config.label.clone(),
+        incarnation: RandomState::new().hash_one(std::process::id()),
+        unreachable_timeout: config.unreachable_timeout,
+        founders,
+        shard_count,
+    })
+}
+
+fn tls(peering: &Peering) -> Result<Option<Tls>> {
+    let address: Address = peering.address.parse()?;
+    peering.seeds.iter().try_for_each(|seed| seed.parse::<Address>().map(drop))?;
+    if peering.seeds.is_empty() == peering.etcd.is_empty() {
+        return Err(Error::Invalid("a node of a cluster needs either seeds or an etcd".into()));
+    }
+    if peering.credentials.is_none() && !address.socket().ip().is_loopback() {
+        return Err(Error::Invalid(format!("{address} is not loopback, so it needs the cluster's credentials")));
+    }
+    peering.credentials.as_ref().map(|folder| Tls::for_host(folder, address.host())).transpose()
 }
 
 async fn lock_folder(folder: &Path) -> Result<File> {
@@ -95,7 +157,7 @@ async fn lock_folder(folder: &Path) -> Result<File> {
 
 /// Ties a folder to its cluster. To any other catalog, all its segments would look like garbage.
 fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
-    let path = folder.join("cluster-id");
+    let path = folder.join(CLAIM_FILE);
     match std::fs::read(&path) {
         Ok(claimed) if is_other(&claimed, cluster) => Err(Error::Invalid(format!(
             "{} holds the data of another cluster, or of one whose catalog is lost; use an empty folder",

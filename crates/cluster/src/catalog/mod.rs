@@ -4,6 +4,7 @@
 //! transaction that only reads goes through the voters' log.
 
 pub(crate) mod embedded;
+pub(crate) mod etcd;
 pub(crate) mod record;
 
 use std::collections::BTreeMap;

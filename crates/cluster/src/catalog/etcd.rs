@@ -1,0 +1,157 @@
+//! The catalog on etcd: the nodes' own voters, or the user's.
+//!
+//! A request to a paused member, or to one whose leader has just died, is never answered, while one to a
+//! busy member only takes long. So a transaction is not timed out but sent again, to the next member, and
+//! the first answer counts.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etcd_client::{Client, Compare, CompareOp, ConnectOptions, GetOptions, Txn, TxnOp, TxnOpResponse};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Catalog, Outcome, Read, Revision, Stored, Transaction, Voting, record};
+use crate::credentials::Tls;
+use crate::grpc::{CONNECT_TIMEOUT, KEEPALIVE};
+use crate::node::RETRY_AFTER;
+use crate::placement::Map;
+use crate::voter::Voter;
+use crate::{Error, Result};
+
+/// Keeps our keys apart from others' in an etcd that is shared.
+const ROOT: &str = "whatif/";
+const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
+const RESPONSE_BYTES_MAX: usize = 256 << 20;
+
+pub(crate) struct Clients {
+    tls: Option<Tls>,
+    by_url: Mutex<HashMap<String, Client>>,
+}
+
+impl Clients {
+    pub fn new(tls: Option<Tls>) -> Clients {
+        Clients { tls, by_url: Mutex::default() }
+    }
+
+    pub async fn get(&self, url: &str) -> Result<Client, etcd_client::Error> {
+        if let Some(client) = self.by_url.lock().get(url) {
+            return Ok(client.clone());
+        }
+        let options = ConnectOptions::new().with_connect_timeout(CONNECT_TIMEOUT);
+        // etcd hangs up on a client that pings more often than every five seconds.
+        let mut options = options.with_keep_alive(KEEPALIVE * 2, KEEPALIVE).with_keep_alive_while_idle(false);
+        if let Some(tls) = self.tls.as_ref().filter(|_| url.starts_with("https://")) {
+            options = options.with_tls(tls.client());
+        }
+        let client = Client::connect([url], Some(options)).await?;
+        Ok(self.by_url.lock().entry(url.into()).or_insert(client).clone())
+    }
+}
+
+pub(crate) enum Members {
+    Voters(Arc<Voter>),
+    Given(Vec<String>),
+}
+
+pub(crate) struct Etcd {
+    members: Members,
+    clients: Clients,
+    /// Picks the member that answered last.
+    favourite: AtomicUsize,
+}
+
+impl Etcd {
+    /// `seed` spreads the nodes over the members.
+    pub fn new(members: Members, tls: Option<Tls>, seed: u64) -> Etcd {
+        Etcd { members, clients: Clients::new(tls), favourite: AtomicUsize::new(seed as u16 as usize) }
+    }
+
+    async fn send(&self, turn: usize, txn: Txn) -> Result<Outcome> {
+        let urls = match &self.members {
+            Members::Voters(voter) => voter.catalog_urls(),
+            Members::Given(urls) => urls.clone(),
+        };
+        let url = urls.get(turn % urls.len().max(1)).ok_or_else(|| Error::Unreachable("no voter is known".into()))?;
+        let failed = |error| Error::Unreachable(format!("{url}: {error}"));
+        let client = self.clients.get(url).await.map_err(failed)?;
+        let response =
+            client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).txn(txn).await.map_err(failed)?;
+        self.favourite.store(turn, Relaxed);
+        let mut found = BTreeMap::new();
+        for response in response.op_responses() {
+            let TxnOpResponse::Get(mut range) = response else { continue };
+            for pair in range.take_kvs() {
+                let (created, stamp) = (pair.create_revision() as Revision, pair.mod_revision() as Revision);
+                let (key, value) = pair.into_key_value();
+                let key = String::from_utf8_lossy(&key[ROOT.len()..]).into_owned();
+                found.insert(key, Stored { value: value.into(), created, stamp });
+            }
+        }
+        let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
+        Ok(Outcome { revision: header.revision() as Revision, found })
+    }
+}
+
+#[async_trait]
+impl Catalog for Etcd {
+    async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        let (txn, mut sent) = (translate(transaction), FuturesUnordered::new());
+        for turn in self.favourite.load(Relaxed).. {
+            sent.push(self.send(turn, txn.clone()));
+            // The more are out, the likelier that etcd is just slow, and more would make it slower.
+            let (began, wait) = (Instant::now(), SEND_AGAIN_AFTER * (1 + sent.len() as u32 / 4));
+            match timeout_at(began + wait, sent.next()).await {
+                Ok(Some(Ok(outcome))) => return Ok(outcome),
+                Ok(Some(Err(error))) => {
+                    tracing::debug!(%error, "the catalog failed to answer");
+                    tokio::time::sleep_until(began + RETRY_AFTER / 2).await;
+                }
+                _ => {}
+            }
+            if let Members::Voters(voter) = &self.members {
+                voter.doubt_roster();
+            }
+        }
+        unreachable!("the turns do not run out")
+    }
+
+    fn voting(&self) -> Option<Voting> {
+        match &self.members {
+            Members::Voters(voter) => Some(voter.voting()),
+            Members::Given(_) => None,
+        }
+    }
+
+    fn follow(&self, map: &Arc<Map>) {
+        if let Members::Voters(voter) = &self.members {
+            voter.follow(map);
+        }
+    }
+}
+
+fn translate(transaction: &Transaction) -> Txn {
+    let rooted = |key: &str| format!("{ROOT}{key}");
+    let expect =
+        |(key, stamp): &(String, Revision)| Compare::mod_revision(rooted(key), CompareOp::Equal, *stamp as i64);
+    let changes = transaction.changes.iter().map(|(key, value)| match value {
+        Some(value) => TxnOp::put(rooted(key), value.to_vec(), None),
+        None => TxnOp::delete(rooted(key), None),
+    });
+    let reads = transaction.reads.iter().map(|read| match read {
+        Read::Key(key) => TxnOp::get(rooted(key), None),
+        Read::Prefix(prefix) => TxnOp::get(rooted(prefix), Some(GetOptions::new().with_prefix())),
+        Read::Stamp(key) => TxnOp::get(rooted(key), Some(GetOptions::new().with_keys_only())),
+    });
+    // With a write in it, a transaction goes through the log, and so cannot read what is stale.
+    let always: Vec<_> = [TxnOp::put(rooted(record::TICK), "", None)].into_iter().chain(reads).collect();
+    Txn::new()
+        .when(transaction.expected.iter().map(expect).collect::<Vec<_>>())
+        .and_then(changes.chain(always.clone()).collect::<Vec<_>>())
+        .or_else(always)
+}
