@@ -14,7 +14,7 @@ use crate::catalog::record;
 use crate::copies::unreachable;
 use crate::disk::{Disk, blocking};
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
-use crate::placement::voters_wanted;
+use crate::placement::losses_survived;
 use crate::start::Machine;
 use crate::{
     Complete, Config, Handler, Health, NodeStatus, Pace, Place, Result, Segment, Shard, Snapshot, Staged, Task, Write,
@@ -93,7 +93,7 @@ impl Cluster {
 
     /// How many nodes can be lost at once without losing anything: 2 from five nodes up.
     pub fn losses_survived(&self) -> usize {
-        voters_wanted(self.node_count()) / 2
+        losses_survived(self.node_count())
     }
 
     /// How many more bytes fit, counted for one copy.

@@ -1,15 +1,14 @@
 //! Starting a node on a real machine: its folder, its catalog and its port.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::ErrorKind;
-use std::path::Path;
+
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use store::Store;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
@@ -18,19 +17,16 @@ use crate::catalog::Catalog;
 use crate::catalog::embedded::{self, Embedded};
 use crate::catalog::etcd::{Etcd, Members};
 use crate::credentials::Tls;
-use crate::disk::replace_file;
+use crate::folder::{claim_folder, lock_folder, was_claimed};
 use crate::grpc::{self, Links};
-use crate::node::{Node, RETRY_AFTER, Settings};
-use crate::placement::{SHARDS_MAX, voters_wanted};
+use crate::node::{Node, Settings};
+use crate::placement::{SHARDS_MAX, losses_survived};
 use crate::voter::{self, Voter};
 use crate::{Config, Error, Peering, Result};
 
 const SHARDS_A_NODE: u32 = 4;
 const SHARDS_MIN: u32 = 8;
 const ADDRESS_ALONE: &str = "local";
-const CLAIM_FILE: &str = "cluster-id";
-/// How long an earlier process may take to die and let go of the folder.
-const LOCK_WAIT: Duration = Duration::from_secs(5);
 /// How long a node waits for its first look at its own disk. Until that is done, others take its work.
 const FIRST_PASS_WAIT: Duration = Duration::from_secs(1);
 
@@ -75,7 +71,7 @@ impl Machine {
             1 => tracing::info!("this node runs alone and keeps one copy: the loss of its disk is not survived"),
             nodes @ 2..=4 => tracing::warn!(
                 "a cluster of {nodes} nodes survives the loss of {} of them; it takes five nodes to survive two",
-                voters_wanted(nodes) / 2
+                losses_survived(nodes)
             ),
             nodes => tracing::info!(nodes, "joined the cluster"),
         }
@@ -86,7 +82,7 @@ impl Machine {
         Ok(match &config.peering {
             None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
             Some(peering) if peering.etcd.is_empty() => {
-                let has_history = config.data.join(CLAIM_FILE).exists();
+                let has_history = was_claimed(&config.data);
                 let voter = self.voter.insert(Voter::open(&config.data, peering, self.links.clone(), has_history)?);
                 Arc::new(Etcd::new(Members::Voters(voter.clone()), self.links.tls.clone(), seed))
             }
@@ -141,40 +137,4 @@ fn tls(peering: &Peering) -> Result<Option<Tls>> {
         return Err(Error::Invalid(format!("{address} is not loopback, so it needs the cluster's credentials")));
     }
     peering.credentials.as_ref().map(|folder| Tls::for_host(folder, address.host())).transpose()
-}
-
-async fn lock_folder(folder: &Path) -> Result<File> {
-    let (file, deadline) = (File::create(folder.join("lock"))?, Instant::now() + LOCK_WAIT);
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::Error(error)) => return Err(error.into()),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(RETRY_AFTER).await,
-            Err(_) => return Err(Error::Invalid(format!("another node is using {}", folder.display()))),
-        }
-    }
-}
-
-/// Ties a folder to its cluster. To any other catalog, all its segments would look like garbage.
-fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
-    let path = folder.join(CLAIM_FILE);
-    match std::fs::read(&path) {
-        Ok(claimed) if is_other(&claimed, cluster) => Err(Error::Invalid(format!(
-            "{} holds the data of another cluster, or of one whose catalog is lost; use an empty folder",
-            folder.display()
-        ))),
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        Ok(claimed) if claimed == claim(cluster).as_bytes() => Ok(()),
-        _ => Ok(replace_file(&path, claim(cluster).as_bytes())?),
-    }
-}
-
-/// The number is written twice, so that damage is not taken for another cluster.
-fn claim(cluster: u64) -> String {
-    format!("{cluster:016x}\n").repeat(2)
-}
-
-fn is_other(claimed: &[u8], cluster: u64) -> bool {
-    let (first, second) = claimed.split_at(claimed.len() / 2);
-    claimed.len() == claim(cluster).len() && first == second && claimed != claim(cluster).as_bytes()
 }

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod clustering;
 mod demo;
 mod generate;
 mod node;
@@ -19,13 +20,19 @@ enum Command {
     /// Generate a telephone company's data, answer some scenarios, and keep serving
     Demo(demo::DemoFlags),
     /// Run a node, in the foreground
-    Node(node::NodeFlags),
+    Node(Box<node::NodeFlags>),
+    /// Start, stop and look after a cluster
+    #[command(subcommand)]
+    Cluster(clustering::ClusterCommand),
 }
 
 fn main() -> ExitCode {
+    // Tests of crashes name in FAILPOINTS where the process is to stop.
+    let _fail_points = fail::FailScenario::setup();
     let outcome = match Command::parse() {
         Command::Demo(flags) => demo::run(flags),
         Command::Node(flags) => node::run(&flags),
+        Command::Cluster(command) => clustering::run(command),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -11,6 +11,7 @@ use engine::Engine;
 use server::{Access, Server, Tls};
 use tokio::net::TcpListener;
 
+use crate::clustering::{self, ClusterFlags};
 use crate::generate::Larkspur;
 use crate::process;
 
@@ -45,6 +46,8 @@ pub struct NodeFlags {
     /// How long running statements may go on after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     pub drain_s: u64,
+    #[command(flatten)]
+    pub cluster: ClusterFlags,
 }
 
 pub fn run(flags: &NodeFlags) -> Result<()> {
@@ -61,7 +64,7 @@ impl Node {
     pub async fn start(flags: &NodeFlags, larkspur: Larkspur) -> Result<Node> {
         let (sql, http) = (resolve(Some(&flags.sql)).await?, resolve(flags.http.as_ref()).await?);
         let access = access(flags, &[&sql[..], &http].concat())?;
-        let cluster = Cluster::open(cluster_config(flags)).await?;
+        let cluster = Cluster::open(clustering::config(flags)).await?;
         let engine = Engine::open(cluster, engine_options(flags, larkspur))?;
         let options = server::Options { access, connections_max: flags.connections };
         let server = Server::new(engine.clone(), options);
@@ -75,7 +78,10 @@ impl Node {
     }
 
     pub async fn serve_until_stopped(self) -> Result<()> {
-        process::stop_signal().await?;
+        tokio::select! {
+        stopped = process::stop_signal() => stopped?,
+        () = self.engine.cluster().retired() => tracing::info!("retired"),
+        }
         tracing::info!("draining");
         tokio::select! {
             is_clean = self.server.drain(self.drain) => tracing::info!(is_clean, "drained"),
@@ -84,10 +90,6 @@ impl Node {
         self.engine.cluster().close().await;
         Ok(())
     }
-}
-
-fn cluster_config(flags: &NodeFlags) -> cluster::Config {
-    cluster::Config { label: flags.sql.clone(), ..cluster::Config::alone(&flags.data) }
 }
 
 fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> engine::Options {
@@ -111,8 +113,9 @@ fn access(flags: &NodeFlags, listeners: &[SocketAddr]) -> Result<Access> {
     let password = flags.password_file.as_deref().map(read).transpose()?;
     let password = password.as_deref().map(|text| text.trim_end_matches(['\r', '\n']));
     ensure!(password != Some(""), "the password file is empty");
-    Access::new(listeners, tls, password)
-        .context("clients off loopback need TLS: make credentials with `whatif credentials`, and pass --credentials")
+    Access::new(listeners, tls, password).context(
+        "clients off loopback need TLS: make credentials with `whatif cluster credentials`, and pass --credentials",
+    )
 }
 
 async fn resolve(address: Option<&String>) -> Result<Vec<SocketAddr>> {

@@ -146,3 +146,8 @@ pub(crate) fn voters_wanted(nodes: usize) -> usize {
         _ => 5,
     }
 }
+
+/// How many of so many nodes can be lost at once without losing anything. The catalog's quorum is the limit.
+pub fn losses_survived(nodes: usize) -> usize {
+    voters_wanted(nodes) / 2
+}

@@ -1,0 +1,179 @@
+//! A cluster of processes on this machine.
+//!
+//! ```text
+//! DIR/cluster.json   each node's address for clients, folder, process and command
+//! DIR/credentials/   outside the nodes' folders, so that a node can lose its own
+//! DIR/node-N/        all the state of node N
+//! DIR/node-N.log
+//! ```
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cluster::PEER_PORTS;
+use nix::errno::Errno;
+use nix::sys::signal::{Signal, kill, killpg};
+use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep};
+
+const DESCRIPTION: &str = "cluster.json";
+const SEEDS: usize = 5;
+const START_WITHIN: Duration = Duration::from_secs(300);
+const DRAIN_WITHIN: Duration = Duration::from_secs(35);
+const POLL: Duration = Duration::from_millis(50);
+const LOG_LINES_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+pub struct UpFlags {
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: u16,
+    /// The folder for the nodes' folders, their logs and cluster.json. A cluster that is there starts again
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The first port. Clients connect to the first N, and the nodes use 3 N more
+    #[arg(long, value_name = "P")]
+    port: u16,
+    /// More flags for every node
+    #[arg(last = true, value_name = "FLAGS")]
+    node_flags: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Description {
+    nodes: Vec<Node>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Node {
+    sql: String,
+    peer: String,
+    data: PathBuf,
+    pid: u32,
+    command: Vec<String>,
+}
+
+pub async fn up(flags: &UpFlags) -> Result<()> {
+    let folder = std::path::absolute(&flags.data)?;
+    let credentials = folder.join("credentials");
+    let mut description = describe(flags, &folder, &credentials)?;
+    if folder.join(DESCRIPTION).exists() {
+        let old = read(&folder)?.nodes;
+        ensure!(running(&old)?.is_empty(), "the cluster in {} is running already", folder.display());
+        ensure!(
+            old.iter().map(|node| &node.peer).eq(description.nodes.iter().map(|node| &node.peer)),
+            "the cluster in {} was made with other --nodes or --port",
+            folder.display()
+        );
+    }
+    fs::create_dir_all(&folder)?;
+    if !cluster::has_credentials(&credentials) {
+        cluster::make_credentials(&credentials, &[])?;
+    }
+    let mut children = Vec::new();
+    if let Err(error) = start(&folder, &mut description, &mut children).await {
+        for mut child in children {
+            if child.try_wait()?.is_none() {
+                signal(killpg(Pid::from_raw(child.id().try_into()?), Signal::SIGKILL))?;
+                child.wait()?;
+            }
+        }
+        return Err(error);
+    }
+    println!("{} nodes serve: psql -h 127.0.0.1 -p {} -U whatif", flags.nodes, flags.port);
+    match cluster::losses_survived(flags.nodes.into()) {
+        2 => println!("The loss of any two nodes is survived."),
+        losses => println!("The loss of {losses} of them is survived. It takes five nodes to survive two."),
+    }
+    Ok(())
+}
+
+fn describe(flags: &UpFlags, folder: &Path, credentials: &Path) -> Result<Description> {
+    let (count, first) = (usize::from(flags.nodes), usize::from(flags.port));
+    let peer_port = |node: usize| first + count + node * usize::from(PEER_PORTS);
+    ensure!(peer_port(count) <= 1 << 16, "{count} nodes need more ports than there are from {first} up");
+    let peers: Vec<_> = (0..count).map(|node| format!("127.0.0.1:{}", peer_port(node))).collect();
+    let text = |path: &Path| path.to_str().map(String::from).with_context(|| format!("{path:?} is not UTF-8"));
+    let (program, seeds) = (text(&std::env::current_exe()?)?, peers[..count.min(SEEDS)].join(","));
+    let nodes = peers.iter().enumerate().map(|(node, peer)| {
+        let (sql, data) = (format!("127.0.0.1:{}", first + node), folder.join(format!("node-{node}")));
+        let own = [&program, "node", "--data", &text(&data)?, "--sql", &sql, "--peer", peer].map(String::from);
+        let shared = ["--seeds", &seeds, "--nodes", &count.to_string(), "--credentials", &text(credentials)?];
+        let command = own.into_iter().chain(shared.map(String::from)).chain(flags.node_flags.clone()).collect();
+        Ok(Node { sql, peer: peer.clone(), data, pid: 0, command })
+    });
+    Ok(Description { nodes: nodes.collect::<Result<_>>()? })
+}
+
+async fn start(folder: &Path, description: &mut Description, children: &mut Vec<Child>) -> Result<()> {
+    for node in &mut description.nodes {
+        // Otherwise whatever has the port would be taken for the node.
+        drop(std::net::TcpListener::bind(&node.sql).with_context(|| format!("cannot listen on {}", node.sql))?);
+        let log = File::options().create(true).append(true).open(node.data.with_extension("log"))?;
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = command.spawn()?;
+        node.pid = child.id();
+        children.push(child);
+    }
+    fs::write(folder.join(DESCRIPTION), serde_json::to_string_pretty(description)? + "\n")?;
+    let deadline = Instant::now() + START_WITHIN;
+    for node in &description.nodes {
+        while TcpStream::connect(&node.sql).await.is_err() {
+            for (child, node) in children.iter_mut().zip(&description.nodes) {
+                if let Some(status) = child.try_wait()? {
+                    bail!("the node for {} ended ({status}):\n{}", node.sql, log_tail(node)?);
+                }
+            }
+            ensure!(Instant::now() < deadline, "the node for {} does not serve:\n{}", node.sql, log_tail(node)?);
+            sleep(POLL).await;
+        }
+    }
+    Ok(())
+}
+
+pub async fn down(folder: &Path) -> Result<()> {
+    let nodes = read(folder)?.nodes;
+    for pid in running(&nodes)? {
+        // The node alone, so that its voter outlives its last statements.
+        signal(kill(pid, Signal::SIGTERM))?;
+        signal(killpg(pid, Signal::SIGCONT))?;
+    }
+    let deadline = Instant::now() + DRAIN_WITHIN;
+    while let left @ [_, ..] = &running(&nodes)?[..] {
+        if Instant::now() > deadline {
+            left.iter().try_for_each(|&pid| signal(kill(pid, Signal::SIGKILL)))?;
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// The processes that hold the nodes' folders now. Those in cluster.json may be long gone, and their numbers reused.
+fn running(nodes: &[Node]) -> Result<Vec<Pid>> {
+    let pids = nodes.iter().filter_map(|node| cluster::process_using(&node.data).transpose());
+    pids.map(|pid| Ok(Pid::from_raw(pid?.try_into()?))).collect()
+}
+
+fn signal(sent: nix::Result<()>) -> Result<()> {
+    match sent {
+        Ok(()) | Err(Errno::ESRCH) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn read(folder: &Path) -> Result<Description> {
+    let path = folder.join(DESCRIPTION);
+    Ok(serde_json::from_slice(&fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?)?)
+}
+
+fn log_tail(node: &Node) -> Result<String> {
+    let log = fs::read_to_string(node.data.with_extension("log"))?;
+    let lines: Vec<_> = log.lines().collect();
+    Ok(lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n"))
+}

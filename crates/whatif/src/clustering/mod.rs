@@ -1,0 +1,100 @@
+//! `whatif cluster`, and the flags that join a node to one.
+
+mod local;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use cluster::{Config, Peering, Remote};
+
+use crate::node::NodeFlags;
+use crate::process;
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Start a cluster of node processes on this machine, and return when they serve
+    Up(local::UpFlags),
+    /// Stop the nodes that `up` started. Their data stays
+    Down {
+        /// The folder that `up` was given
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+    /// Move a node's shards and vote to others, after which it exits. Also removes a dead node from the list
+    Retire {
+        /// The node's peer address, as `whatif.nodes` shows it
+        #[arg(value_name = "HOST:PORT")]
+        node: String,
+        /// The peer address of a node to ask [default: the node itself]
+        #[arg(long, value_name = "HOST:PORT")]
+        via: Option<String>,
+        /// The folder with the cluster's credentials
+        #[arg(long, value_name = "DIR")]
+        credentials: Option<PathBuf>,
+    },
+    /// Make a new cluster's credentials. Copy the folder to every node, and keep it secret but for ca.pem
+    Credentials {
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+        /// A name by which clients will know the nodes, such as *.example.com (repeatable)
+        #[arg(long = "host", value_name = "NAME")]
+        hosts: Vec<String>,
+    },
+}
+
+pub fn run(command: ClusterCommand) -> Result<()> {
+    process::run("warn", async {
+        match command {
+            ClusterCommand::Up(flags) => local::up(&flags).await?,
+            ClusterCommand::Down { data } => local::down(&data).await?,
+            ClusterCommand::Retire { node, via, credentials } => {
+                Remote::new(via.as_ref().unwrap_or(&node), credentials.as_deref())?.retire(&node).await?;
+                println!("{node} is retiring; it leaves whatif.nodes when others have its shards");
+            }
+            ClusterCommand::Credentials { folder, hosts } => cluster::make_credentials(&folder, &hosts)?,
+        }
+        Ok(())
+    })
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterFlags {
+    /// Where other nodes reach this one. It also uses the next two ports. Without it the node runs alone
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: Option<String>,
+    /// The peer addresses of a few nodes (five is best), the same on all. The first one founds the cluster
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', requires = "peer")]
+    seeds: Vec<String>,
+    /// How many nodes a new cluster waits for before it is founded. More can join later [default: the seeds]
+    #[arg(long, value_name = "N", requires = "peer")]
+    nodes: Option<usize>,
+    /// Use your own etcd, which must compact its history, instead of seeds and voters on the nodes
+    #[arg(long, value_name = "URL,…", value_delimiter = ',', requires_all = ["peer", "nodes"], conflicts_with = "seeds")]
+    etcd: Vec<String>,
+    /// The number of shards, which is fixed at the first start [default: 4 a node, and at least 8]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
+    /// How long a statement waits for a shard or the catalog before it is refused
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    unreachable_timeout_s: u32,
+}
+
+pub fn config(node: &NodeFlags) -> Config {
+    let flags = &node.cluster;
+    let peering = flags.peer.clone().map(|address| Peering {
+        address,
+        seeds: flags.seeds.clone(),
+        founders: flags.nodes.unwrap_or(flags.seeds.len()),
+        credentials: node.credentials.clone(),
+        etcd: flags.etcd.clone(),
+    });
+    Config {
+        data: node.data.clone(),
+        shards: flags.shards,
+        unreachable_timeout: Duration::from_secs(flags.unreachable_timeout_s.into()),
+        label: node.sql.clone(),
+        peering,
+    }
+}
