@@ -180,6 +180,11 @@ const VOLATILE: &[&str] = &[
     "gen_random_uuid",
 ];
 
+/// Common functions of PostgreSQL's that we lack, so that nobody is told that they do not exist.
+const LACKING: &str = "age date_bin format gcd justify_days justify_hours justify_interval lcm make_interval \
+    make_timestamp md5 overlay regexp_match regexp_replace regexp_substr scale timezone to_date to_number to_timestamp \
+    trim_scale width_bucket";
+
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.
     pub fn named(name: &str) -> Result<Function> {
@@ -195,7 +200,8 @@ impl Function {
             refusal.with_hint("Its result changes from run to run. Use a literal or a parameter.")
         } else {
             let names: Vec<&str> = NAMES.iter().map(|(name, _)| *name).collect();
-            Error::new(Code::UNKNOWN_FUNCTION, format!("function {name} does not exist"))
+            let unknown = Error::new(Code::UNKNOWN_FUNCTION, format!("function {name} does not exist"));
+            (if LACKING.split(' ').any(|lacking| lacking == name) { refusal } else { unknown })
                 .with_hint(format!("The functions are {}.", names.join(", ")))
         })
     }

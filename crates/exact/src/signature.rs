@@ -130,7 +130,9 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
     let only_carries =
         matches!(function, IsNull | Case | Coalesce | Canonical | NotNull(_) | OnlyRow | Concat | ConcatWith | Append);
-    if !only_carries && types.iter().any(|ty| ty.is_float()) {
+    // Telling rows apart by a float column computes nothing.
+    let only_matches = *function == Same && types.first() == types.last();
+    if !only_carries && !only_matches && types.iter().any(|ty| ty.is_float()) {
         return Err(floats(function.name()));
     }
     let unchanged = |ty: Type| (types.clone(), ty);

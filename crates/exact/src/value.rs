@@ -54,13 +54,24 @@ impl Value {
         let beyond = || Error::new(Code::OUT_OF_RANGE, format!("value \"{text}\" is out of range for type {ty}"));
         match ty {
             Type::Bool => parse_bool(&trim(text).to_ascii_lowercase()).map(Value::Bool).ok_or_else(invalid),
-            Type::Int2 | Type::Int4 | Type::Int8 => match trim(text).parse::<i64>() {
-                Ok(number) => Value::integer(number.into(), ty).map_err(|_| beyond()),
-                Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
-                    Err(beyond())
+            Type::Int2 | Type::Int4 | Type::Int8 => {
+                // PostgreSQL reads from the left, so it meets an overflow before any junk that follows.
+                let trimmed = trim(text);
+                let junk = trimmed
+                    .strip_prefix(['+', '-'])
+                    .unwrap_or(trimmed)
+                    .trim_start_matches(|c: char| c.is_ascii_digit());
+                match trimmed[..trimmed.len() - junk.len()].parse::<i64>() {
+                    Ok(number) => {
+                        let value = Value::integer(number.into(), ty).map_err(|_| beyond())?;
+                        if junk.is_empty() { Ok(value) } else { Err(invalid()) }
+                    }
+                    Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+                        Err(beyond())
+                    }
+                    Err(_) => Err(invalid()),
                 }
-                Err(_) => Err(invalid()),
-            },
+            }
             Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
             Type::Text | Type::Json => Ok(Value::Text(text.into())),
             Type::Date => Ok(Value::Date(moment::parse(text, ty)? as i32)),

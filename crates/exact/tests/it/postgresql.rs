@@ -129,7 +129,7 @@ fn aggregates() {
 /// Spellings to read as each type, with `|` between them.
 const SPELLINGS: &[(Type, &str)] = &[
     (Type::Bool, "t|TRUE| yes |on|o|of|n|0|1|2||tru|falsey"),
-    (Type::Int2, "32767|32768|-32768| +5 |1.0||-|1e2|99999999999999999999|1 2"),
+    (Type::Int2, "32767|32768|-32768| +5 |1.0||-|1e2|99999999999999999999|1 2|40000.5"),
     (Type::Numeric, ".5|5.|.|-0.00|+1.50e1|1e-3|1E+3|1e|e1| 7 |1.2.3|1e200000|1e-20000|--1|0e5|000.100"),
     (Type::Decimal { precision: Some(4), scale: 2 }, "99.994|99.995|-99.995|0.005|-0.004|1e2|7"),
     (
