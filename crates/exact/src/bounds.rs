@@ -10,7 +10,7 @@ use crate::kernel::Number;
 use crate::numeric::Rounding;
 use crate::scalar::{apply, like::Pattern};
 use crate::signature::whole_digits;
-use crate::{Column, Expr, Function, Numeric, Type, Value, Vector};
+use crate::{Column, Data, Expr, Function, Numeric, Type, Value, Vector};
 
 type Range = (Value, Value);
 
@@ -59,6 +59,14 @@ impl Vector {
                 let legal = self.ty.digit_range().unwrap_or(min..=max);
                 let value = |digits: i128| Value::from_digits(digits.clamp(*legal.start(), *legal.end()), self.ty);
                 Some((value(min), value(max)))
+            }
+            None if let Data::Text(texts) = &self.data => {
+                let texts = || (0..self.len).filter(|row| !self.is_null(*row)).map(|row| texts.value(row));
+                texts().min().zip(texts().max()).map(|(min, max)| (Value::Text(min.into()), Value::Text(max.into())))
+            }
+            None if let Data::Bool(truths) = &self.data => {
+                let count = truths.count_set_bits();
+                (self.len > 0).then_some((Value::Bool(count == self.len), Value::Bool(count > 0)))
             }
             None => (0..self.len)
                 .map(|row| self.value(row))

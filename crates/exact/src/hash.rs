@@ -49,6 +49,18 @@ impl Value {
     }
 }
 
+/// What [`Value::stable_hash`] gives for this number, without making one.
+fn hash_decimal(mut digits: i64, mut scale: u16) -> u64 {
+    while scale > 0 && digits % 10 == 0 {
+        (digits, scale) = (digits / 10, scale - 1);
+    }
+    if scale == 0 {
+        return scramble(digits as u64);
+    }
+    let bits_with_sign = i64::BITS + 1 - (digits ^ (digits >> 63)).leading_zeros();
+    hash_bytes(&digits.to_le_bytes()[..bits_with_sign.div_ceil(8) as usize], u64::from(scale) << 32)
+}
+
 impl Vector {
     /// Mixes each row's [`Value::stable_hash`] into `hashes`. From zeros, one column gives its values' own hashes.
     pub fn mix_hashes(&self, hashes: &mut [u64]) {
@@ -59,6 +71,8 @@ impl Vector {
                 self.mix_each(hashes, |row| scramble(values[row].wrapping_mul(unit) as u64));
             }
             Data::Text(texts) => self.mix_each(hashes, |row| hash_bytes(texts.value(row).as_bytes(), 0)),
+            Data::Bool(truths) => self.mix_each(hashes, |row| scramble(truths.value(row).into())),
+            Data::Narrow { values, .. } => self.mix_each(hashes, |row| hash_decimal(values[row], self.ty.scale())),
             _ => self.mix_each(hashes, |row| self.value(row).stable_hash()),
         }
     }
