@@ -1,11 +1,13 @@
 //! A table's segments are Parquet files.
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use exact::{Error, Result, Type};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::basic::Compression;
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::basic::{Compression, Encoding};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
+use parquet::schema::types::ColumnPath;
 
 use crate::Batch;
 use crate::dataflow::{from_arrow, to_arrow};
@@ -16,14 +18,25 @@ const DICTIONARY_BYTES: usize = 128 << 10;
 
 /// Lets go of each batch as it is written. There must be one.
 pub(super) fn encode(batches: Vec<Batch>) -> Result<Vec<u8>> {
-    let properties = WriterProperties::builder()
-        .set_compression(Compression::LZ4_RAW)
+    let schema = execute::schema(batches[0].columns.iter().map(|column| column.ty));
+    let mut properties = WriterProperties::builder()
+        .set_writer_version(WriterVersion::PARQUET_2_0)
         .set_statistics_enabled(EnabledStatistics::Chunk)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
-        .set_dictionary_page_size_limit(DICTIONARY_BYTES)
-        .build();
-    let schema = execute::schema(batches[0].columns.iter().map(|column| column.ty));
-    let mut writer = ArrowWriter::try_new(vec![], schema, Some(properties)).map_err(Error::internal)?;
+        .set_dictionary_page_size_limit(DICTIONARY_BYTES);
+    // Numbers are packed as differences or as dictionary codes, which leaves a codec little to gain.
+    for field in schema.fields() {
+        let column = ColumnPath::from(field.name().as_str());
+        match field.data_type() {
+            DataType::Utf8View | DataType::BinaryView | DataType::Decimal128(..) => {
+                properties = properties
+                    .set_column_encoding(column.clone(), Encoding::PLAIN)
+                    .set_column_compression(column, Compression::LZ4_RAW);
+            }
+            _ => {}
+        }
+    }
+    let mut writer = ArrowWriter::try_new(vec![], schema, Some(properties.build())).map_err(Error::internal)?;
     for batch in batches {
         writer.write(&to_arrow(&batch)).map_err(Error::internal)?;
     }
