@@ -1,8 +1,16 @@
 //! Tests of the built program, from outside.
 
+mod access;
+mod clients;
+mod demo;
 mod fuzz;
 mod golden;
+mod hostile;
+mod http;
 mod load;
+mod operations;
+mod protocol;
+mod raw;
 mod tpch;
 
 const WHATIF: &str = env!("CARGO_BIN_EXE_whatif");

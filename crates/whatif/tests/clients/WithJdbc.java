@@ -1,0 +1,43 @@
+import java.math.BigDecimal;
+import java.sql.*;
+import java.util.*;
+
+/** PostgreSQL's JDBC driver, used as BI tools use it. */
+public class WithJdbc {
+    public static void main(String[] arguments) throws SQLException {
+        String url = "jdbc:postgresql://" + System.getenv("PGHOST") + ":" + System.getenv("PGPORT") + "/whatif";
+        try (Connection db = DriverManager.getConnection(url, "whatif", "")) {
+            expect(true, db.isValid(0));
+            expect("public", db.getSchema());
+            expect(Connection.TRANSACTION_READ_COMMITTED, db.getTransactionIsolation());
+
+            DatabaseMetaData about = db.getMetaData();
+            ResultSet tables = about.getTables(null, "public", "%", new String[] {"TABLE"});
+            expect(List.of("calls", "plans", "revenue"), column(tables, "TABLE_NAME"));
+            expect(List.of("int4", "varchar", "numeric"), column(about.getColumns(null, "public", "plans", "%"), "TYPE_NAME"));
+            expect(true, column(about.getSchemas(), "TABLE_SCHEM").contains("public"));
+
+            // A fetch size makes it use a portal, and from the fifth run on it prepares and asks for binary.
+            db.setAutoCommit(false);
+            PreparedStatement scenario =
+                db.prepareStatement("WHAT IF (UPDATE plans SET rate = rate * ? WHERE name = ?) SELECT * FROM revenue");
+            scenario.setFetchSize(1);
+            scenario.setBigDecimal(1, new BigDecimal("0.9"));
+            scenario.setString(2, "Basic");
+            for (int run = 0; run < 8; run++) {
+                expect(List.of("1.350000", "0.200000"), column(scenario.executeQuery(), "revenue"));
+            }
+            db.commit();
+        }
+    }
+
+    static List<String> column(ResultSet rows, String name) throws SQLException {
+        List<String> values = new ArrayList<>();
+        while (rows.next()) values.add(rows.getString(name));
+        return values;
+    }
+
+    static void expect(Object expected, Object found) {
+        if (!expected.equals(found)) throw new AssertionError("expected " + expected + ", found " + found);
+    }
+}

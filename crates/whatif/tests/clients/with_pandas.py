@@ -1,0 +1,34 @@
+"""pandas through SQLAlchemy, which asks pg_catalog much before it asks anything else."""
+
+from decimal import Decimal
+from unittest import TestCase, main
+
+import pandas
+import sqlalchemy
+
+
+class Pandas(TestCase):
+    def setUp(self):
+        self.db = self.enterContext(sqlalchemy.create_engine("postgresql+psycopg://").connect())
+
+    def test_a_scenario_becomes_a_frame(self):
+        scenario = sqlalchemy.text("WHAT IF (UPDATE plans SET rate = rate * :factor) SELECT * FROM revenue")
+        frame = pandas.read_sql(scenario, self.db, params={"factor": Decimal("2")}, coerce_float=False)
+        self.assertEqual(frame.to_dict("list"), {"name": ["Basic", "Plus"], "revenue": [3, Decimal("0.4")]})
+
+    def test_a_query_given_as_a_string(self):
+        frame = pandas.read_sql("SELECT started_at FROM calls ORDER BY 1", self.db)
+        self.assertEqual(frame.started_at[0], pandas.Timestamp("2026-01-05 10:00"))
+
+    def test_a_capture_given_by_name(self):
+        self.assertEqual(list(pandas.read_sql("revenue", self.db).name), ["Basic", "Plus"])
+
+    def test_inspection(self):
+        inspector = sqlalchemy.inspect(self.db)
+        self.assertEqual(sorted(inspector.get_table_names()), ["calls", "plans", "revenue"])
+        self.assertFalse(inspector.has_table("nothing"))
+        columns = [(column["name"], str(column["type"])) for column in inspector.get_columns("plans")]
+        self.assertEqual(columns, [("plan_id", "INTEGER"), ("name", "VARCHAR(20)"), ("rate", "NUMERIC(10, 6)")])
+
+
+main()

@@ -1,0 +1,70 @@
+"""psycopg 3: bound parameters, both formats, prepared statements, COPY, notices, errors and pipelines."""
+
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from unittest import TestCase, main
+
+import psycopg
+
+CUT = "WHAT IF (UPDATE plans SET rate = rate * %s WHERE name = %s) SELECT * FROM revenue"
+
+
+class Psycopg(TestCase):
+    def setUp(self):
+        self.db = self.enterContext(psycopg.connect(autocommit=True))
+
+    def test_a_scenario_takes_bound_parameters(self):
+        for binary in (False, True):
+            for prepare in (False, True, True):
+                rows = self.db.execute(CUT, [Decimal("0.9"), "Basic"], binary=binary, prepare=prepare).fetchall()
+                self.assertEqual(rows, [("Basic", Decimal("1.35")), ("Plus", Decimal("0.2"))])
+
+    def test_values_come_back_as_they_went(self):
+        values = (True, -7, 2**40, 10**30, Decimal("-0.000123400"), "né'e", date(1999, 12, 31), None)
+        values += (datetime(2026, 3, 1, 12, 0, 0, 250), timedelta(days=2, seconds=5), 0.1)
+        for mark, binary in (("%t", False), ("%b", True)):
+            row = self.db.execute("SELECT " + ", ".join([mark] * len(values)), values, binary=binary).fetchone()
+            self.assertEqual(row, values)
+
+    def test_reads_work_in_the_default_transaction_and_writes_do_not(self):
+        with psycopg.connect() as db:
+            self.assertEqual(db.execute("SELECT count(*) FROM revenue").fetchone(), (2,))
+            self.assertEqual(db.info.transaction_status.name, "INTRANS")
+            self.assertRaises(psycopg.errors.ActiveSqlTransaction, db.execute, "DROP TABLE calls")
+
+    def test_copy_in_and_out(self):
+        self.db.execute("CREATE TABLE notes (n integer, note text)")
+        rows = [(n, f"tab\there {n}" if n % 2 else None) for n in range(1000)]
+        with self.db.cursor().copy("COPY notes FROM STDIN") as copy:
+            for row in rows:
+                copy.write_row(row)
+        with self.db.cursor().copy("COPY (SELECT * FROM notes ORDER BY n) TO STDOUT") as copy:
+            copy.set_types(["int4", "text"])
+            self.assertEqual(list(copy.rows()), rows)
+
+    def test_a_capture_sends_notices(self):
+        notices = []
+        self.db.add_notice_handler(notices.append)
+        self.db.execute("CREATE CAPTURE total AS SELECT sum(seconds) FROM calls ALLOW (DELETE FROM calls)")
+        self.assertTrue(notices)
+
+    def test_errors_have_a_position_or_a_hint(self):
+        with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:
+            self.db.execute("SELECT 'é', nothing FROM plans")
+        self.assertEqual(raised.exception.diag.statement_position, "13")
+        with self.assertRaises(psycopg.Error) as raised:
+            self.db.execute("WHAT IF (DELETE FROM plans) SELECT * FROM revenue")
+        self.assertEqual(raised.exception.sqlstate, "WI001")
+        self.assertIn("DELETE FROM plans", raised.exception.diag.message_hint)
+
+    def test_a_pipeline(self):
+        with self.db.pipeline():
+            cursors = [self.db.execute("SELECT %s + 1", [n]) for n in range(50)]
+        self.assertEqual([cursor.fetchone()[0] for cursor in cursors], list(range(1, 51)))
+
+    def test_a_query_that_only_mentions_the_catalog_keeps_its_exact_arithmetic(self):
+        row = self.db.execute("SELECT 100 / 60.0 AS version, 'pg_class'").fetchone()
+        self.assertEqual(row[0], Decimal("1.6666666666666667"))
+
+
+main()

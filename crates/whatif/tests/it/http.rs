@@ -1,0 +1,70 @@
+//! The HTTP API, on loopback. `access.rs` has it behind TLS.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use bench::Service;
+use serde_json::{Value, json};
+
+use crate::clients::prepared_service;
+
+pub struct Http {
+    pub address: String,
+}
+
+impl Http {
+    /// Starts the node again, with HTTP on this host.
+    pub fn enable(service: &mut Service, host: &str, flags: &[&str]) -> Http {
+        let port = bench::free_ports(1).unwrap();
+        service.restart_with_flags(0, &[&["--http", &format!("{host}:{port}")], flags].concat()).unwrap();
+        service.wait_until_listening(0).unwrap();
+        Http { address: format!("127.0.0.1:{port}") }
+    }
+
+    fn request(&self, head: &str, body: &str) -> (u16, String) {
+        let mut stream = TcpStream::connect(&self.address).unwrap();
+        write!(stream, "{head}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
+    }
+
+    pub fn get(&self, path: &str) -> (u16, String) {
+        self.request(&format!("GET {path} HTTP/1.1\r\nHost: {}", self.address), "")
+    }
+
+    fn post(&self, host: &str, content_type: &str, body: &Value) -> (u16, Value) {
+        let head = format!("POST /api/sql HTTP/1.1\r\nHost: {host}\r\nContent-Type: {content_type}");
+        let (status, body) = self.request(&head, &body.to_string());
+        (status, serde_json::from_str(&body).unwrap())
+    }
+
+    fn sql(&self, body: Value) -> (u16, Value) {
+        self.post(&self.address, "application/json", &body)
+    }
+}
+
+#[test]
+fn statements_run_and_numbers_come_back_as_text() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let sql = "SET application_name = 'x'; WHAT IF (UPDATE plans SET rate = rate * $1) SELECT *, NULL AS n FROM revenue ORDER BY 1";
+    let (status, response) = http.sql(json!({ "sql": sql, "parameters": ["0.9"] }));
+    assert_eq!(status, 200, "{response}");
+    assert_eq!(response["results"][0]["tag"], "SET");
+    assert_eq!(response["results"][1]["columns"][1], json!({ "name": "revenue", "type": "numeric" }));
+    assert_eq!(response["results"][1]["rows"], json!([["Basic", "1.350000", null], ["Plus", "0.180000", null]]));
+
+    let (status, response) = http.sql(json!({ "sql": "SELECT nothing FROM plans" }));
+    assert_eq!((status, &response["error"]["code"], &response["error"]["position"]), (400, &json!("42703"), &json!(8)));
+}
+
+#[test]
+fn another_site_cannot_use_the_administrators_browser() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let drop = json!({ "sql": "DROP TABLE calls" });
+    assert_eq!(http.post("rebound.example:80", "application/json", &drop).0, 401);
+    assert_eq!(http.post("localhost", "text/plain", &drop).0, 400);
+    assert_eq!(http.sql(json!({ "sql": "SELECT * FROM calls" })).0, 200);
+}

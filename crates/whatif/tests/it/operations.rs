@@ -1,0 +1,65 @@
+//! What an operator sees and does: metrics, health, the log of statements, and a drain.
+
+use std::time::{Duration, Instant};
+
+use bench::Service;
+use serde_json::Value;
+
+use crate::WHATIF;
+use crate::clients::prepared_service;
+use crate::http::Http;
+use crate::protocol::{ENDLESS, prepare_endless};
+use crate::raw::{PATIENCE, Raw, message, query};
+
+fn wait_for_metric(http: &Http, line: &str) {
+    let deadline = Instant::now() + PATIENCE;
+    while !http.get("/metrics").1.lines().any(|found| found == line) {
+        assert!(Instant::now() < deadline, "no {line} in:\n{}", http.get("/metrics").1);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn statements_are_counted_and_logged_with_their_user() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    assert_eq!((http.get("/healthz").0, http.get("/readyz").0), (200, 200));
+    let sql = "WHAT IF (UPDATE plans SET rate = 1) SELECT * FROM revenue";
+    service.connect(0).unwrap().execute(sql).unwrap();
+    wait_for_metric(&http, r#"whatif_statements_total{kind="what_if",sqlstate="00000"} 1"#);
+    wait_for_metric(&http, "whatif_under_replicated 0");
+
+    let lines: Vec<Value> = service.log().lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let line = lines.iter().find(|line| line["sql"] == sql).unwrap();
+    assert_eq!((&line["span"]["user"], &line["rows"]), (&"whatif".into(), &2.into()));
+    assert!(line["span"]["id"].is_string());
+}
+
+#[test]
+fn a_client_that_leaves_ends_its_statement() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let mut connection = service.connect(0).unwrap();
+    prepare_endless(&mut connection);
+    connection.send(ENDLESS).unwrap();
+    wait_for_metric(&http, "whatif_statements_running 1");
+    drop(connection);
+    wait_for_metric(&http, "whatif_statements_running 0");
+    wait_for_metric(&http, "whatif_connections 0");
+}
+
+#[test]
+fn a_drain_lets_running_statements_finish_and_sends_idle_clients_away() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE TABLE t (a integer)").unwrap();
+    let [mut idle, mut busy] = [(); 2].map(|()| Raw::connect(&service.addresses()[0]));
+    busy.exchange(&[query("COPY t FROM STDIN")], b'G');
+    service.terminate(0).unwrap();
+    assert_eq!(idle.exchange(&[], b'E'), ["E 57P01"]);
+    let rest = [message(b'd', b"1\n"), message(b'c', b"")];
+    assert_eq!(busy.exchange(&rest, b'E'), ["C COPY 1\\x00", "Z I", "E 57P01"]);
+    assert!(service.wait_for_exit(0).unwrap().success());
+
+    service.restart(0).unwrap();
+    assert_eq!(service.connect(0).unwrap().execute("SELECT count(*) FROM t").unwrap().scalar(), Some("1"));
+}

@@ -1,0 +1,138 @@
+//! The wire protocol, message by message. PostgreSQL's replies to the same messages are the right ones.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
+
+use bench::{Connection, Login, Service};
+use oracle::Oracle;
+
+use crate::WHATIF;
+use crate::raw::*;
+
+/// Never ends by itself, and holds next to no memory.
+pub const ENDLESS: &str = "SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i < c.i";
+
+pub fn prepare_endless(connection: &mut Connection) {
+    connection.execute("CREATE TABLE n (i integer)").unwrap();
+    connection.copy("n", (0..20_000).map(|i| format!("{i}\n")).collect::<String>().as_bytes()).unwrap().unwrap();
+}
+
+fn assert_as_postgres(exchanges: &[(&[Vec<u8>], u8)]) {
+    let (service, oracle) = (Service::start(WHATIF, 1).unwrap(), Oracle::start().unwrap());
+    let mut ours = Raw::connect(&service.addresses()[0]);
+    let mut theirs = Raw::sign_in(UnixStream::connect(oracle.socket()).unwrap(), oracle::SUPERUSER, "postgres");
+    for (index, (messages, last)) in exchanges.iter().enumerate() {
+        assert_eq!(ours.exchange(messages, *last), theirs.exchange(messages, *last), "exchange {index}");
+    }
+}
+
+const THREE_ROWS: &str = "SELECT column1 + 0 AS n FROM (VALUES (1), (2), (3)) v ORDER BY 1";
+
+#[test]
+fn simple_queries() {
+    assert_as_postgres(&[
+        (&[query("SELECT 1 AS a, NULL::text AS b; SELECT 2.50 + 0 AS c")], b'Z'),
+        (&[query(" ; -- nothing")], b'Z'),
+        (&[query("SELECT 1 AS a; SELECT nothing; SELECT 2")], b'Z'),
+        (&[query("SELECT 1 AS a; SELEC")], b'Z'),
+        (&[message(b'Q', b"SELECT '\xff'\0")], b'Z'),
+        (&[query("SET application_name = 'ledger'")], b'Z'),
+        (&[query("BEGIN")], b'Z'),
+        (&[query("SELECT * FROM nothing")], b'Z'),
+        (&[query("SELECT 1")], b'Z'),
+        (&[query("SELECT count(*) FROM pg_class")], b'Z'),
+        (&[query("COMMIT")], b'Z'),
+    ]);
+}
+
+#[test]
+fn parameters_and_results_in_text_and_binary() {
+    let all = "SELECT $1::int8 + 1 AS a, $2::numeric * 2 AS b, $3::text || '' AS c, $4::date + 1 AS d, NOT $5::bool AS e";
+    let numeric = b"\0\x02\0\0\x40\0\0\x03\0\x0c\x0d\x7a";
+    let binary = [&7i64.to_be_bytes()[..], numeric, "é".as_bytes(), &9000i32.to_be_bytes(), b"\x01"].map(Some);
+    let text = [Some(&b"7"[..]), Some(b"-12.345"), None, Some(b"2026-02-28"), Some(b"t")];
+    assert_as_postgres(&[
+        (&[parse("all", all, &[]), describe('S', "all"), sync()], b'Z'),
+        (&[bind("", "all", false, &text), describe('P', ""), execute("", 0), sync()], b'Z'),
+        (&[bind("", "all", true, &binary), describe('P', ""), execute("", 0), sync()], b'Z'),
+        (&[bind("", "all", true, &binary), describe('P', ""), sync()], b'Z'),
+        (&[bind("", "all", false, &text[..2]), execute("", 0), sync()], b'Z'),
+        (&[parse("", "SELECT $1 + 1 AS n", &[21]), bind("", "", false, &[Some(b"x")]), execute("", 0), sync()], b'Z'),
+        (&[parse("", "SELECT $1 || '' AS t", &[1043, 23]), describe('S', ""), sync()], b'Z'),
+    ]);
+}
+
+#[test]
+fn statements_and_portals() {
+    let unnamed = |sql| [parse("", sql, &[]), bind("", "", false, &[]), describe('P', ""), execute("", 0), sync()];
+    assert_as_postgres(&[
+        (&unnamed(""), b'Z'),
+        (&unnamed("SELECT 1; SELECT 2"), b'Z'),
+        (&[parse("s", THREE_ROWS, &[]), parse("s", THREE_ROWS, &[]), sync()], b'Z'),
+        (&[parse("t", "SELECT * FROM nothing", &[]), bind("", "t", false, &[]), sync()], b'Z'),
+        (&[bind("p", "s", false, &[]), execute("p", 2), message(b'H', b"")], b's'),
+        (&[sync()], b'Z'),
+        (&[execute("p", 0), sync()], b'Z'),
+        (&unnamed("BEGIN"), b'Z'),
+        (&[bind("p", "s", false, &[]), bind("q", "s", false, &[]), execute("p", 2), sync()], b'Z'),
+        (&[execute("q", 1), execute("p", 2), execute("p", 2), close('P', "q"), sync()], b'Z'),
+        (&[execute("q", 1), sync()], b'Z'),
+        (&unnamed("ROLLBACK"), b'Z'),
+        (&[query("DEALLOCATE s")], b'Z'),
+        (&[close('S', "s"), describe('S', "s"), sync()], b'Z'),
+    ]);
+}
+
+#[test]
+fn copy_in_and_out() {
+    let (copy, data) = ("COPY t FROM STDIN (FORMAT csv)", |text: &str| message(b'd', text.as_bytes()));
+    let done = || message(b'c', b"");
+    assert_as_postgres(&[
+        (&[query("CREATE TABLE t (a integer, b text)")], b'Z'),
+        (&[query(copy), data("1,o"), data(""), data("ne\n2,"), data("two\n"), done()], b'Z'),
+        (&[query(copy), data("3,three\n"), message(b'f', b"second thoughts\0")], b'Z'),
+        (&[query(copy), data("4,four\nfive,5\n"), data("6,six\n"), done()], b'Z'),
+        (&[parse("", copy, &[]), bind("", "", false, &[]), execute("", 0), sync()], b'G'),
+        (&[data(&"7,seven\n".repeat(100_000)), done(), sync()], b'Z'),
+        (&[query("COPY (SELECT a, b, count(*) FROM t GROUP BY 1, 2 ORDER BY 1) TO STDOUT (FORMAT csv, HEADER)")], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_cancel_request_with_the_right_key_stops_a_statement() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    prepare_endless(&mut service.connect(0).unwrap());
+    let address = &service.addresses()[0];
+    let mut raw = Raw::connect(address);
+    let request = packet(&[&80877102u32.to_be_bytes(), &raw.key[..]].concat());
+    std::thread::scope(|scope| {
+        let replies = scope.spawn(|| raw.exchange(&[query(ENDLESS)], b'Z'));
+        // A request that overtakes its statement has no effect.
+        while !replies.is_finished() {
+            TcpStream::connect(address).unwrap().write_all(&request).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        assert!(replies.join().unwrap().ends_with(&["E 57014".to_owned(), "Z I".to_owned()]));
+    });
+}
+
+#[test]
+fn a_statement_over_the_limit_is_refused_and_the_connection_goes_on() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    let long = |bytes| format!("SELECT length('{}')", "x".repeat(bytes));
+    assert_eq!(connection.run(&long(9 << 20)).unwrap().unwrap_err().code, "53400");
+    assert_eq!(connection.execute(&long(1 << 20)).unwrap().scalar(), Some("1048576"));
+}
+
+#[test]
+fn connections_over_the_limit_are_told_so() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--connections", "2"]).unwrap();
+    let mut connections = vec![service.connect(0).unwrap(), service.connect(0).unwrap()];
+    let refusal = Connection::open(&service.addresses()[0], &Login::default(), PATIENCE).err().unwrap();
+    assert!(refusal.to_string().contains("53300"), "{refusal}");
+    connections.pop();
+    service.connect(0).unwrap();
+}
