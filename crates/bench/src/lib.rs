@@ -13,4 +13,4 @@ pub mod tpch;
 
 pub use connection::{Connection, Login};
 pub use outcome::{Agreement, Answer, Failure, Outcome};
-pub use service::Service;
+pub use service::{Service, free_ports};

@@ -3,10 +3,10 @@
 //! It relies only on what the interface spells out: `whatif node`, `whatif cluster up` and `cluster.json`.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -146,9 +146,39 @@ impl Service {
         Ok(())
     }
 
-    /// The last lines that the processes started from here have printed.
+    /// [`Service::restart`] with more flags, which it keeps from then on.
+    pub fn restart_with_flags(&mut self, node: usize, flags: &[&str]) -> Result<()> {
+        self.nodes[node].command.extend(flags.iter().map(|&flag| flag.to_owned()));
+        self.restart(node)
+    }
+
+    /// For a node that [`Service::connect`] cannot sign in to.
+    pub fn wait_until_listening(&self, node: usize) -> Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        while TcpStream::connect(&self.nodes[node].sql).is_err() {
+            ensure!(Instant::now() < deadline, "node {node} does not listen:\n{}", self.log_tail());
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// SIGTERM. It does not wait: [`Service::wait_for_exit`] does.
+    pub fn terminate(&self, node: usize) -> Result<()> {
+        self.signal(node, Signal::SIGTERM)
+    }
+
+    pub fn wait_for_exit(&mut self, node: usize) -> Result<ExitStatus> {
+        Ok(self.nodes[node].child.as_mut().context("the node was not started from here")?.wait()?)
+    }
+
+    /// All that the processes started from here have printed.
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.folder().join("log")).unwrap_or_else(|error| error.to_string())
+    }
+
+    /// The last lines of the log.
     pub fn log_tail(&self) -> String {
-        let log = fs::read_to_string(self.folder().join("log")).unwrap_or_else(|error| error.to_string());
+        let log = self.log();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n")
     }
@@ -178,7 +208,7 @@ impl Drop for Service {
 }
 
 /// The first of `count` ports in a row that are free now.
-fn free_ports(count: usize) -> Result<u16> {
+pub fn free_ports(count: usize) -> Result<u16> {
     let count = u16::try_from(count)?;
     std::iter::repeat_with(|| rand::random_range(PORTS.start..PORTS.end - count))
         .take(MAX_PORT_DRAWS)

@@ -56,7 +56,7 @@ fn machine_bytes() -> usize {
 }
 
 /// A table or a capture, as `pg_catalog` shows it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Listed {
     pub kind: Kind,
     pub owner: String,

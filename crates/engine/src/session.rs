@@ -13,7 +13,7 @@ use crate::transaction::{State, Transaction};
 use crate::{Description, Engine, Notices, Outcome, Rows, load, query, tables};
 use crate::{ask, capture};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct User {
     pub name: String,
     pub role: Role,

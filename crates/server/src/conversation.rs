@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::Entry;
 use crate::limits::STATEMENT_BYTES_SMALL;
-use crate::pg_catalog::{self, Mention};
+use crate::pg_catalog::{self, Contents, Mention};
 use crate::{Server, users};
 
 pub struct Conversation {
@@ -73,12 +73,13 @@ impl Conversation {
 
     async fn ask_pg_catalog(&self, statement: &Statement, arguments: Vec<Argument>) -> Result<Rows> {
         self.session.admit(&statement.command)?;
+        let engine = &self.server.engine;
         let query = pg_catalog::Query {
             text: statement.text.clone(),
             arguments,
             user: self.session.user().name.clone(),
             settings: self.session.settings(),
-            listing: self.server.engine.listing().await?,
+            contents: Contents { listing: engine.listing().await?, users: users::list(engine.cluster()).await? },
         };
         self.server.pg_catalog.answer(query).await
     }

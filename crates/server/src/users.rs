@@ -35,6 +35,17 @@ pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     stored.map(|bytes| postcard::from_bytes(&bytes).map_err(Error::internal)).transpose()
 }
 
+pub async fn list(cluster: &Cluster) -> Result<Vec<User>> {
+    let mut users = vec![administrator()];
+    for (key, bytes) in cluster.values(KEY_PREFIX).await.map_err(from_cluster)? {
+        let name = key.strip_prefix(KEY_PREFIX).unwrap_or(&key);
+        if name != ADMINISTRATOR {
+            users.push(postcard::from_bytes::<Account>(&bytes).map_err(Error::internal)?.user(name));
+        }
+    }
+    Ok(users)
+}
+
 pub fn tag(action: UserAction) -> &'static str {
     match action {
         UserAction::Create => "CREATE USER",

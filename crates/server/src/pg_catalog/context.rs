@@ -8,21 +8,22 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProvider, MemTable, MemorySchemaProvider, SchemaProvider};
 use datafusion::common::Result;
+use datafusion::config::Dialect;
 use datafusion::execution::context::SQLOptions;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
-use engine::{Kind, Listed};
+use engine::{Kind, Listed, Role};
 use exact::Type;
 use futures::TryStreamExt;
-use language::{Table, TableColumn};
+use language::TableColumn;
 
 use super::results::texts;
 use super::rewrite::rewrite;
-use super::{Query, functions};
+use super::{Contents, Query, functions};
 use crate::access::DATABASE;
 use crate::users::ADMINISTRATOR;
 
@@ -32,11 +33,20 @@ const RESULT_BYTES_MAX: usize = 64 << 20;
 const FIRST_OWNER_OID: usize = 16_384;
 const VARCHAR_OID: i32 = 1043;
 
-/// Each relation, and the query that makes it. `declared` has a row for each column in the listing.
-const DERIVED: [(&str, &str); 6] = [
+/// Each relation, and the query that makes it. `declared` has a row for each column in the listing, and
+/// `users` one for each user.
+const DERIVED: [(&str, &str); 7] = [
+    (
+        "pg_catalog.pg_roles",
+        "SELECT (row_number() OVER ())::int AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit,
+                is_administrator AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication,
+                -1::int AS rolconnlimit, NULL::text AS rolvaliduntil, false AS rolbypassrls
+         FROM users",
+    ),
     (
         "pg_catalog.pg_class",
-        "SELECT c.* REPLACE (coalesce(d.owner, c.relowner) AS relowner) FROM pg_catalog.pg_class c
+        "SELECT c.* REPLACE (coalesce(d.owner, c.relowner) AS relowner), NULL::text AS reloptions
+         FROM pg_catalog.pg_class c
          LEFT JOIN declared d ON d.relation = c.relname AND d.position = 1",
     ),
     (
@@ -95,7 +105,7 @@ pub struct Context {
     /// The library's own `pg_catalog`. It keeps a relation's id from one listing to the next.
     library: Arc<dyn SchemaProvider>,
     parser: PostgresCompatibilityParser,
-    shown: Option<Vec<(Kind, String, Table)>>,
+    shown: Option<Contents>,
     identities: Arc<Identities>,
 }
 
@@ -104,7 +114,6 @@ impl Context {
         let config = SessionConfig::new()
             .with_default_catalog_and_schema(DATABASE, "public")
             .with_target_partitions(1)
-            .set_str("datafusion.sql_parser.dialect", "postgresql")
             .set_bool("datafusion.execution.enable_recursive_ctes", false);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_limit(MEMORY_BYTES_MAX, 1.0)
@@ -120,12 +129,11 @@ impl Context {
         Ok(Context { session, catalog, library, parser, shown: None, identities: Arc::default() })
     }
 
-    /// Makes the catalog describe these relations.
-    pub async fn show(&mut self, listing: &[Listed]) -> Result<()> {
-        let listed = listing.iter().map(|listed| (listed.kind, listed.owner.clone(), listed.table.clone())).collect();
-        if self.shown.as_ref() == Some(&listed) {
+    pub async fn show(&mut self, contents: &Contents) -> Result<()> {
+        if self.shown.as_ref() == Some(contents) {
             return Ok(());
         }
+        let listing = &contents.listing;
         self.shown = None;
         let [public, pg_catalog, _] = ["public", "pg_catalog", "information_schema"].map(|name| {
             let schema = Arc::new(MemorySchemaProvider::new());
@@ -142,16 +150,16 @@ impl Context {
                 pg_catalog.register_table(name, table)?;
             }
         }
-        self.derive(listing).await?;
+        self.derive(contents).await?;
         self.identities = Arc::new(self.identify(listing).await?);
-        self.shown = Some(listed);
+        self.shown = Some(contents.clone());
         Ok(())
     }
 
-    async fn derive(&self, listing: &[Listed]) -> Result<()> {
-        let declared = declared(listing);
+    async fn derive(&self, contents: &Contents) -> Result<()> {
+        let declared = declared(contents);
         for (name, sql) in DERIVED {
-            let (schema, batches) = collect(&self.session, &format!("{declared} {sql}")).await?;
+            let (schema, batches) = self.collect(&format!("{declared} {sql}"), Dialect::Generic).await?;
             self.session.deregister_table(name)?;
             self.session.register_table(name, Arc::new(MemTable::try_new(schema, vec![batches])?))?;
         }
@@ -170,7 +178,7 @@ impl Context {
     }
 
     async fn pairs(&self, sql: &str) -> Result<HashMap<String, String>> {
-        let (_, batches) = collect(&self.session, sql).await?;
+        let (_, batches) = self.collect(sql, Dialect::Generic).await?;
         let column = |batch: &RecordBatch, index| texts(batch.column(index)).into_iter().flatten().flatten();
         Ok(batches.iter().flat_map(|batch| column(batch, 0).zip(column(batch, 1))).collect())
     }
@@ -179,38 +187,46 @@ impl Context {
         for function in functions::for_query(query, &self.identities) {
             self.session.register_udf(function);
         }
-        collect(&self.session, &rewrite(&self.parser, &query.text, &query.arguments)?).await
+        self.collect(&rewrite(&self.parser, &query.text, &query.arguments)?, Dialect::PostgreSQL).await
     }
-}
 
-async fn collect(session: &SessionContext, sql: &str) -> Result<(SchemaRef, Vec<RecordBatch>)> {
-    let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-    let mut stream = session.sql_with_options(sql, read_only).await?.execute_stream().await?;
-    let (mut batches, mut bytes) = (vec![], 0);
-    while let Some(batch) = stream.try_next().await? {
-        bytes += batch.get_array_memory_size();
-        if bytes > RESULT_BYTES_MAX {
-            return datafusion::common::resources_err!("the result is too large");
+    async fn collect(&self, sql: &str, dialect: Dialect) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+        let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        let state = self.session.state();
+        let plan = state.statement_to_plan(state.sql_to_statement(sql, &dialect)?).await?;
+        read_only.verify_plan(&plan)?;
+        let mut stream = DataFrame::new(state, plan).execute_stream().await?;
+        let (mut batches, mut bytes) = (vec![], 0);
+        while let Some(batch) = stream.try_next().await? {
+            bytes += batch.get_array_memory_size();
+            if bytes > RESULT_BYTES_MAX {
+                return datafusion::common::resources_err!("the result is too large");
+            }
+            batches.push(batch);
         }
-        batches.push(batch);
+        Ok((stream.schema(), batches))
     }
-    Ok((stream.schema(), batches))
 }
 
 /// As a `WITH` clause, since a table would list itself.
-fn declared(listing: &[Listed]) -> String {
+fn declared(Contents { listing, users }: &Contents) -> String {
+    let quoted = |name: &str| format!("'{}'", name.replace('\'', "''"));
+    let users: Vec<_> =
+        users.iter().map(|user| format!("({}, {})", quoted(&user.name), user.role == Role::Administrator)).collect();
     let columns = listing.iter().zip(FIRST_OWNER_OID..).flat_map(|(Listed { table, .. }, owner)| {
         table.columns.iter().zip(1..).map(move |(column, position)| {
             let (oid, modifier) = oid_and_modifier(column);
-            format!(", ('{}', {owner}, {position}, {oid}, {modifier})", table.name.replace('\'', "''"))
+            format!(", ({}, {owner}, {position}, {oid}, {modifier})", quoted(&table.name))
         })
     });
     format!(
         "WITH declared AS (
            SELECT column1 AS relation, column2::int AS owner, column3 AS position, column4::int AS type,
                   column5::int AS modifier
-           FROM (VALUES ('', 0, 0, 0, 0){}))",
-        columns.collect::<String>()
+           FROM (VALUES ('', 0, 0, 0, 0){})),
+         users AS (SELECT column1 AS name, column2 AS is_administrator FROM (VALUES {}))",
+        columns.collect::<String>(),
+        users.join(", ")
     )
 }
 

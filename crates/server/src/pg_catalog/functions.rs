@@ -30,6 +30,7 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
     vec![
         constant("version", DataType::Utf8, Some(&version)),
         constant("session_user", DataType::Utf8, Some(&query.user)),
+        constant("pg_encoding_to_char", DataType::Utf8, Some("UTF8")),
         constant("pg_is_in_recovery", DataType::Boolean, Some("false")),
         constant("pg_type_is_visible", DataType::Boolean, Some("true")),
         constant("pg_collation_is_visible", DataType::Boolean, Some("true")),

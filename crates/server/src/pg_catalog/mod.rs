@@ -7,6 +7,7 @@
 //! It is made on first use, on a thread of its own, and answers one query at a time. It holds nothing that cannot be
 //! made again, so a panic in those libraries costs the query and the context, not the node.
 
+mod absent;
 mod context;
 mod functions;
 mod results;
@@ -17,7 +18,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
-use engine::{Listed, Rows};
+use engine::{Listed, Rows, User};
 use exact::{Error, Result};
 use futures::FutureExt;
 use language::{Argument, Command, Statement};
@@ -77,7 +78,14 @@ pub struct Query {
     pub arguments: Vec<Argument>,
     pub user: String,
     pub settings: Vec<(String, String)>,
+    pub contents: Contents,
+}
+
+/// What the catalog describes.
+#[derive(Clone, PartialEq)]
+pub struct Contents {
     pub listing: Vec<Listed>,
+    pub users: Vec<User>,
 }
 
 type Request = (Query, oneshot::Sender<Result<Rows>>);
@@ -130,7 +138,7 @@ async fn answer(context: &mut Option<Context>, query: &Query) -> Result<Rows> {
         Some(context) => context,
         None => context.insert(Context::new().map_err(Error::internal)?),
     };
-    context.show(&query.listing).await.map_err(Error::internal)?;
+    context.show(&query.contents).await.map_err(Error::internal)?;
     let (schema, batches) = context.run(query).await.map_err(results::error)?;
     results::rows(&schema, &batches)
 }

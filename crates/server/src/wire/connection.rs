@@ -44,6 +44,8 @@ pub struct Connection {
     server: Arc<Server>,
     notices: Notices,
     reported: [Option<String>; REPORTED.len()],
+    /// Whether a statement has run that may have changed a setting.
+    is_report_due: bool,
     /// After an error in the extended protocol, messages are ignored until `Sync`.
     is_skipping: bool,
     _registration: Registration,
@@ -75,6 +77,7 @@ impl Connection {
             server,
             notices,
             reported: Default::default(),
+            is_report_due: true,
             is_skipping: false,
             _registration: registration,
         }
@@ -86,7 +89,6 @@ impl Connection {
     }
 
     async fn answer_all(&mut self) -> Result<std::convert::Infallible> {
-        self.report_settings();
         self.ready().await?;
         let mut is_idle = true;
         loop {
@@ -152,6 +154,9 @@ impl Connection {
         if status == TransactionStatus::Idle {
             self.portals.clear();
         }
+        if std::mem::take(&mut self.is_report_due) {
+            self.report_settings();
+        }
         self.socket.send(ReadyForQuery::new(status));
         self.socket.flush().await
     }
@@ -205,7 +210,7 @@ impl Connection {
                 }
                 Outcome::Done(tag) => {
                     self.deallocate(&statement.command)?;
-                    self.report_settings();
+                    self.is_report_due = true;
                     Ok(Started::Done(tag, 0))
                 }
                 Outcome::CopyIn(copy) => self.copy_in(copy).await.map(Started::copied),

@@ -188,7 +188,7 @@ impl Socket {
         self.output.extend_from_slice(&self.scratch);
     }
 
-    fn send_notice(&mut self, notice: String) {
+    pub fn send_notice(&mut self, notice: String) {
         self.send(NoticeResponse::new(fields("NOTICE", &Error::new(Code::new(b"00000"), notice))));
     }
 

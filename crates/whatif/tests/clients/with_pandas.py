@@ -9,7 +9,9 @@ import sqlalchemy
 
 class Pandas(TestCase):
     def setUp(self):
-        self.db = self.enterContext(sqlalchemy.create_engine("postgresql+psycopg://").connect())
+        engine = sqlalchemy.create_engine("postgresql+psycopg://")
+        self.addCleanup(engine.dispose)
+        self.db = self.enterContext(engine.connect())
 
     def test_a_scenario_becomes_a_frame(self):
         scenario = sqlalchemy.text("WHAT IF (UPDATE plans SET rate = rate * :factor) SELECT * FROM revenue")

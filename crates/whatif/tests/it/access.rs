@@ -39,7 +39,8 @@ fn an_analyst_can_ask_and_capture_but_not_load_or_drop_what_is_anothers() {
     administrator.execute("CREATE USER ada WITH PASSWORD 'one' ANALYST").unwrap();
     let mut ada = sign_in(&service, "ada", Some("one")).unwrap();
     ada.execute("WHAT IF (UPDATE plans SET rate = 1) SELECT * FROM revenue").unwrap();
-    ada.execute("CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls); DROP CAPTURE own").unwrap();
+    ada.execute("CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls); DROP CAPTURE own")
+        .unwrap();
     for sql in [
         "DROP CAPTURE revenue",
         "DROP TABLE calls",

@@ -47,7 +47,8 @@ pub fn python() -> PathBuf {
 #[test]
 fn psql_describes_tables_and_captures() {
     let service = prepared_service();
-    let printed = output(client(&service, "psql").args(["-X", "-A", "-e", "-v", "ON_ERROR_STOP=1", "-f", "describe.psql"]));
+    let printed =
+        output(client(&service, "psql").args(["-X", "-A", "-e", "-v", "ON_ERROR_STOP=1", "-f", "describe.psql"]));
     assert_eq!(printed, include_str!("../clients/describe.out"));
 }
 
@@ -63,14 +64,20 @@ fn pandas_through_sqlalchemy() {
 
 #[test]
 fn jdbc() {
-    output(client(&prepared_service(), "java").args(["-cp", "/usr/share/java/postgresql.jar", "WithJdbc.java"]));
+    output(client(&prepared_service(), "java").args([
+        "-Duser.timezone=Asia/Tokyo",
+        "-cp",
+        "/usr/share/java/postgresql.jar",
+        "WithJdbc.java",
+    ]));
 }
 
 #[test]
 fn pgbench_in_each_mode() {
     let service = prepared_service();
     for mode in ["simple", "extended", "prepared"] {
-        let report = output(client(&service, "pgbench").args(["-n", "-c4", "-t20", "-M", mode, "-f", "scenario.pgbench"]));
+        let report =
+            output(client(&service, "pgbench").args(["-n", "-c4", "-t20", "-M", mode, "-f", "scenario.pgbench"]));
         assert!(report.contains("processed: 80/80"), "{report}");
     }
 }

@@ -42,7 +42,8 @@ fn fuzz(service: &Service, mut case: impl FnMut(&mut StdRng) -> Result<(), Strin
     let mut witness = service.connect(0).unwrap();
     for seed in first..first + variable("WHATIF_FUZZ_CASES", CASES_DEFAULT) {
         let outcome = case(&mut StdRng::seed_from_u64(seed));
-        if let Err(failure) = outcome.and_then(|()| witness.execute("SHOW timezone").map_err(|error| error.to_string())) {
+        if let Err(failure) = outcome.and_then(|()| witness.execute("SHOW timezone").map_err(|error| error.to_string()))
+        {
             panic!("seed {seed}: {failure}\n{}", service.log_tail());
         }
     }
@@ -82,7 +83,8 @@ pub fn load_larkspur(connection: &mut Connection, workload: &Workload, generator
 
 #[test]
 fn statements() {
-    let (service, workload, generator) = (Service::start(WHATIF, 1).unwrap(), Workload::larkspur(), Generator::new(200, 1));
+    let (service, workload, generator) =
+        (Service::start(WHATIF, 1).unwrap(), Workload::larkspur(), Generator::new(200, 1));
     let mut connection = service.connect(0).unwrap();
     load_larkspur(&mut connection, &workload, &generator);
     let mut corpus: Vec<_> = STATEMENTS.trim().lines().map(str::to_owned).collect();
@@ -124,7 +126,8 @@ fn messages() {
             message(b'd', b"1\tone\n"),
             message(b'f', b"no\0"),
         ];
-        let pool = [&messages[..], &[message(b'p', b"SCRAM-SHA-256\0\0\0\0\x0an,,n=,r=ab"), message(b'c', b"")]].concat();
+        let pool =
+            [&messages[..], &[message(b'p', b"SCRAM-SHA-256\0\0\0\0\x0an,,n=,r=ab"), message(b'c', b"")]].concat();
         mutate(&mut messages, &pool, rng);
         let user = if rng.random_ratio(1, 10) { "stranger" } else { "whatif" };
         let mut input = [startup(user, "whatif"), messages.concat()].concat();
@@ -160,10 +163,15 @@ fn copy_data() {
     let mut raw = Raw::connect(&service.addresses()[0]);
     fuzz(&service, |rng| {
         let (format, delimiter) = *[("csv", ","), ("text", "\t")].choose(rng).unwrap();
-        let good = if format == "csv" { good.to_owned() } else { good.replace("\"a \"\"b\"\",\n\"", "a\\tb\\101").replace(",,,,,,\n", "") };
+        let good = if format == "csv" {
+            good.to_owned()
+        } else {
+            good.replace("\"a \"\"b\"\",\n\"", "a\\tb\\101").replace(",,,,,,\n", "")
+        };
         let mut data = good.replace(',', delimiter).into_bytes();
         mutate(&mut data, pool, rng);
-        let mut messages = vec![query(&format!("COPY t FROM STDIN (FORMAT {format}, HEADER {})", rng.random_ratio(1, 5)))];
+        let mut messages =
+            vec![query(&format!("COPY t FROM STDIN (FORMAT {format}, HEADER {})", rng.random_ratio(1, 5)))];
         messages.extend(data.chunks(rng.random_range(1..200)).map(|piece| message(b'd', piece)));
         messages.push(message(b'c', b""));
         let is_our_fault = raw.exchange(&messages, b'Z').contains(&"E XX000".to_owned());

@@ -48,9 +48,11 @@ fn simple_queries() {
 
 #[test]
 fn parameters_and_results_in_text_and_binary() {
-    let all = "SELECT $1::int8 + 1 AS a, $2::numeric * 2 AS b, $3::text || '' AS c, $4::date + 1 AS d, NOT $5::bool AS e";
+    let all =
+        "SELECT $1::int8 + 1 AS a, $2::numeric * 2 AS b, $3::text || '' AS c, $4::date + 1 AS d, NOT $5::bool AS e";
     let numeric = b"\0\x02\0\0\x40\0\0\x03\0\x0c\x0d\x7a";
-    let binary = [&7i64.to_be_bytes()[..], numeric, "é".as_bytes(), &9000i32.to_be_bytes(), b"\x01"].map(Some);
+    let (int8, date) = (7i64.to_be_bytes(), 9000i32.to_be_bytes());
+    let binary = [&int8[..], numeric, "é".as_bytes(), &date, b"\x01"].map(Some);
     let text = [Some(&b"7"[..]), Some(b"-12.345"), None, Some(b"2026-02-28"), Some(b"t")];
     assert_as_postgres(&[
         (&[parse("all", all, &[]), describe('S', "all"), sync()], b'Z'),
