@@ -22,12 +22,22 @@ fn call(function: Function, args: Vec<Expr>, ty: Type) -> Result<Expr> {
     }
     // These two stand for checks that PostgreSQL makes on rows, so without a row they raise nothing.
     let checks_rows = matches!(function, Function::NotNull(_) | Function::OnlyRow);
-    let constant = args.iter().all(|arg| arg.literal().is_some());
+    let constant = args.iter().all(|arg| arg.literal().is_some()) && !is_stable(&function, &args, ty);
     let call = Expr::Call { function, args, ty };
     match constant.then(|| call.evaluate_row(&|_| Value::Null)) {
         Some(Ok(value)) => Ok(Expr::Literal(value, ty)),
         Some(Err(error)) if !checks_rows => Err(error),
         _ => Ok(call),
+    }
+}
+
+/// Whether the call depends on settings in PostgreSQL, whose planner therefore leaves it, and all around it, to the rows.
+fn is_stable(function: &Function, args: &[Expr], ty: Type) -> bool {
+    let prints_a_time = || args.iter().any(|arg| matches!(arg.ty(), Type::Date | Type::Timestamp | Type::Timestamptz));
+    match function {
+        Function::ToChar | Function::Concat | Function::ConcatWith => true,
+        Function::Cast => ty == Type::Text && prints_a_time(),
+        _ => false,
     }
 }
 

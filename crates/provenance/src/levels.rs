@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 
 use algebra::{Plan, Source, Sources, optimize, prune};
 use exact::Result;
-use language::Declaration;
+use language::{Action, Declaration};
 use serde::{Deserialize, Serialize};
 
-use crate::classes::{Classes, Line, acting_in, parameters_in};
+use crate::classes::{Classes, Line, acting_in, parameters_in, settable};
 use crate::estimate::Knowledge;
 use crate::shelf::{Keeper, Shelf, terms_in};
 use crate::split::Cut;
@@ -67,7 +67,15 @@ pub struct Polynomials {
 impl Subject<'_> {
     /// The plan with all that scenarios can do to it, as if it were a level finer than any.
     fn whole(&self) -> Result<Level> {
-        let plan = prune(optimize(self.plan.clone(), self.tables)?);
+        // The optimiser drops tests for NULL that the data rules out, but a scenario may bring NULLs.
+        let mut tables = self.tables.clone();
+        for class in &self.declaration.classes {
+            let columns = tables.get_mut(&Source::Named(class.table.clone())).map(|facts| &mut facts.columns);
+            for (position, column) in columns.into_iter().flatten().enumerate() {
+                column.nullable |= class.action == Action::Insert || settable(class).contains(&position);
+            }
+        }
+        let plan = prune(optimize(self.plan.clone(), &tables)?);
         let residual = prune(introduce(plan, self.declaration)?);
         let live = acting_in(&residual, self.declaration);
         Ok(Level { live, held: Classes::new(), residual, finer: None, on_spine: true })

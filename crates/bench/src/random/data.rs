@@ -28,11 +28,11 @@ const PLAIN_NUMERICS: &[(usize, usize)] = &[(8, 2), (10, 6), (6, 3), (12, 4), (9
 const HARSH_NUMERICS: &[(usize, usize)] = &[(4, 3), (3, 1), (18, 2), (19, 0), (20, 10), (38, 0), (38, 10), (38, 30)];
 
 impl Random {
-    /// One to four tables. In about one case in ten the first has thousands of rows.
+    /// One to four tables. The first is the largest in a tariff, and now and then has thousands of rows.
     pub fn tables(&mut self) -> Vec<Table> {
         let largest = self.weighted(&[(89, 0..=0), (10, 300..=4_000), (1, 10_000..=25_000)]);
-        let largest = self.between(largest);
-        if largest > 0 {
+        let largest = self.between(largest).max(if self.tariff { self.between(40..=400) } else { 0 });
+        if largest > 200 {
             self.key_count = self.weighted(&[(2, self.key_count), (2, 40), (1, 300)]);
         }
         let count = self.weighted(&[(1, 1), (4, 2), (4, 3), (1, 4)]);
@@ -49,7 +49,7 @@ impl Random {
     fn table(&mut self, name: String, row_count: usize) -> Table {
         let mut columns: Vec<_> = KEY_NAMES[..self.between(2..=3)].iter().map(|name| self.key_column(name)).collect();
         for place in 0..self.between(2..=5) {
-            let ty = if place == 0 { self.numeric_type() } else { self.any_type() };
+            let ty = if place == 0 || self.tariff && self.chance(25) { self.numeric_type() } else { self.any_type() };
             let name = format!("{}{place}", format!("{:?}", ty.kind())[..3].to_lowercase());
             let samples = self.several(2..=7, |this| this.value(ty));
             columns.push(Column { name, ty, not_null: self.chance(8), samples });
@@ -57,7 +57,7 @@ impl Random {
 
         let mut rows = vec![Vec::new(); row_count];
         for column in &columns {
-            let serial = column.name == KEY_NAMES[0] && self.chance(75);
+            let serial = column.name == KEY_NAMES[0] && (self.as_a_tariff() || self.chance(75));
             let null_percent = if column.not_null { 0 } else { self.weighted(&[(18, 0), (18, 10), (4, 40), (1, 95)]) };
             let heavy_percent = self.weighted(&[(4, 0), (1, 40)]);
             let fresh_percent = if KEY_NAMES.contains(&&*column.name) { 0 } else { self.weighted(&[(3, 0), (1, 70)]) };

@@ -1,7 +1,7 @@
 //! Expressions, conditions and parameters.
 
 use super::Random;
-use super::templates::{self, AGGREGATES, ANY, COMPARISONS};
+use super::templates::{self, AGGREGATES, ANY, COMPARISONS, POLYNOMIAL, SUMS};
 use crate::sql::{Expr, Form, Kind, Parameter, Type};
 
 const MAX_PARAMETERS: usize = 3;
@@ -32,7 +32,11 @@ impl Random {
                 _ => self.constant(kind, &[]),
             };
         }
-        let templates = if self.chance(20) { ANY } else { templates::returning(kind) };
+        let templates = match kind {
+            Kind::Number if self.as_a_tariff() => POLYNOMIAL,
+            _ if self.chance(20) => ANY,
+            _ => templates::returning(kind),
+        };
         let template = self.weighted(templates);
         Expr::call(kind, template, self.arguments(scope, template, kind, depth - 1))
     }
@@ -88,10 +92,9 @@ impl Random {
         }
     }
 
-    /// An aggregate over `scope`, of `kind` if one is given that an aggregate can have.
-    pub(super) fn aggregate(&mut self, scope: &[Operand], kind: Option<Kind>) -> Expr {
-        let options: Vec<_> = AGGREGATES.iter().copied().filter(|(_, (result, _))| Some(*result) == kind).collect();
-        let (kind, template) = self.weighted(if options.is_empty() { AGGREGATES } else { &options });
+    pub(super) fn aggregate(&mut self, scope: &[Operand]) -> Expr {
+        let options = if self.as_a_tariff() { SUMS } else { AGGREGATES };
+        let (kind, template) = self.weighted(options);
         let template = format!("{template}{}", if self.chance(12) { " FILTER (WHERE {b})" } else { "" });
         let depth = self.weighted(&[(3, 0), (4, 1), (3, 2), (1, 3)]);
         let arguments = self.arguments(scope, &template, kind, depth);

@@ -3,6 +3,9 @@
 //! Blind randomness gives empty joins and errors, which test little. So every column has a small pool of sample
 //! values, from which its data, the constants that it is compared with and the values assigned to it are all drawn;
 //! and only one case in a few is *harsh*, with values at the edges of their types and unguarded divisions.
+//!
+//! Nor does it often write a sum of products over a star of key joins, or a statement that picks a single row. Those
+//! are what the fast paths are for, so a share of the cases are *tariffs*, which lean that way.
 
 mod data;
 mod expr;
@@ -23,6 +26,7 @@ pub struct Random {
     /// Ends the names of tables and captures, so that cases can share a server.
     seed: u64,
     harsh: bool,
+    tariff: bool,
     /// Keys run from 1 to this, give or take the dangling ones.
     key_count: i64,
     names_given: usize,
@@ -36,7 +40,8 @@ impl Random {
     pub fn new(seed: u64) -> Random {
         let mut rng = StdRng::seed_from_u64(seed);
         let (harsh, key_count) = (rng.random_ratio(1, 5), rng.random_range(3..=9));
-        Random { rng, seed, harsh, key_count, names_given: 0, sources: Vec::new(), parameters: None }
+        let tariff = rng.random_ratio(2, 5);
+        Random { rng, seed, harsh, tariff, key_count, names_given: 0, sources: Vec::new(), parameters: None }
     }
 
     /// A query over `tables`, with classes on those that it reads.
@@ -74,6 +79,11 @@ impl Random {
 
     fn several<T>(&mut self, count: RangeInclusive<usize>, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
         (0..self.between(count)).map(|_| make(self)).collect()
+    }
+
+    /// True in most draws of a tariff, and in no draw of another case.
+    fn as_a_tariff(&mut self) -> bool {
+        self.tariff && self.chance(85)
     }
 
     fn fresh_name(&mut self, prefix: &str) -> String {

@@ -54,7 +54,7 @@ impl Random {
             self.sources.extend([readable.clone(), readable]);
             with.push((name, query));
         }
-        let nesting = self.weighted(&[(4, 0), (5, 1), (1, 2)]);
+        let nesting = if self.as_a_tariff() { 0 } else { self.weighted(&[(3, 0), (6, 1), (1, 2)]) };
         let mut query = Query { with, ..self.query(nesting, true).0 };
         for item in &mut query.selects[0].items {
             // A parameter has no spelling in PostgreSQL, and so no name there to compare with.
@@ -100,7 +100,7 @@ impl Random {
 
     fn select(&mut self, nesting: usize, grouped_percent: u32, kinds: Option<&[Kind]>) -> (Select, usize) {
         let Body { mut select, mut scope, mut rows } = self.body(nesting, MAX_JOINED_ROWS);
-        let grouped = self.chance(grouped_percent);
+        let grouped = self.as_a_tariff() || self.chance(grouped_percent);
         if grouped {
             scope = self.group(&mut select, &scope, nesting);
             rows = if select.group_by.is_empty() { 1 } else { rows };
@@ -134,10 +134,10 @@ impl Random {
         let key_count = self.weighted(&[(5, 0), (10, 1), (5, 2), (1, 3)]);
         let mut outputs = self.several(key_count..=key_count, |this| this.reading(scope, 25));
         select.group_by = outputs.iter().map(|key| key.expr.clone()).collect();
-        outputs.extend(self.several(1..=3, |this| this.aggregate(scope, None).into()));
+        outputs.extend(self.several(1..=3, |this| this.aggregate(scope).into()));
         for _ in 0..self.weighted(&[(15, 0), (4, 1), (1, 2)]) {
             let mut readable = outputs.clone();
-            readable.push(self.aggregate(scope, None).into());
+            readable.push(self.aggregate(scope).into());
             let nested = nesting > 0 && self.chance(20);
             let condition =
                 if nested { self.subquery_condition(&readable, None, 0) } else { self.mild_condition(&readable, 1) };
@@ -150,8 +150,9 @@ impl Random {
         let mut body = Body { select: Select::default(), scope: Vec::new(), rows: 1 };
         let commas = self.chance(15);
         for place in 0..self.weighted(&[(7, 1), (9, 2), (4, 3), (1, 4)]) {
-            let readable = self.readable(nesting, max_rows);
-            let keyed = self.chance(88);
+            let in_turn = self.sources.get(place).cloned().filter(|next| next.rows <= max_rows && self.as_a_tariff());
+            let readable = in_turn.unwrap_or_else(|| self.readable(nesting, max_rows));
+            let keyed = self.as_a_tariff() || self.chance(88);
             let joined_rows = (body.rows * readable.rows / if keyed { 3 } else { 1 }).max(body.rows).max(readable.rows);
             if place > 0 && joined_rows > max_rows {
                 break;
@@ -202,6 +203,11 @@ impl Random {
                 relation.using = Some(shared.into());
                 return;
             }
+        }
+        if let (true, Some(id)) = (self.as_a_tariff(), right.iter().find(|key| column_name(key) == KEY_NAMES[0])) {
+            let foreign: Vec<_> = left.scope.iter().filter(|key| column_name(key) != KEY_NAMES[0]).cloned().collect();
+            relation.on.extend(self.link(&foreign, std::slice::from_ref(id), "="));
+            return;
         }
         let operators = if keyed { &["="; 2][..self.weighted(&[(15, 1), (1, 2)])] } else { &["<"][..] };
         for operator in operators {
@@ -264,7 +270,7 @@ impl Random {
             };
             if !arguments.is_empty() && self.chance(20) {
                 select.group_by = vec![expr.clone()];
-                let aggregate = self.aggregate(&inner, None).into();
+                let aggregate = self.aggregate(&inner).into();
                 select.having = vec![self.condition(&[aggregate], 0)];
             }
             select.items = vec![Item { expr, alias: None }];
@@ -284,7 +290,7 @@ impl Random {
         let Body { select, scope, .. } = self.correlated(outer, outer_rows, nesting, 60);
         let mut query = Query::of(select);
         let expr = if self.chance(85) {
-            self.aggregate(&scope, None)
+            self.aggregate(&scope)
         } else {
             // Without the limit it fails wherever it finds two rows, as it should.
             if self.chance(70) {

@@ -81,6 +81,9 @@ impl Random {
         let scope: Vec<_> = table.columns.iter().filter(|column| may_read(&column.name)).map(operand).collect();
         let conjuncts = self.weighted(&[(if settable.is_empty() { 1 } else { 7 }, 0), (12, 1), (3, 2)]);
         let mut filter = self.several(conjuncts..=conjuncts, |this| this.condition(&scope, 1));
+        if self.tariff && may_read(&table.columns[0].name) && self.chance(60) {
+            filter = vec![self.few_rows(table)];
+        }
         if self.chance(1) && self.chance(30) {
             filter.push(any_row_of(table));
         }
@@ -107,6 +110,16 @@ impl Random {
             }
         });
         Statement::Update { table: table.name.clone(), set: set.collect(), filter }
+    }
+
+    /// A condition that names one or two rows by their first column.
+    fn few_rows(&mut self, table: &Table) -> Expr {
+        let template = *self.pick(&["({x} = {x})", "({x} IN ({x}, {x}))"]);
+        let mut arguments = vec![table.columns[0].unqualified()];
+        for _ in 1..template.matches('{').count() {
+            arguments.push(Expr::literal(Kind::Integer, self.between(1..=table.rows.len() + 1).to_string()));
+        }
+        Expr::call(Kind::Boolean, template, arguments)
     }
 
     fn new_value(&mut self, column: &Column, scope: &[Operand]) -> Expr {

@@ -86,6 +86,16 @@ const NUMBER: Templates = &[
     (1, "extract(second FROM {s})"),
 ];
 
+pub(super) const POLYNOMIAL: Templates = &[
+    (4, "({n} + {n})"),
+    (2, "({n} - {n})"),
+    (6, "({n} * {n})"),
+    (5, "({i} * {n})"),
+    (3, "({n} * (1 - {n}))"),
+    (1, "round({n} * {n}, 2)"),
+    (1, "CASE WHEN {b} THEN {n} ELSE 0 END"),
+];
+
 const TEXT: Templates = &[
     (4, "({t} || {t})"),
     (1, "({t} || {i})"),
@@ -142,6 +152,13 @@ pub(super) const COMPARISONS: Templates = &[
     (2, "({x} IS NOT NULL)"),
     (1, "({x} IS DISTINCT FROM {x})"),
     (1, "({x} IS NOT DISTINCT FROM {x})"),
+];
+
+pub(super) const SUMS: &[(u32, (Kind, &str))] = &[
+    (4, (Kind::Integer, "count(*)")),
+    (2, (Kind::Integer, "sum({i})")),
+    (10, (Kind::Number, "sum({n})")),
+    (1, (Kind::Number, "avg({n})")),
 ];
 
 pub(super) const AGGREGATES: &[(u32, (Kind, &str))] = &[

@@ -149,7 +149,7 @@ impl<'a> Binder<'a> {
         match self.simplified(expr)? {
             Expr::Literal(value, _) => Ok(value),
             _ if self.describing => Ok(Value::Null),
-            other => Err(Error::internal(format!("{other} is no constant"))),
+            unfolded => unfolded.evaluate_row(&|_| Value::Null),
         }
     }
 
