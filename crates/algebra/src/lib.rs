@@ -2,6 +2,7 @@
 //!
 //! One [`Plan`] type serves from the binder to both executors. It knows nothing of SQL text, files or machines.
 
+mod defer;
 mod display;
 mod estimate;
 mod join_keys;
@@ -11,6 +12,7 @@ mod source;
 mod stage;
 mod traverse;
 
+pub use defer::{Lookup, defer};
 pub use estimate::estimate_rows;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};

@@ -41,7 +41,7 @@ mod table;
 
 pub use context::{Limits, Trace};
 pub use run::{Answer, Inputs, Part, run};
-pub use segment::{Encoder, Layout, Terms};
+pub use segment::{Dictionary, Encoder, Layout, Terms};
 pub use summary::Summary;
 
 /// Rows in memory. There may be rows and no columns.

@@ -16,6 +16,7 @@
 //! A plan over whole sources is a single stage, and involves no other node and no serialisation.
 
 mod budget;
+mod deferred;
 mod input;
 mod open_terms;
 mod shards;

@@ -97,8 +97,9 @@ impl Store {
         let Store { step, storing, .. } = self;
         // The turn comes first, so that shards that wait for theirs hold no rows.
         let turn = step.lane().turn(step.waits_for_others()).await?;
-        let mut batches = step.batches(step.start(shard.as_slice(), Some(&turn)).await?);
-        let mut encoder = Encoder::new(&step.types(), &storing.layout);
+        let (narrow, dictionaries) = step.deferred(shard.as_slice(), &turn).await?;
+        let mut batches = narrow.batches(narrow.start(shard.as_slice(), Some(&turn)).await?);
+        let mut encoder = Encoder::factored(&step.types(), &storing.layout, dictionaries);
         let mut staging = Staging::new(step.engine.clone(), storing.write);
         let (written_bytes, budget_bytes) = (self.written_bytes.clone(), storing.budget_bytes);
         let place = shard.map_or(Place::Whole, Place::Shard);

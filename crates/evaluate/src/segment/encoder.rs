@@ -15,6 +15,7 @@ use exact::{Type, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::column::{Staged, Staging, StoredColumn};
+use super::dictionary::Dictionary;
 use super::format::{self, DEPTH_MAX, SEGMENT_ROWS_MAX, StoredTable};
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
 use crate::numbering::{Keys, Numbered};
@@ -40,26 +41,39 @@ pub enum Layout {
 pub struct Encoder {
     types: Vec<Type>,
     layout: Layout,
+    dictionaries: Vec<Dictionary>,
+    /// Those of the columns that are in no dictionary.
+    positions: Vec<usize>,
     rows: usize,
+    /// Those columns, and then each dictionary's numbers.
     columns: Vec<Staging>,
     summary: Summary,
 }
 
 impl Encoder {
     pub fn new(types: &[Type], layout: &Layout) -> Encoder {
-        let columns = types.iter().copied().map(Staging::new).collect();
-        Encoder {
-            types: types.to_vec(),
-            layout: layout.clone(),
-            rows: 0,
-            columns,
-            summary: Summary::of_width(types.len()),
-        }
+        Encoder::factored(types, layout, vec![])
+    }
+
+    /// For batches that lack the dictionaries' columns, and end with each row's number in each dictionary.
+    pub fn factored(types: &[Type], layout: &Layout, dictionaries: Vec<Dictionary>) -> Encoder {
+        let is_plain = |position: &usize| dictionaries.iter().all(|own| !own.positions.contains(position));
+        let positions = (0..types.len()).filter(is_plain).collect();
+        let (summary, layout) = (Summary::of_width(types.len()), layout.clone());
+        let mut encoder =
+            Encoder { types: types.to_vec(), layout, dictionaries, positions, rows: 0, columns: vec![], summary };
+        encoder.columns = encoder.empty_columns();
+        encoder
+    }
+
+    fn empty_columns(&self) -> Vec<Staging> {
+        let numbers = self.dictionaries.iter().map(|_| Type::Int4);
+        self.positions.iter().map(|position| self.types[*position]).chain(numbers).map(Staging::new).collect()
     }
 
     /// Takes rows, and returns the segments that they filled: mostly none.
     pub fn push(&mut self, batch: &Batch) -> Vec<Bytes> {
-        assert_eq!(batch.columns.len(), self.types.len());
+        assert_eq!(batch.columns.len(), self.columns.len());
         let (mut segments, mut start) = (vec![], 0);
         while start < batch.rows {
             let len = (batch.rows - start).min(SEGMENT_ROWS_MAX - self.rows).min(PUSH_ROWS_MAX);
@@ -83,10 +97,17 @@ impl Encoder {
 
     fn seal(&mut self) -> Bytes {
         let rows = std::mem::take(&mut self.rows);
-        let staged = std::mem::replace(&mut self.columns, self.types.iter().copied().map(Staging::new).collect());
-        let unplaced =
-            staged.into_iter().enumerate().map(|(position, column)| Some(Member::new(position, column.finish())));
-        let mut factoring = Factoring { rows, unplaced: unplaced.collect(), plain: vec![] };
+        let empty = self.empty_columns();
+        let mut staged = std::mem::replace(&mut self.columns, empty).into_iter().map(Staging::finish);
+        let mut unplaced: Vec<Option<Member>> = self.types.iter().map(|_| None).collect();
+        for (position, column) in self.positions.iter().zip(&mut staged) {
+            unplaced[*position] = Some(Member::new(*position, column));
+        }
+        for (dictionary, numbers) in self.dictionaries.iter().zip(staged) {
+            let Staged::Integers(numbers) = numbers else { unreachable!("numbers are integers") };
+            unplaced[dictionary.positions[0]] = Some(Member::looked_up(&numbers.values, dictionary));
+        }
+        let mut factoring = Factoring { rows, unplaced, plain: vec![] };
 
         let mut members = factoring.place(&self.layout, 1);
         let loose: Vec<_> = factoring.unplaced.drain(..).flatten().collect();
@@ -103,6 +124,8 @@ enum Member {
     Integers(usize, StoredColumn),
     /// A column of other values, which is a dimension from the start.
     Coded(usize, Packed, Vector),
+    /// Codes, and the columns of the so many rows that they stand for.
+    LookedUp(Packed, usize, Vec<Member>),
     /// With the first row of the segment that has each code.
     Dimension {
         codes: Packed,
@@ -119,11 +142,29 @@ impl Member {
         }
     }
 
+    /// Keeps only the dictionary's rows that are used.
+    fn looked_up(numbers: &Packed, dictionary: &Dictionary) -> Member {
+        let mut keys = Keys::new(numbers.len());
+        keys.push_integers(numbers.range(), |add| numbers.for_each_block(add));
+        let Numbered { ids, firsts } = keys.number();
+        let used: Vec<u32> = numbers.take(&firsts).into_iter().map(|number| number as u32).collect();
+        let member = |(position, column): (&usize, &Vector)| {
+            let mut staging = Staging::new(column.ty);
+            staging.push(&column.take(&used));
+            Member::new(*position, staging.finish())
+        };
+        Member::LookedUp(
+            pack_codes(&ids),
+            used.len(),
+            dictionary.positions.iter().zip(&dictionary.columns).map(member).collect(),
+        )
+    }
+
     /// Rows are equal in this member if they are in all of these.
     fn parts(&self) -> Vec<&Packed> {
         match self {
             Member::Integers(_, column) => column.parts().collect(),
-            Member::Coded(_, codes, _) | Member::Dimension { codes, .. } => vec![codes],
+            Member::Coded(_, codes, _) | Member::LookedUp(codes, ..) | Member::Dimension { codes, .. } => vec![codes],
         }
     }
 
@@ -165,7 +206,7 @@ impl Factoring {
                 },
             }
         }
-        if depth + 1 >= DEPTH_MAX {
+        if depth + 2 >= DEPTH_MAX {
             return members;
         }
         match self.dimension(members) {
@@ -179,7 +220,7 @@ impl Factoring {
 
     /// Gives the members back if there is nothing to gain.
     fn dimension(&self, members: Vec<Member>) -> Result<Member, Vec<Member>> {
-        if matches!(members[..], [] | [Member::Coded(..) | Member::Dimension { .. }]) {
+        if matches!(members[..], [] | [Member::Coded(..) | Member::LookedUp(..) | Member::Dimension { .. }]) {
             return Err(members);
         }
         let mut keys = Keys::new(self.rows);
@@ -240,6 +281,9 @@ fn table(members: Vec<Member>, rows: usize, firsts: Option<&[u32]>, summary: &mu
                 stored
                     .dimensions
                     .push((own_codes(codes), StoredTable { rows: values.len, lists, ..StoredTable::default() }));
+            }
+            Member::LookedUp(codes, rows, members) => {
+                stored.dimensions.push((own_codes(codes), table(members, rows, None, summary)));
             }
             Member::Dimension { codes, firsts, members } => {
                 stored.dimensions.push((own_codes(codes), table(members, rows, Some(&firsts), summary)));

@@ -1,6 +1,7 @@
 //! Terms as immutable bytes.
 
 mod column;
+mod dictionary;
 mod encoder;
 mod format;
 mod packed;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use exact::{Column, Error, Result, Type};
 
 pub use column::StoredColumn;
+pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use packed::{BLOCK_ROWS, Packed};

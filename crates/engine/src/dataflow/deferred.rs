@@ -1,0 +1,65 @@
+//! Storing terms without copying a small table's columns to every row: the run-time half of [`algebra::defer`].
+
+use std::sync::Arc;
+
+use algebra::{Lookup, Plan};
+use cluster::Shard;
+use evaluate::Dictionary;
+use exact::{Result, Vector};
+use futures::TryStreamExt;
+
+use super::budget::Held;
+use super::step::Step;
+use super::{Executor, Input, facts};
+use crate::Batch;
+use crate::lanes::Turn;
+
+/// The most rows of a join's side that one run numbers in advance.
+const LOOKUP_ROWS_MAX: f64 = 500_000.0;
+
+impl Step {
+    /// A step that gives numbers in place of some columns, and the dictionaries for those numbers.
+    pub(super) async fn deferred(&self, shards: &[Shard], turn: &Turn) -> Result<(Step, Vec<Dictionary>)> {
+        // The fast executor keeps a join's side factored by itself.
+        if self.executor == Executor::Fast || self.waits_for_others() {
+            return Ok((self.clone(), vec![]));
+        }
+        let (plan, lookups) = {
+            let sources = facts(&self.inputs);
+            let fits =
+                |side: &Plan| algebra::estimate_rows(side, &sources) / self.runs_over(side, shards) <= LOOKUP_ROWS_MAX;
+            algebra::defer((*self.plan).clone(), &sources, &fits)
+        };
+        let (mut inputs, mut dictionaries) = ((*self.inputs).clone(), vec![]);
+        for Lookup { plan, source, positions } in lookups {
+            let side = Step::new(self.engine.clone(), plan, &self.inputs, self.executor);
+            let (types, batches) = (side.types(), side.batches(side.start(shards, Some(turn)).await?));
+            let numbering = async move {
+                let batches: Vec<Batch> = batches.try_collect().await?;
+                let column = |(at, ty): (usize, _)| {
+                    Vector::concat(&batches.iter().map(|batch| batch.columns[at].clone()).collect::<Vec<_>>(), ty)
+                };
+                let mut columns: Vec<Vector> = types.into_iter().enumerate().map(column).collect();
+                let deferred = columns.split_off(columns.len() - positions.len());
+                let (dictionary, numbers) = Dictionary::new(positions, &deferred);
+                let rows = numbers.len;
+                columns.push(numbers);
+                Ok((dictionary, Batch { rows, columns }))
+            };
+            let (dictionary, rows) = self.lane().spawn(numbering).await?;
+            inputs.insert(source, Input::Rows(Arc::new(Held::uncounted(vec![rows]))));
+            dictionaries.push(dictionary);
+        }
+        Ok((Step::new(self.engine.clone(), plan, &inputs, self.executor), dictionaries))
+    }
+
+    /// Over how many runs like this one a plan's rows are spread.
+    fn runs_over(&self, plan: &Plan, shards: &[Shard]) -> f64 {
+        let is_sharded =
+            |source| self.inputs.get(source).and_then(Input::relation).is_some_and(|relation| !relation.is_whole());
+        match !shards.is_empty() && plan.sources().iter().any(is_sharded) {
+            true => f64::from(self.engine.cluster.shard_count()) / shards.len() as f64,
+            false => 1.0,
+        }
+    }
+}
