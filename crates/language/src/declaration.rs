@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use exact::{Expr, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Query, Table};
+use crate::{Query, Relaxable, Table};
 
 /// `CREATE CAPTURE`, checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Definition {
     pub query: Query,
     pub declaration: Declaration,
+    /// If `WHY NOT` is declared.
+    pub why_not: Option<Relaxable>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

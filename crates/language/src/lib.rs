@@ -8,6 +8,7 @@ mod declaration;
 mod limits;
 mod parse;
 mod query;
+mod relaxable;
 mod scenario;
 mod statement;
 mod syntax;
@@ -17,6 +18,7 @@ pub use bind::{Argument, Binder, Relations};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use parse::parse;
 pub use query::{Field, Query};
+pub use relaxable::{Operator, OperatorKind, Relaxable, Wording};
 pub use scenario::{Change, Edit, Scenario};
 pub use statement::{
     Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateTable, Format, Layout, Statement, Transaction,

@@ -63,8 +63,8 @@ pub(crate) enum Verb {
 pub(crate) struct Allow {
     pub classes: Vec<ClassLine>,
     pub parameters: Vec<ParameterLine>,
-    /// The conditions of `EXCEPT`, if `WHY NOT` is declared.
-    pub why_not: Option<Vec<ast::Expr>>,
+    /// The operators in `EXCEPT`, each in its standard spelling, if `WHY NOT` is declared.
+    pub why_not: Option<Vec<Name>>,
 }
 
 #[derive(Debug)]
@@ -181,6 +181,17 @@ impl Visitor for Mentions {
             self.names.insert(name);
         }
         ControlFlow::Continue(())
+    }
+}
+
+impl Condition {
+    /// Its conjuncts, each with its text.
+    pub fn conjuncts(&self) -> Vec<(String, Condition)> {
+        if !crate::parse::is_shallow(self.0.as_ref()) {
+            return vec![(self.0.to_string(), self.clone())];
+        }
+        let conjuncts = crate::bind::naming::run(&self.0, &ast::BinaryOperator::And).into_iter();
+        conjuncts.map(|conjunct| (conjunct.to_string(), Condition(Arc::new(conjunct.clone())))).collect()
     }
 }
 

@@ -22,8 +22,9 @@ impl Binder<'_> {
         }
         self.parameters = Some(declaration.parameters.clone());
         let query = self.query(&create.select)?;
-        self.parameters = None;
         check_capturable(&query)?;
+        let why_not = create.allow.why_not.as_ref().map(|pins| self.relaxable(&create.query_text, pins)).transpose()?;
+        self.parameters = None;
 
         for line in &create.allow.classes {
             declaration.classes.push(self.class(line)?);
@@ -33,7 +34,7 @@ impl Binder<'_> {
                 self.relations.relation(&name).ok_or_else(|| Error::internal(format!("{name} was not bound")))?;
             declaration.tables.insert(name, table.clone());
         }
-        Ok(Definition { query, declaration })
+        Ok(Definition { query, declaration, why_not })
     }
 
     fn parameter(&mut self, line: &ParameterLine, so_far: &Declaration) -> Result<Parameter> {

@@ -5,12 +5,13 @@ use exact::{Code, Error, Expr, Function, Result};
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
-use super::naming::run;
+use super::naming::{run, source_position};
 use super::operand::common_type;
 use super::query::rename;
-use super::scope::{Clause, Columns, Scope, find};
-use crate::Name;
+use super::relax::{Conjunct, InnerJoin, Keys, movable};
+use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
 use crate::limits::{MAX_RELATIONS, too_complex};
+use crate::{Name, OperatorKind};
 
 /// The side of a join whose rows are kept when they have no match.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,42 +22,62 @@ enum Kept {
     Both,
 }
 
+/// What becomes of the other conjuncts of an inner join that `WHY NOT` relaxes. They move to `WHERE`, which matters
+/// only if an outer join on the way may pad the rows.
+struct Moved<'c> {
+    padded: bool,
+    to_where: &'c mut Vec<Expr>,
+}
+
+impl Moved<'_> {
+    fn further(&mut self, padded: bool) -> Moved<'_> {
+        Moved { padded: self.padded || padded, to_where: self.to_where }
+    }
+}
+
 impl Binder<'_> {
     /// The rows that pass `WHERE`, and their names.
     pub(super) fn filtered_sources(&mut self, select: &ast::Select) -> Result<(Plan, Scope)> {
-        let (mut items, mut scope) = (Vec::new(), Scope::default());
+        let (mut items, mut scope, mut conditions) = (Vec::new(), Scope::default(), Vec::new());
         for item in &select.from {
             self.enter(scope, Clause::Lateral);
-            let (plan, names) = self.joined(item)?;
+            let (plan, names) = self.joined(item, Moved { padded: !items.is_empty(), to_where: &mut conditions })?;
             scope = self.leave().scope;
             scope.append(names)?;
             items.push(plan);
         }
         self.enter(scope, Clause::Row("WHERE"));
-        let conditions = self.conditions(select.selection.as_ref(), "WHERE")?;
+        let mut conjuncts = self.conjuncts(select.selection.as_ref(), "WHERE")?;
         let scope = self.leave().scope;
 
         let mut items = items.into_iter();
         let mut plan = items.next().unwrap_or_else(Plan::unit);
-        for item in items {
-            plan = self.dependent_join(plan, JoinKind::Inner, item, Vec::new())?;
+        for item in select.from.iter().skip(1) {
+            let right = items.next().expect("each item has a plan");
+            let keys = self.take_keys(&mut conjuncts, &plan, &right, items.as_slice());
+            (plan, _) =
+                self.inner_join(InnerJoin { left: plan, right, position: source_position(&item.relation), keys })?;
         }
+        conditions.extend(self.droppable(conjuncts, OperatorKind::Where));
         Ok((self.filter(plan, conditions)?, scope))
     }
 
-    /// The conjuncts of a clause.
-    pub(super) fn conditions(&mut self, clause: Option<&ast::Expr>, name: &str) -> Result<Vec<Expr>> {
+    pub(super) fn conjuncts<'q>(&mut self, clause: Option<&'q ast::Expr>, name: &str) -> Result<Vec<Conjunct<'q>>> {
         let conjuncts = clause.into_iter().flat_map(|clause| run(clause, &BinaryOperator::And));
-        conjuncts.map(|conjunct| self.predicate(conjunct, name)).collect()
+        conjuncts.map(|written| Ok(Conjunct { written, bound: self.predicate(written, name)? })).collect()
     }
 
-    fn joined(&mut self, item: &ast::TableWithJoins) -> Result<(Plan, Scope)> {
-        let (mut plan, mut scope) = self.source(&item.relation)?;
-        for join in &item.joins {
+    fn joined(&mut self, item: &ast::TableWithJoins, mut moved: Moved) -> Result<(Plan, Scope)> {
+        let pads_left = |joins: &[ast::Join]| {
+            use JoinOperator::{FullOuter, Right, RightOuter};
+            joins.iter().any(|join| matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_)))
+        };
+        let (mut plan, mut scope) = self.source(&item.relation, moved.further(pads_left(&item.joins)))?;
+        for (index, join) in item.joins.iter().enumerate() {
             self.enter(scope, Clause::Lateral);
-            let right = self.source(&join.relation)?;
-            let left = (plan, self.leave().scope);
-            (plan, scope) = self.without_lateral(|binder| binder.join(left, join, right))?;
+            let right = self.source(&join.relation, moved.further(true))?;
+            let (left, moved) = ((plan, self.leave().scope), moved.further(pads_left(&item.joins[index..])));
+            (plan, scope) = self.without_lateral(|binder| binder.join(left, join, right, moved))?;
         }
         Ok((plan, scope))
     }
@@ -70,7 +91,7 @@ impl Binder<'_> {
         }
     }
 
-    fn source(&mut self, source: &TableFactor) -> Result<(Plan, Scope)> {
+    fn source(&mut self, source: &TableFactor, moved: Moved) -> Result<(Plan, Scope)> {
         self.count_relation()?;
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
@@ -85,7 +106,7 @@ impl Binder<'_> {
                 let columns = rows.columns();
                 (rows.plan, None, columns, alias)
             }
-            TableFactor::NestedJoin { table_with_joins, alias } => match self.joined(table_with_joins)? {
+            TableFactor::NestedJoin { table_with_joins, alias } => match self.joined(table_with_joins, moved)? {
                 (plan, scope) if alias.is_some() => (plan, None, scope.columns, alias),
                 unaliased => return Ok(unaliased),
             },
@@ -112,48 +133,50 @@ impl Binder<'_> {
         Ok((Plan::Scan { source: Source::Named(name.text.clone()), columns: scanned }, columns))
     }
 
-    fn join(&mut self, left: (Plan, Scope), join: &ast::Join, right: (Plan, Scope)) -> Result<(Plan, Scope)> {
-        let ((mut left, mut scope), (mut right, right_scope)) = (left, right);
-        let (kept, constraint) = match &join.join_operator {
-            JoinOperator::CrossJoin(JoinConstraint::None) => {
+    fn join(
+        &mut self,
+        left: (Plan, Scope),
+        join: &ast::Join,
+        right: (Plan, Scope),
+        moved: Moved,
+    ) -> Result<(Plan, Scope)> {
+        let ((left, mut scope), (right, right_scope)) = (left, right);
+        let (kept, constraint) = kind_of(join)?;
+        let (keys, others) = match constraint {
+            Some(JoinConstraint::On(condition)) => {
                 scope.append(right_scope)?;
-                return Ok((self.dependent_join(left, JoinKind::Inner, right, Vec::new())?, scope));
-            }
-            JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Kept::Neither, constraint),
-            JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Kept::Left, constraint),
-            JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Kept::Right, constraint),
-            JoinOperator::FullOuter(constraint) => (Kept::Both, constraint),
-            _ => return Err(Error::unsupported("this kind of join")),
-        };
-        let mut on = match constraint {
-            JoinConstraint::On(condition) => {
-                scope.append(right_scope)?;
-                self.enter(scope, Clause::Row("JOIN conditions"));
-                let on = self.conditions(Some(condition), "JOIN/ON")?;
+                self.enter(scope, JOIN_CONDITIONS);
+                let mut others = self.conjuncts(Some(condition), "JOIN/ON")?;
                 scope = self.leave().scope;
-                on
+                (self.take_keys(&mut others, &left, &right, &[]), others)
             }
-            JoinConstraint::Using(names) => {
-                merge(&mut scope, right_scope, &names.iter().map(Name::of_relation).collect::<Vec<_>>(), kept)?
-            }
-            JoinConstraint::Natural => {
-                let shared =
-                    scope.columns.iter().filter(|(name, _)| right_scope.columns.iter().any(|(n, _)| n == name));
-                let shared: Vec<_> = shared.map(|(name, _)| Name { text: name.clone(), position: 1 }).collect();
-                merge(&mut scope, right_scope, &shared, kept)?
-            }
-            JoinConstraint::None => {
-                return Err(Error::new(Code::SYNTAX, "syntax error: JOIN needs ON or USING")
-                    .with_hint("For every pair of rows, write CROSS JOIN."));
+            _ => {
+                let names = merged_names(constraint, &scope, &right_scope);
+                let on = merge(&mut scope, right_scope, &names, kept)?;
+                (Keys::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
-        if kept == Kept::Neither {
-            let after = on.extract_if(.., |condition| self.has_subquery(condition)).collect();
-            let plan = self.dependent_join(left, JoinKind::Inner, right, on)?;
-            return Ok((self.filter(plan, after)?, scope));
+        if kept != Kept::Neither {
+            let on = match keys {
+                Keys::Written(keys) => keys.into_iter().chain(others).map(|conjunct| conjunct.bound).collect(),
+                Keys::Using(_, on) => on,
+            };
+            return Ok((self.outer_join(left, kept, right, on)?, scope));
         }
+        let (plan, switch) =
+            self.inner_join(InnerJoin { left, right, position: source_position(&join.relation), keys })?;
+        let mut conditions = self.droppable(others, OperatorKind::Where);
+        if let Some(switch) = switch.filter(|_| moved.padded) {
+            let in_where: Vec<_>;
+            (conditions, in_where) = conditions.into_iter().map(|condition| movable(condition, &switch)).unzip();
+            moved.to_where.extend(in_where);
+        }
+        Ok((self.filter(plan, conditions)?, scope))
+    }
+
+    fn outer_join(&mut self, mut left: Plan, kept: Kept, mut right: Plan, mut on: Vec<Expr>) -> Result<Plan> {
         self.attach_to_sides(&mut left, &mut right, &mut on)?;
-        let plan = match kept {
+        Ok(match kept {
             Kept::Right | Kept::Both if super::decorrelate::depends(&right, &left.columns()) => {
                 let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
                 return Err(Error::new(Code::new(b"42P10"), message));
@@ -161,8 +184,37 @@ impl Binder<'_> {
             Kept::Right => right.join(JoinKind::Left, left, on),
             Kept::Both => left.join(JoinKind::Full, right, on),
             _ => self.dependent_join(left, JoinKind::Left, right, on)?,
-        };
-        Ok((plan, scope))
+        })
+    }
+}
+
+/// A cross join has no constraint.
+fn kind_of(join: &ast::Join) -> Result<(Kept, Option<&JoinConstraint>)> {
+    let (kept, constraint) = match &join.join_operator {
+        JoinOperator::CrossJoin(JoinConstraint::None) => return Ok((Kept::Neither, None)),
+        JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Kept::Neither, constraint),
+        JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Kept::Left, constraint),
+        JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Kept::Right, constraint),
+        JoinOperator::FullOuter(constraint) => (Kept::Both, constraint),
+        _ => return Err(Error::unsupported("this kind of join")),
+    };
+    if *constraint == JoinConstraint::None {
+        let error = Error::new(Code::SYNTAX, "syntax error: JOIN needs ON or USING");
+        let position = source_position(&join.relation);
+        return Err(Error { position, ..error.with_hint("For every pair of rows, write CROSS JOIN.") });
+    }
+    Ok((kept, Some(constraint)))
+}
+
+/// The columns that `USING` lists or `NATURAL` implies.
+fn merged_names(constraint: Option<&JoinConstraint>, left: &Scope, right: &Scope) -> Vec<Name> {
+    match constraint {
+        Some(JoinConstraint::Using(names)) => names.iter().map(Name::of_relation).collect(),
+        Some(JoinConstraint::Natural) => {
+            let shared = left.columns.iter().filter(|(name, _)| right.columns.iter().any(|(other, _)| other == name));
+            shared.map(|(name, _)| Name { text: name.clone(), position: 1 }).collect()
+        }
+        _ => Vec::new(),
     }
 }
 

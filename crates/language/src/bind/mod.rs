@@ -16,10 +16,11 @@ mod expr;
 mod from;
 mod group;
 mod membership;
-mod naming;
+pub(crate) mod naming;
 mod operand;
 mod order;
 mod query;
+mod relax;
 mod scope;
 mod select;
 mod set;
@@ -33,6 +34,7 @@ use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 
 pub(crate) use self::change::column_default;
 use self::query::Rows;
+use self::relax::Relaxing;
 use self::scope::{Clause, Frame, Scope};
 use self::subquery::Subquery;
 pub(crate) use self::types::stored_column;
@@ -70,6 +72,7 @@ pub struct Binder<'a> {
     describing: bool,
     /// The parameters, while a capture's query is bound.
     parameters: Option<Vec<Parameter>>,
+    relaxing: Option<Relaxing>,
     fresh: Fresh,
     /// What names can refer to, outermost first.
     frames: Vec<Frame>,
@@ -98,6 +101,7 @@ impl<'a> Binder<'a> {
             inferred: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             parameters: None,
+            relaxing: None,
             fresh: Fresh::default(),
             frames: Vec::new(),
             named_queries: Vec::new(),

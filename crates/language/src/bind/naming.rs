@@ -61,6 +61,27 @@ pub(crate) fn query_position(query: &ast::Query) -> Option<u32> {
     }
 }
 
+pub(crate) fn source_position(source: &ast::TableFactor) -> Option<u32> {
+    match source {
+        ast::TableFactor::Table { name, .. } => Some(Name::of_relation(name).position),
+        ast::TableFactor::Derived { subquery, .. } => query_position(subquery),
+        ast::TableFactor::NestedJoin { table_with_joins, .. } => source_position(&table_with_joins.relation),
+        _ => None,
+    }
+}
+
+/// The position of a query's `LIMIT`, `FETCH` or `OFFSET`, if it has one.
+pub(crate) fn limit_position(query: &ast::Query) -> Option<u32> {
+    let (limit, offset) = match &query.limit_clause {
+        Some(ast::LimitClause::LimitOffset { limit, offset, .. }) => (limit.as_ref(), offset.as_ref()),
+        _ => (None, None),
+    };
+    match limit.or(query.fetch.as_ref().and_then(|fetch| fetch.quantity.as_ref())).or(offset.map(|by| &by.value)) {
+        Some(count) => position(count),
+        None => query.fetch.as_ref().and_then(|_| query_position(query)),
+    }
+}
+
 /// The leftmost `SELECT` or `VALUES`, which names the columns.
 fn first_body(query: &ast::Query) -> &SetExpr {
     let mut body = &*query.body;

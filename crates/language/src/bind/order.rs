@@ -5,6 +5,7 @@ use exact::{Code, Column, Error, Expr, Result, Type};
 use sqlparser::ast::{self, LimitClause, OrderByKind};
 
 use super::expr::blame;
+use super::naming::limit_position;
 use super::query::Rows;
 use super::scope::{Clause, Scope};
 use super::select::Target;
@@ -20,6 +21,7 @@ pub(super) struct Tail<'q> {
     count: Option<Option<&'q ast::Expr>>,
     /// Whether the rows are to be ordered even if no order is written.
     sorted: bool,
+    limit_position: Option<u32>,
 }
 
 impl<'q> Tail<'q> {
@@ -47,7 +49,7 @@ impl<'q> Tail<'q> {
             }
         }
         let sorted = !order.is_empty() || (repeatable && (count.is_some() || offset.is_some()));
-        Ok(Tail { order, offset, count, sorted })
+        Ok(Tail { order, offset, count, sorted, limit_position: limit_position(query) })
     }
 }
 
@@ -120,6 +122,13 @@ impl Binder<'_> {
             let count = match tail.count {
                 Some(None) => bigint(1),
                 count => self.row_count(count.flatten(), "LIMIT")?,
+            };
+            if let (Some(relaxing), Some(position)) = (&mut self.relaxing, tail.limit_position) {
+                relaxing.wording.widths.push((position, shown));
+            }
+            let [offset, count] = match tail.count {
+                Some(_) => self.droppable_limit(tail.limit_position, [offset, count]),
+                None => [offset, count],
             };
             plan = Plan::Limit { input: Box::new(plan), offset, count };
         }

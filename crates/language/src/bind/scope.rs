@@ -43,6 +43,8 @@ pub(super) enum Clause {
     Plain(&'static str),
 }
 
+pub(super) const JOIN_CONDITIONS: Clause = Clause::Row("JOIN conditions");
+
 impl Scope {
     pub fn of(name: Option<Name>, columns: Columns) -> Scope {
         Scope { relations: name.map(|name| (name, columns.clone())).into_iter().collect(), columns }
@@ -152,6 +154,12 @@ impl Binder<'_> {
             return Err(self.unknown_column(path).at(position));
         };
         self.mention(&value, position);
+        if let (Some(relaxing), [_]) = (&mut self.relaxing, path) {
+            let joins = self.frames.iter().filter(|frame| frame.clause == JOIN_CONDITIONS);
+            let mut relations = joins.flat_map(|frame| &frame.scope.relations);
+            let owner = relations.find(|(_, columns)| columns.iter().any(|(_, known)| *known == value));
+            relaxing.wording.qualifiers.extend(owner.map(|(relation, _)| (position, relation.text.clone())));
+        }
         Ok(value)
     }
 

@@ -10,6 +10,7 @@ use super::operand::{Operand, Untyped};
 use super::order::Tail;
 use super::query::{Output, Rows};
 use super::scope::{Clause, find};
+use crate::OperatorKind;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
 
@@ -62,7 +63,8 @@ impl Binder<'_> {
         let mentioned = self.mentions.len();
         let mut targets = self.targets(&select.projection).map_err(here)?;
         let shown = targets.len();
-        let mut having = self.conditions(select.having.as_ref(), "HAVING")?;
+        let having = self.conjuncts(select.having.as_ref(), "HAVING")?;
+        let mut having = self.droppable(having, OperatorKind::Having);
         let places = self.sort_targets(tail.order, &mut targets)?;
         let keys = self.in_clause(Clause::Row("GROUP BY"), |binder| binder.group_keys(group_by, &targets[..shown]))?;
         let frame = self.leave();

@@ -137,7 +137,8 @@ impl Binder<'_> {
             Subquery::Attached(value) => value,
             Subquery::Pending { plan: rows, mut question } => {
                 *plan = self.attach(plan.take(), question.expr_mut())?;
-                self.answer(plan, rows, question)?
+                let switches = self.correlation_switches(plan, &rows);
+                self.answer_for_each_setting(plan, rows, question, &switches)?
             }
         };
         substitute(expr, &BTreeMap::from([(stand_in, self.copy_expr(&value)?)]));
@@ -170,7 +171,7 @@ impl Binder<'_> {
         let later: Vec<_> = conditions.extract_if(.., |condition| self.has_subquery(condition)).collect();
         let mut plan = plan.filter(conditions);
         for mut condition in later {
-            plan = match self.take_membership(&condition) {
+            plan = match self.take_membership(&plan, &condition) {
                 Some((rows, question, wanted)) => self.filter_by_membership(plan, rows, question, wanted)?,
                 None => self.attach(plan, [&mut condition])?.filter(vec![condition]),
             };
@@ -179,12 +180,16 @@ impl Binder<'_> {
     }
 
     /// The subquery, if the condition is just `[NOT] EXISTS` or `[NOT] IN`, and the answer that lets a row pass.
-    fn take_membership(&mut self, mut condition: &Expr) -> Option<(Plan, Question, bool)> {
+    fn take_membership(&mut self, outer: &Plan, mut condition: &Expr) -> Option<(Plan, Question, bool)> {
         let mut wanted = true;
         while let Expr::Call { function: Function::Not, args, .. } = condition {
             (condition, wanted) = (&args[0], !wanted);
         }
         let Expr::Column(column) = condition else { return None };
+        let Subquery::Pending { plan: rows, .. } = self.subqueries.get(column)? else { return None };
+        if !self.correlation_switches(outer, rows).is_empty() {
+            return None;
+        }
         let subquery = self.subqueries.get_mut(column)?;
         match std::mem::replace(subquery, Subquery::Attached(wanted.into())) {
             Subquery::Pending { plan, question: question @ (Question::Exists | Question::Any(_)) } => {
@@ -215,6 +220,23 @@ impl Binder<'_> {
             split(comparison, &mut on);
         }
         self.dependent_join(plan, if wanted { JoinKind::Semi } else { JoinKind::Anti }, rows, on)
+    }
+
+    fn answer_for_each_setting(
+        &mut self,
+        plan: &mut Plan,
+        rows: Plan,
+        question: Question,
+        switches: &[Expr],
+    ) -> Result<Expr> {
+        let Some((switch, others)) = switches.split_first() else { return self.answer(plan, rows, question) };
+        let mut args = vec![switch.clone()];
+        for on in [true, false] {
+            let ((rows, columns), mut question) = (self.with_switch(&rows, switch, on)?, question.clone());
+            question.expr_mut().into_iter().for_each(|expr| substitute(expr, &columns));
+            args.push(self.answer_for_each_setting(plan, rows, question, others)?);
+        }
+        Expr::call(Function::Case, args)
     }
 
     /// Joins `rows` to `plan`, keeping each row of `plan` once, and gives the answer for that row.

@@ -10,6 +10,7 @@ use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use super::tokens::ALLOW;
+use crate::bind::naming::{run, unparenthesized};
 use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
 use crate::{CreateCapture, Name};
 
@@ -31,14 +32,30 @@ impl Reader<'_> {
 
     fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {
         if self.words(&["why", "not"]) {
-            let pinned = if self.word("except") { self.lines(Self::expr)? } else { Vec::new() };
-            allow.why_not.get_or_insert_default().extend(pinned);
+            let pinned = if self.word("except") { self.lines(Self::pins)? } else { Vec::new() };
+            allow.why_not.get_or_insert_default().extend(pinned.into_iter().flatten());
         } else if self.word("set") {
             allow.parameters.push(self.parameter_line()?);
         } else {
             allow.classes.push(self.class_line()?);
         }
         Ok(())
+    }
+
+    fn pins(&mut self) -> Result<Vec<Name>> {
+        let position = self.position();
+        let spellings = if self.word("limit") {
+            vec!["LIMIT".to_owned()]
+        } else if self.word("using") {
+            vec![super::using(&self.enclosed(|reader| Ok(reader.name()?.text))?)]
+        } else {
+            let condition = self.expr()?;
+            run(&condition, &ast::BinaryOperator::And)
+                .into_iter()
+                .map(|each| unparenthesized(each).to_string())
+                .collect()
+        };
+        Ok(spellings.into_iter().map(|text| Name { text, position }).collect())
     }
 
     fn class_line(&mut self) -> Result<ClassLine> {

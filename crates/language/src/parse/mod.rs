@@ -7,6 +7,7 @@ mod table;
 mod tokens;
 mod user;
 mod what_if;
+mod written;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -18,30 +19,26 @@ use sqlparser::tokenizer::Token;
 
 use self::dialect::Ours;
 use self::tokens::{is_word, tokenize};
+pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
 use crate::syntax::start;
 use crate::{Command, Condition, Name, Select, Statement, WhatIf};
 
 /// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    with_reader(text, |reader| std::iter::from_fn(|| reader.statement().transpose()).collect())
+}
+
+/// A capture's query, from its own text.
+pub(crate) fn query(text: &str) -> Result<ast::Query> {
+    with_reader(text, |reader| Ok(Arc::into_inner(reader.select()?.0).expect("it has just been made")))
+}
+
+fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let tokens = tokenize(text)?;
     let dialect = Ours::for_tokens(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
-    let mut reader = Reader { text, ascii: text.is_ascii(), parser };
-    let mut statements = Vec::new();
-    loop {
-        while reader.take(Token::SemiColon) {}
-        if *reader.peek() == Token::EOF {
-            return Ok(statements);
-        }
-        let (first, position) = (reader.parser.index(), reader.position());
-        let command = reader.command()?;
-        if !reader.at_end() {
-            return Err(reader.unexpected("the end of the statement"));
-        }
-        let (text, placeholders) = (reader.text_since(position).to_owned(), reader.placeholders_since(first)?);
-        statements.push(Statement { text, placeholders, command });
-    }
+    read(&mut Reader { text, ascii: text.is_ascii(), parser })
 }
 
 struct Reader<'a> {
@@ -51,6 +48,20 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    fn statement(&mut self) -> Result<Option<Statement>> {
+        while self.take(Token::SemiColon) {}
+        if *self.peek() == Token::EOF {
+            return Ok(None);
+        }
+        let (first, position) = (self.parser.index(), self.position());
+        let command = self.command()?;
+        if !self.at_end() {
+            return Err(self.unexpected("the end of the statement"));
+        }
+        let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
+        Ok(Some(Statement { text, placeholders, command }))
+    }
+
     fn command(&mut self) -> Result<Command> {
         let position = self.position();
         if let Some(command) = self.user_command()? {

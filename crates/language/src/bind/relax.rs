@@ -1,0 +1,296 @@
+//! Binding a query a second time, with a switch on each operator that `WHY NOT` may relax.
+//!
+//! The rest of the binder passes every conjunct, inner join and limit through here. Unless a relaxable query is being
+//! bound, each comes back as it was.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{JoinKind, Plan};
+use exact::{Code, Column, Error, Expr, Function, Result, Type};
+use sqlparser::ast::{self, BinaryOperator};
+
+use super::decorrelate::depends;
+use super::naming::{position, unparenthesized};
+use super::{Argument, Binder, is_null, not, test};
+use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
+use crate::relaxable::string_literal;
+use crate::{Name, Operator, OperatorKind, Relaxable, Select, Wording, parse};
+
+/// The most conditions of one subquery for which it is planned both ways. Each doubles it.
+const MAX_SPLITS: usize = 3;
+
+pub(super) struct Relaxing {
+    /// The number of the first operator's parameter.
+    first_switch: usize,
+    /// What `EXCEPT` lists, and whether the query has it.
+    pins: Vec<(Name, bool)>,
+    found: Vec<(Operator, Label)>,
+    pub wording: Wording,
+}
+
+/// What an operator is named by.
+enum Label {
+    Conjuncts(Vec<ast::Expr>),
+    Words(String),
+}
+
+/// A conjunct as written and as bound.
+pub(super) struct Conjunct<'q> {
+    pub written: &'q ast::Expr,
+    pub bound: Expr,
+}
+
+/// An inner join, written with `JOIN` or with a comma.
+pub(super) struct InnerJoin<'q> {
+    pub left: Plan,
+    pub right: Plan,
+    /// Where the joined table is written.
+    pub position: Option<u32>,
+    pub keys: Keys<'q>,
+}
+
+pub(super) enum Keys<'q> {
+    Written(Vec<Conjunct<'q>>),
+    Using(Vec<String>, Vec<Expr>),
+}
+
+impl Label {
+    /// The spellings by which `EXCEPT` can name it.
+    fn spellings(&self) -> Vec<String> {
+        match self {
+            Label::Conjuncts(conjuncts) => conjuncts.iter().map(|each| unparenthesized(each).to_string()).collect(),
+            Label::Words(words) => vec![words.clone()],
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn relaxable(&mut self, text: &str, pins: &[Name]) -> Result<Relaxable> {
+        let select = Select(parse::query(text)?.into());
+        if !parse::is_shallow(select.0.as_ref()) {
+            return Err(too_complex("operators inside one another", MAX_PARSER_DEPTH));
+        }
+        let arguments = self.arguments.iter().map(|argument| match argument {
+            Argument::Typed(value, ty) => format!("({})", value.to_sql(*ty)),
+            Argument::Untyped(Some(text)) => string_literal(text),
+            Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
+        });
+        self.relaxing = Some(Relaxing {
+            first_switch: self.parameters.as_ref().map_or(0, Vec::len),
+            pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
+            found: Vec::new(),
+            wording: Wording { text: text.to_owned(), arguments: arguments.collect(), ..Wording::default() },
+        });
+        // Its positions count from the start of the query, not of the statement.
+        let plan = self.query(&select).map_err(|error| Error { position: None, ..error })?.plan;
+        let Relaxing { pins, found, wording, .. } = self.relaxing.take().expect("it was set above");
+
+        let spellings = || found.iter().flat_map(|(_, label)| label.spellings()).collect::<Vec<_>>().join("; ");
+        if let Some((pin, _)) = pins.iter().find(|(_, used)| !used) {
+            return Err(Error::new(Code::UNKNOWN_OBJECT, format!("the query has no operator {} to pin", pin.text))
+                .with_hint(format!("Write it as the query does. Those not pinned are: {}.", spellings()))
+                .at(pin.position));
+        } else if found.len() > MAX_OPERATORS {
+            let message = format!("WHY NOT can search {MAX_OPERATORS} operators, and the query has {}", found.len());
+            let hint = format!("Pin {} of them with WHY NOT EXCEPT (…): {}.", found.len() - MAX_OPERATORS, spellings());
+            return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint(hint));
+        }
+        Ok(Relaxable { plan, operators: named(text, found)?, source: wording })
+    }
+
+    /// The switch of a new operator. None if nothing is being relaxed, or if it is pinned.
+    fn switch(&mut self, kind: OperatorKind, at: Option<u32>, label: impl FnOnce() -> Label) -> Option<Expr> {
+        let relaxing = self.relaxing.as_mut()?;
+        let (label, mut pinned) = (label(), false);
+        let spellings = label.spellings();
+        for (_, used) in relaxing.pins.iter_mut().filter(|(pin, _)| spellings.contains(&pin.text)) {
+            (*used, pinned) = (true, true);
+        }
+        let position = at.filter(|_| !pinned)?;
+        let operator = Operator { name: String::new(), kind, subject: None, position, keys: Vec::new() };
+        relaxing.found.push((operator, label));
+        Some(Expr::Parameter(relaxing.first_switch + relaxing.found.len() - 1, Type::Bool))
+    }
+
+    fn newest_operator(&mut self) -> &mut Operator {
+        &mut self.relaxing.as_mut().and_then(|relaxing| relaxing.found.last_mut()).expect("it has a switch").0
+    }
+
+    /// The conjuncts, each of which holds whenever it is dropped.
+    pub(super) fn droppable(&mut self, conjuncts: Vec<Conjunct>, kind: OperatorKind) -> Vec<Expr> {
+        let conditions = conjuncts.into_iter().map(|Conjunct { written, bound }| {
+            let Some(switch) = self.switch(kind, position(written), || Label::Conjuncts(vec![written.clone()])) else {
+                return bound;
+            };
+            self.newest_operator().subject = subject(written, &bound).map(ToString::to_string);
+            Expr::any([switch, bound])
+        });
+        conditions.collect()
+    }
+
+    /// Takes the key equalities of a join of `right` to `left` out of `conjuncts`, if joins are being relaxed.
+    pub(super) fn take_keys<'q>(
+        &self,
+        conjuncts: &mut Vec<Conjunct<'q>>,
+        left: &Plan,
+        right: &Plan,
+        later: &[Plan],
+    ) -> Keys<'q> {
+        if self.relaxing.is_none() {
+            return Keys::Written(Vec::new());
+        }
+        let sides = [left.columns(), right.columns(), later.iter().flat_map(Plan::columns).collect()];
+        let reads =
+            |expr: &Expr| sides.each_ref().map(|side| expr.columns().iter().any(|column| side.contains(column)));
+        let is_key = |conjunct: &mut Conjunct| match (&conjunct.bound, unparenthesized(conjunct.written)) {
+            (Expr::Call { function: Function::Equal, args, .. }, ast::Expr::BinaryOp { .. }) => {
+                let read = BTreeSet::from([reads(&args[0]), reads(&args[1])]);
+                read == BTreeSet::from([[true, false, false], [false, true, false]])
+                    && !self.has_subquery(&conjunct.bound)
+            }
+            _ => false,
+        };
+        Keys::Written(conjuncts.extract_if(.., is_key).collect())
+    }
+
+    /// The join, which keeps unmatched rows when it is relaxed, and its switch.
+    pub(super) fn inner_join(&mut self, join: InnerJoin) -> Result<(Plan, Option<Expr>)> {
+        let InnerJoin { left, mut right, position: at, keys } = join;
+        let (label, subject, places, on) = match keys {
+            Keys::Written(keys) => {
+                let subject = keys.first().and_then(|key| looked_up(key, &right)).map(ToString::to_string);
+                let places = keys.iter().filter_map(|key| position(key.written)).collect();
+                let (written, on) = keys.into_iter().map(|key| (key.written.clone(), key.bound)).unzip();
+                (Label::Conjuncts(written), subject, places, on)
+            }
+            Keys::Using(names, on) => (Label::Words(parse::using(&names)), names.first().cloned(), Vec::new(), on),
+        };
+        let switch = if on.is_empty() { None } else { self.switch(OperatorKind::Join, at, || label) };
+        let Some(switch) = switch else { return Ok((self.dependent_join(left, JoinKind::Inner, right, on)?, None)) };
+        let operator = self.newest_operator();
+        (operator.subject, operator.keys) = (subject, places);
+
+        let own = right.columns();
+        let witness = on.iter().find_map(|key| never_null_in(key, &own));
+        let witness = witness.unwrap_or_else(|| self.compute(&mut right, true.into()));
+        let matched = Expr::any([switch.clone(), not(is_null(witness.into()))]);
+        Ok((self.dependent_join(left, JoinKind::Left, right, on)?.filter(vec![matched]), Some(switch)))
+    }
+
+    /// Makes both counts of a `LIMIT` vanish when it is dropped.
+    pub(super) fn droppable_limit(&mut self, at: Option<u32>, counts: [Expr; 2]) -> [Expr; 2] {
+        let Some(switch) = self.switch(OperatorKind::Limit, at, || Label::Words("LIMIT".to_owned())) else {
+            return counts;
+        };
+        let args = |count| vec![switch.clone(), Expr::null(Type::Int8), count];
+        counts.map(|count| Expr::Call { function: Function::Case, args: args(count), ty: Type::Int8 })
+    }
+
+    /// The switches on the equalities that tie a subquery to the rows of `plan`. `$switch OR a = b` is no key to hash
+    /// on, so the subquery is better planned for each setting of these.
+    pub(super) fn correlation_switches(&self, plan: &Plan, rows: &Plan) -> Vec<Expr> {
+        let Some(relaxing) = &self.relaxing else { return Vec::new() };
+        let (outer, mut switches) = (plan.columns(), Vec::new());
+        // All of the plans run, and none may fail on account of another's setting.
+        let mut can_fail = false;
+        rows.walk(&mut |node| {
+            can_fail |= matches!(node, Plan::Aggregate { .. }) && node.exprs().into_iter().any(Expr::can_fail);
+            let Plan::Filter { conditions, .. } = node else { return };
+            for condition in conditions {
+                can_fail |= condition.can_fail();
+                if let Expr::Call { function: Function::Or, args, .. } = condition
+                    && let [switch @ Expr::Parameter(index, _), Expr::Call { function: Function::Equal, .. }] =
+                        &args[..]
+                    && *index >= relaxing.first_switch
+                    && condition.columns().iter().any(|column| outer.contains(column))
+                    && !switches.contains(switch)
+                {
+                    switches.push(switch.clone());
+                }
+            }
+        });
+        switches.truncate(if can_fail || !depends(rows, &outer) { 0 } else { MAX_SPLITS });
+        switches
+    }
+
+    /// A copy of the subquery for one setting of a switch, and what its columns have become.
+    pub(super) fn with_switch(
+        &mut self,
+        rows: &Plan,
+        switch: &Expr,
+        on: bool,
+    ) -> Result<(Plan, BTreeMap<Column, Expr>)> {
+        let mut copy = self.copy_plan(rows)?;
+        copy.walk_mut(&mut |node| {
+            let Plan::Filter { conditions, .. } = node else { return };
+            for condition in conditions {
+                if let Expr::Call { function: Function::Or, args, .. } = condition
+                    && args[0] == *switch
+                {
+                    *condition = if on { true.into() } else { Expr::any(args.drain(1..)) };
+                }
+            }
+        });
+        let columns = rows.columns().into_iter().zip(copy.columns().into_iter().map(Expr::from)).collect();
+        Ok((copy, columns))
+    }
+}
+
+/// The conditions that stand in for a join's other conjuncts where they move to `WHERE` past an outer join: one for
+/// the join's place, and one for `WHERE`.
+pub(super) fn movable(condition: Expr, switch: &Expr) -> (Expr, Expr) {
+    (test(Function::Or, vec![switch.clone(), condition.clone()]), Expr::any([not(switch.clone()), condition]))
+}
+
+/// One of `columns` that is not NULL wherever the expression is not.
+fn never_null_in(expr: &Expr, columns: &[Column]) -> Option<Column> {
+    match expr {
+        Expr::Column(column) => columns.contains(column).then_some(*column),
+        Expr::Call { function, args, .. } if function.is_strict() => {
+            args.iter().find_map(|arg| never_null_in(arg, columns))
+        }
+        _ => None,
+    }
+}
+
+/// The side of a key equality that is over the earlier tables.
+fn looked_up<'q>(key: &Conjunct<'q>, joined: &Plan) -> Option<&'q ast::Expr> {
+    let ast::Expr::BinaryOp { left, right, .. } = unparenthesized(key.written) else { return None };
+    let own = joined.columns();
+    Some(if key.bound.args()[0].columns().iter().any(|column| own.contains(column)) { right } else { left })
+}
+
+/// What a conjunct compares with constants, if that is what it does.
+fn subject<'q>(written: &'q ast::Expr, bound: &Expr) -> Option<&'q ast::Expr> {
+    let side = match unparenthesized(written) {
+        ast::Expr::BinaryOp { op: BinaryOperator::Or, .. } => return None,
+        ast::Expr::BinaryOp { right, .. } if bound.args().first()?.columns().is_empty() => right,
+        ast::Expr::BinaryOp { left: value, .. }
+        | ast::Expr::Between { expr: value, .. }
+        | ast::Expr::InList { expr: value, .. }
+        | ast::Expr::Like { expr: value, .. }
+        | ast::Expr::ILike { expr: value, .. } => value,
+        _ => return None,
+    };
+    (!matches!(unparenthesized(side), ast::Expr::Tuple(_))).then_some(side)
+}
+
+/// Gives each operator its text as written, and a number if an earlier one has the same.
+fn named(text: &str, found: Vec<(Operator, Label)>) -> Result<Vec<Operator>> {
+    let mut operators = Vec::new();
+    for (operator, label) in found {
+        let name = match label {
+            Label::Conjuncts(conjuncts) => parse::as_written(text, &conjuncts)?.join(" AND "),
+            Label::Words(words) => words,
+        };
+        operators.push(Operator { name, ..operator });
+    }
+    let plain = operators.clone();
+    for operator in &mut operators {
+        let earlier = plain.iter().filter(|other| other.name == operator.name && other.position < operator.position);
+        if let repeats @ 1.. = earlier.count() {
+            operator.name = format!("{} #{}", operator.name, repeats + 1);
+        }
+    }
+    Ok(operators)
+}
