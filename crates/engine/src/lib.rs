@@ -24,6 +24,7 @@ mod tables;
 mod tasks;
 mod transaction;
 mod views;
+mod why_not;
 
 pub use call::Canceller;
 pub use catalog::Kind;

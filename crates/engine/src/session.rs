@@ -11,7 +11,7 @@ use crate::call::{Call, Canceller, Interrupt};
 use crate::catalog::{Kind, Scope};
 use crate::transaction::{State, Transaction};
 use crate::{Description, Engine, Notices, Outcome, Rows, load, query, tables};
-use crate::{ask, capture};
+use crate::{ask, capture, why_not};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct User {
@@ -88,6 +88,10 @@ impl Session {
                 let fields = &scope.capture(name)?.1.fields;
                 condition.as_ref().map(|condition| binder.condition(condition, &name.text, fields)).transpose()?;
                 Some(ask::polynomial_fields())
+            }
+            Command::WhyNot { what_if, capture, condition } => {
+                why_not::Question::bind(&mut binder, &scope, what_if.as_ref(), capture, condition)?;
+                Some(whynot::fields())
             }
             Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
             Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
@@ -209,6 +213,11 @@ async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
         Command::ShowPolynomial { capture, condition, limit } => {
             let rows = ask::show_polynomial(call, scope, capture, condition.as_ref(), *limit).await?;
             Ok(Outcome::Rows(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows }))
+        }
+        Command::WhyNot { what_if, capture, condition } => {
+            let question =
+                why_not::Question::bind(&mut call.binder(scope), scope, what_if.as_ref(), capture, condition)?;
+            why_not::answer(call, scope, capture, question).boxed().await.map(Outcome::Rows)
         }
         _ => Err(Error::unsupported("this statement")),
     }

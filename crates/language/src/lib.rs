@@ -18,7 +18,7 @@ pub use bind::{Argument, Binder, Relations};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use parse::parse;
 pub use query::{Field, Query};
-pub use relaxable::{Operator, OperatorKind, Relaxable, Wording};
+pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{Change, Edit, Scenario};
 pub use statement::{
     Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateTable, Format, Layout, Statement, Transaction,

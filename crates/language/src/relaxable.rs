@@ -57,6 +57,11 @@ pub struct Wording {
 }
 
 impl Wording {
+    /// Whether the operator is the `LIMIT` of the query itself.
+    pub fn is_outermost(&self, limit: &Operator) -> bool {
+        parse::query(&self.text).is_ok_and(|query| limit_position(&query) == Some(limit.position))
+    }
+
     /// The query with these operators relaxed, and with these values for its parameters.
     pub fn relaxed(&self, relaxed: &[&Operator], parameters: &[Parameter], values: &[Value]) -> Result<String> {
         let mut query = parse::query(&self.text)?;
@@ -65,7 +70,8 @@ impl Wording {
     }
 }
 
-pub(crate) fn string_literal(text: &str) -> String {
+/// Text as it has to be written.
+pub fn string_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 

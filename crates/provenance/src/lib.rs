@@ -22,6 +22,7 @@ mod build;
 mod classes;
 mod correct;
 mod estimate;
+mod focus;
 mod levels;
 mod route;
 mod shelf;
@@ -33,6 +34,7 @@ mod vary;
 
 pub use admit::Admission;
 pub use classes::{Classes, Line};
+pub use focus::Focus;
 pub use levels::{Polynomials, Size, Subject};
 pub use route::{Route, Terrain, Way};
 pub use shelf::{Grouping, Keeper, Order};

@@ -27,12 +27,6 @@ impl<'a> Valuation<'a> {
         Valuation { declaration, edits: vec![], parameters }
     }
 
-    /// The same changes under a declaration that has further parameters, which are given these values.
-    pub fn extended(&self, declaration: &'a Declaration, values: impl IntoIterator<Item = Value>) -> Valuation<'a> {
-        let parameters = self.parameters.iter().cloned().chain(values).collect();
-        Valuation { declaration, edits: self.edits.clone(), parameters }
-    }
-
     pub fn parameters(&self) -> &[Value] {
         &self.parameters
     }
@@ -55,13 +49,15 @@ impl<'a> Valuation<'a> {
         })
     }
 
-    /// Fills in the plan's parameters, `Vary`s and inserted rows.
+    /// Fills in the plan's parameters, `Vary`s and inserted rows. Parameters beyond the declared ones stay open.
     pub(crate) fn apply(&self, plan: Plan) -> Result<Plan> {
         let mut fresh = Fresh::after([&plan]);
         plan.rewrite(&mut |mut node| {
             for expr in node.exprs_mut().into_iter().filter(|expr| !parameters_in(expr).is_empty()) {
                 expr.replace(&mut |part| match part {
-                    Expr::Parameter(index, ty) => Some(Expr::Literal(self.parameters[*index].clone(), *ty)),
+                    Expr::Parameter(index, ty) => {
+                        self.parameters.get(*index).map(|value| Expr::Literal(value.clone(), *ty))
+                    }
                     _ => None,
                 });
                 *expr = expr.clone().simplify()?;

@@ -1,1 +1,107 @@
 //! Relaxations of a query, and the search for those that explain a missing row.
+//!
+//! To relax an operator is to set a parameter. The binder gives the query a second time with a boolean *switch* on each
+//! conjunct, inner join and limit:
+//!
+//! ```text
+//! calls c JOIN plans p USING (plan_id) WHERE c.billable
+//! calls c LEFT JOIN plans p USING (plan_id) WHERE ($1 OR p.plan_id IS NOT NULL) AND ($2 OR c.billable)
+//! ```
+//!
+//! That is a query with parameters like any other, and is captured like one. The parts of its conditions that no
+//! switch touches become keys of its terms, which makes them the failure bits of Bidoit, Herschel and Tzompanaki's
+//! why-not polynomial. A set of operators is then a scenario, and its answer is the relaxed query's, exactly. So nothing
+//! here has to know what relaxing does to a `HAVING`, a `NOT IN` or a ranking.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `search` | which sets to try, and which switches cannot matter |
+//! | `evidence` | further columns that tell what each operator held back |
+//! | `report` | the answer's rows, for a person |
+
+mod evidence;
+mod report;
+mod search;
+
+use algebra::{Plan, Sources};
+use exact::{Column, Expr, Type, Value};
+use language::{Declaration, Domain, Operator, Parameter, Relaxable, Wording};
+use serde::{Deserialize, Serialize};
+
+pub use evidence::Findings;
+use evidence::{Clue, Gathering};
+pub use report::{Report, fields};
+pub use search::{Search, Set};
+
+/// What a capture keeps in order to be asked why not, besides the polynomials of the plan that comes with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relaxations {
+    operators: Vec<Operator>,
+    wording: Wording,
+    /// The number of the first operator's parameter.
+    first_switch: usize,
+    /// The number of the query's own columns. The plan has one for each clue after them.
+    width: usize,
+    clues: Vec<Clue>,
+}
+
+impl Relaxations {
+    /// Also gives the plan to capture.
+    pub fn new(relaxable: Relaxable, declaration: &Declaration, tables: &Sources) -> (Relaxations, Plan) {
+        let Relaxable { plan, operators, source: wording } = relaxable;
+        let (first_switch, width) = (declaration.parameters.len(), plan.columns().len());
+        let (plan, clues) = Gathering::new(&plan, &operators, declaration, tables).finish(plan);
+        (Relaxations { operators, wording, first_switch, width, clues }, plan)
+    }
+
+    /// The places of the switches among the parameters.
+    pub fn switches(&self) -> std::ops::Range<usize> {
+        self.first_switch..self.first_switch + self.operators.len()
+    }
+
+    pub fn operators(&self) -> &[Operator] {
+        &self.operators
+    }
+
+    /// The capture's declaration, with the switches as further parameters.
+    pub fn declare(&self, declaration: &Declaration) -> Declaration {
+        let switch = |operator: &Operator| Parameter {
+            name: operator.name.clone(),
+            ty: Type::Bool,
+            max_chars: None,
+            default: Value::Bool(false),
+            domain: Domain::Any,
+        };
+        let mut declaration = declaration.clone();
+        declaration.parameters.extend(self.operators.iter().map(switch));
+        declaration
+    }
+
+    /// The rows of the captured plan that meet a question, without their columns.
+    pub fn matching(&self, plan: Plan, question: &Expr) -> Plan {
+        let question = over(question, &plan.columns());
+        unsorted(plan).filter(vec![question]).keep(Vec::new())
+    }
+
+    /// All rows of the captured plan, each with a further column for each of these questions.
+    pub fn judged(&self, plan: Plan, questions: &[Expr]) -> Plan {
+        let (columns, mut fresh) = (plan.columns(), algebra::Fresh::after([&plan]));
+        questions.iter().fold(plan, |plan, question| plan.extend(fresh.column(Type::Bool), over(question, &columns)))
+    }
+}
+
+/// A question, which numbers columns by their position, as an expression over these.
+fn over(question: &Expr, columns: &[Column]) -> Expr {
+    let mut question = question.clone();
+    question.replace(&mut |part| if let Expr::Column(at) = part { Some(columns[at.id as usize].into()) } else { None });
+    question
+}
+
+fn unsorted(plan: Plan) -> Plan {
+    match plan {
+        Plan::Sort { input, .. } => *input,
+        Plan::Keep { input, columns } => unsorted(*input).keep(columns),
+        Plan::Extend { input, column, value } => unsorted(*input).extend(column, value),
+        other => other,
+    }
+}

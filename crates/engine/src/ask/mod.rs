@@ -17,7 +17,7 @@ use crate::Rows;
 use crate::call::Call;
 use crate::capture::{Capture, Shelved};
 use crate::catalog::{Found, Kind, Scope};
-use crate::dataflow::{Executor, Flow, Inputs, facts};
+use crate::dataflow::{Executor, Flow, facts};
 pub(crate) use answer::{Asked, Question};
 
 /// How many terms `SHOW POLYNOMIAL` prints unless told.
@@ -118,8 +118,7 @@ async fn outcome(call: &Call, found: &Found, variables: &Shelved<Variables>, tri
 
 /// Runs a plan over one reader's tables of terms.
 async fn read<T>(call: &Call, found: &Found, shelved: &Shelved<T>, plan: Plan, executor: Executor) -> Result<Flow> {
-    let input = |source| if let Source::Terms(id) = source { Some((source, shelved.input(found, id))) } else { None };
-    let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
+    let inputs = shelved.inputs(found, plan.sources());
     call.engine.run(plan, inputs, executor).await
 }
 

@@ -1,38 +1,103 @@
 //! What a capture would cost.
 
+use algebra::{Plan, Sources};
 use exact::{Error, Result, Type, Value};
-use language::{Declaration, Field};
+use language::{Declaration, Definition, Field, OperatorKind};
 use provenance::{Classes, Subject};
 
+use super::subject;
 use crate::Rows;
+use crate::call::Call;
+use crate::why_not::Relaxed;
 
 /// What a term's column takes on average, as a dictionary code or a narrow number.
 const BYTES_A_VALUE: u64 = 2;
+/// By how much pinning a filter must cut the rows that a capture works on, to be suggested.
+const DEAR_FILTER_GAIN: f64 = 2.5;
 
 pub(crate) fn size_fields() -> Vec<Field> {
     let fields = [("class", Type::Text), ("terms", Type::Int8), ("bytes", Type::Int8)];
     fields.into_iter().map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }
 
-/// Estimates for each class if it were the only one, and for all of them.
-pub(super) fn sizes(subject: Subject) -> Result<Rows> {
+/// An estimate for a line of `ALLOW`.
+struct Estimate {
+    class: String,
+    terms: u64,
+    values: u64,
+}
+
+/// Estimates for each class if it were the only one, and for all of them. `WHY NOT` comes on top of that.
+pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> Result<Rows> {
+    let mut estimates = estimates(definition, tables)?;
+    if let Some(relaxed) = Relaxed::of(definition, tables) {
+        estimates.push(why_not(&relaxed.plan, &relaxed, tables, "WHY NOT".into())?);
+        estimates.extend(pins(call, &relaxed, tables)?);
+    }
     let count = |count: u64| Value::Int(count.min(i64::MAX as u64) as i64);
-    let rows = subject.estimate()?.into_iter().map(|size| {
-        let class = size.line.map_or("all together".into(), |line| line.text(subject.declaration));
-        vec![Value::Text(class.into()), count(size.terms), count(size.values.saturating_mul(BYTES_A_VALUE))]
+    let rows = estimates.into_iter().map(|Estimate { class, terms, values }| {
+        vec![Value::Text(class.into()), count(terms), count(values.saturating_mul(BYTES_A_VALUE))]
     });
     Ok(Rows { tag: Some("EXPLAIN"), ..Rows::of_values(size_fields(), &rows.collect::<Vec<_>>()) })
 }
 
-/// The error, with the class that costs most named in it.
-pub(super) fn over_budget(subject: Subject, error: Error) -> Error {
-    let sizes = subject.estimate().unwrap_or_default();
-    let dearest = sizes.iter().filter_map(|size| Some((size.values, size.line?))).max();
-    let cause =
-        dearest.map_or("the query's own result".into(), |(_, line)| format!("\"{}\"", line.text(subject.declaration)));
-    Error::new(error.code, format!("the capture would pass its size budget, most of all through {cause}")).with_hint(
-        "Narrow that class with BY, WHERE or IN, or raise capture_budget. EXPLAIN CREATE CAPTURE estimates each class.",
-    )
+/// The last is for all classes.
+fn estimates(definition: &Definition, tables: &Sources) -> Result<Vec<Estimate>> {
+    let estimates = subject(definition, tables, &Classes::new()).estimate()?.into_iter().map(|size| {
+        let class = size.line.map_or("all together".into(), |line| line.text(&definition.declaration));
+        Estimate { class, terms: size.terms, values: size.values }
+    });
+    Ok(estimates.collect())
+}
+
+fn why_not(plan: &Plan, relaxed: &Relaxed, tables: &Sources, class: String) -> Result<Estimate> {
+    let size = Subject { plan, ..relaxed.subject(tables) }.estimate()?.pop().expect("the last is for all classes");
+    Ok(Estimate { class, terms: size.terms, values: size.values })
+}
+
+/// Suggests pinning the filters that let far more rows into the capture when they may be relaxed.
+fn pins(call: &Call, relaxed: &Relaxed, tables: &Sources) -> Result<Vec<Estimate>> {
+    let work = |plan: Plan| {
+        let mut rows = 0.0;
+        algebra::optimize(plan, tables)?.walk(&mut |node| {
+            if matches!(node, Plan::Join { .. } | Plan::Aggregate { .. }) {
+                rows += node.inputs().into_iter().map(|input| algebra::estimate_rows(input, tables)).sum::<f64>();
+            }
+        });
+        Result::<f64>::Ok(rows.max(1.0))
+    };
+    let relaxations = &relaxed.relaxations;
+    let relaxed_work = work(relaxations.relax(&relaxed.plan, relaxations.all())?)?;
+    let mut estimates = Vec::new();
+    for (at, operator) in
+        relaxations.operators().iter().enumerate().filter(|(_, each)| each.kind == OperatorKind::Where)
+    {
+        let pinned = relaxations.pin(&relaxed.plan, at)?;
+        let gain = relaxed_work / work(relaxations.relax(&pinned, relaxations.all())?)?;
+        if gain >= DEAR_FILTER_GAIN {
+            let line = format!("WHY NOT EXCEPT ({})", operator.name);
+            call.notice(format!("{line} would spare the capture about {:.0}% of its rows", 100.0 - 100.0 / gain));
+            estimates.push(why_not(&pinned, relaxed, tables, line)?);
+        }
+    }
+    Ok(estimates)
+}
+
+/// The error, with the class that costs most named in it, if it is about the budget.
+pub(super) fn over_budget(definition: &Definition, tables: &Sources, error: Error, in_why_not: bool) -> Error {
+    if error.code != exact::Code::OVER_BUDGET {
+        return error;
+    }
+    let mut estimates = estimates(definition, tables).unwrap_or_default();
+    estimates.pop();
+    let dearest = estimates.into_iter().max_by_key(|estimate| estimate.values);
+    let (cause, remedy) = match dearest {
+        _ if in_why_not => ("\"WHY NOT\"".into(), "Pin its widest conditions with EXCEPT"),
+        Some(dearest) => (format!("\"{}\"", dearest.class), "Narrow that class with BY, WHERE or IN"),
+        None => ("the query's own result".into(), "Narrow the query"),
+    };
+    Error::new(error.code, format!("the capture would pass its size budget, most of all through {cause}"))
+        .with_hint(format!("{remedy}, or raise capture_budget. EXPLAIN CREATE CAPTURE estimates each class."))
 }
 
 /// The classes that are live in a level, for a person.

@@ -8,9 +8,9 @@ mod keeper;
 
 use std::sync::Arc;
 
-use algebra::Sources;
+use algebra::{Source, Sources};
 use cluster::{Change, Write};
-use exact::{Code, Error, Result};
+use exact::{Error, Result};
 use language::{CreateCapture, Declaration, Definition, Field, Table};
 use provenance::{Classes, Polynomials, Subject, Variables};
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::Outcome;
 use crate::call::Call;
 use crate::catalog::{Body, Entry, Found, Kind, Scope};
-use crate::dataflow::{Input, Stored, facts};
+use crate::dataflow::{Input, Inputs, Stored, facts};
 use crate::errors::from_cluster;
+use crate::why_not::{Relaxed, WhyNot};
 pub(crate) use explain::{classes, size_fields};
 use keeper::Shelves;
 
@@ -31,6 +32,7 @@ pub(crate) struct Capture {
     pub declaration: Declaration,
     pub polynomials: Shelved<Polynomials>,
     pub variables: Shelved<Variables>,
+    pub why_not: Option<WhyNot>,
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.
@@ -44,6 +46,12 @@ pub(crate) struct Shelved<T> {
 impl<T> Shelved<T> {
     pub fn input(&self, found: &Found, terms: u32) -> Input {
         found.input(self.first + terms as usize)
+    }
+
+    /// The inputs for those of the sources that are tables of terms.
+    pub fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
+        let input = |source| if let Source::Terms(id) = source { Some((source, self.input(found, id))) } else { None };
+        sources.into_iter().filter_map(input).collect()
     }
 }
 
@@ -60,7 +68,7 @@ pub(crate) async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -
     let definition = call.binder(scope).capture(create)?;
     let tables = facts(&scope.inputs());
     if create.explain {
-        return explain::sizes(subject(&definition, &tables, &Classes::new())).map(Outcome::Rows);
+        return explain::sizes(call, &definition, &tables).map(Outcome::Rows);
     }
     crate::tables::check_name(&create.name.text)?;
     let name = &create.name.text;
@@ -74,10 +82,7 @@ pub(crate) async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -
     let write = call.begin(Kind::Capture, name).await?;
     let (capture, kept) = match provision(call, scope, &write, create, &definition, &tables).await {
         Ok(made) => made,
-        Err(mut error) => {
-            if error.code == Code::OVER_BUDGET {
-                error = explain::over_budget(subject(&definition, &tables, &Classes::new()), error);
-            }
+        Err(error) => {
             write.fail(&error.message).await;
             return Err(error);
         }
@@ -116,17 +121,33 @@ async fn provision<'a>(
     let mut shelves = Shelves::new(call, write, scope.inputs(), budget_bytes);
     let declaration = &definition.declaration;
 
-    shelves.begin("terms", 0.0..0.85);
-    let polynomials = Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await?;
+    let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
+    let relaxed = Relaxed::of(definition, tables);
+    let terms_done = if relaxed.is_some() { 0.4 } else { 0.85 };
+    shelves.begin("terms", 0.0..terms_done);
+    let polynomials =
+        Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await.map_err(blame(false))?;
     for (live, terms) in polynomials.levels() {
         call.notice(format!("{terms} terms for {}", explain::classes(live, declaration)));
     }
     let polynomials = shelves.close(polynomials.tables(), polynomials);
 
+    let mut why_not = None;
+    if let Some(relaxed) = relaxed {
+        shelves.begin("terms for WHY NOT", terms_done..0.85);
+        let polynomials = Polynomials::capture(relaxed.subject(tables), &mut shelves).await.map_err(blame(true))?;
+        call.notice(format!("{} terms for WHY NOT", polynomials.levels().map(|(_, terms)| terms).sum::<u64>()));
+        let polynomials = shelves.close(polynomials.tables(), polynomials);
+        why_not = Some(WhyNot { relaxations: relaxed.relaxations, polynomials });
+    }
+
     shelves.begin("variables", 0.85..1.0);
-    let variables = Variables::capture(declaration, tables, &mut shelves).await?;
+    let variables = Variables::capture(declaration, tables, &mut shelves).await.map_err(blame(false))?;
     let variables = shelves.close(variables.tables(), variables);
 
     let (query_text, fields) = (create.query_text.clone(), definition.query.fields.clone());
-    Ok((Capture { query_text, fields, declaration: declaration.clone(), polynomials, variables }, shelves.into_kept()))
+    Ok((
+        Capture { query_text, fields, declaration: declaration.clone(), polynomials, variables, why_not },
+        shelves.into_kept(),
+    ))
 }

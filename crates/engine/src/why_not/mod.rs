@@ -1,0 +1,179 @@
+//! Asking why a row is missing.
+//!
+//! The capture has kept the polynomials of its relaxable query (see [`whynot`]). A question fills in the scenario,
+//! and leaves the switches open. Each set of operators then gets a quick trial (`trials`), and one that passes is run in
+//! full, since it explains the row only if its whole query runs.
+
+mod trials;
+
+use algebra::Plan;
+use exact::{Code, Error, Expr, Result, Value};
+use futures::TryStreamExt;
+use language::{Binder, Condition, Declaration, Name, Scenario, WhatIf};
+use provenance::{Classes, Line, Polynomials, Terrain, Way};
+use serde::{Deserialize, Serialize};
+use whynot::{Findings, Relaxations, Report, Search, Set};
+
+use self::trials::Trials;
+use crate::call::Call;
+use crate::capture::Shelved;
+use crate::catalog::{Found, Scope};
+use crate::dataflow::{Executor, Inputs};
+use crate::{Batches, Rows, ask};
+
+/// What a capture that declares `WHY NOT` keeps for it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WhyNot {
+    pub relaxations: Relaxations,
+    pub polynomials: Shelved<Polynomials>,
+}
+
+/// The relaxable query, ready to be captured.
+pub(crate) struct Relaxed {
+    pub relaxations: Relaxations,
+    pub plan: Plan,
+    /// With the switches.
+    pub declaration: Declaration,
+    pub switches: Classes,
+}
+
+impl Relaxed {
+    pub fn of(definition: &language::Definition, tables: &algebra::Sources) -> Option<Relaxed> {
+        let (relaxations, plan) = Relaxations::new(definition.why_not.clone()?, &definition.declaration, tables);
+        let (declaration, switches) = (relaxations.declare(&definition.declaration), switches(&relaxations));
+        Some(Relaxed { relaxations, plan, declaration, switches })
+    }
+
+    pub fn subject<'a>(&'a self, tables: &'a algebra::Sources) -> provenance::Subject<'a> {
+        provenance::Subject { plan: &self.plan, declaration: &self.declaration, tables, always: &self.switches }
+    }
+}
+
+fn switches(relaxations: &Relaxations) -> Classes {
+    relaxations.switches().map(Line::Parameter).collect()
+}
+
+/// A question, checked.
+pub(crate) struct Question {
+    scenario: Scenario,
+    whole: Expr,
+    /// Its conjuncts, each with its text.
+    parts: Vec<(String, Expr)>,
+}
+
+impl Question {
+    pub fn bind(
+        binder: &mut Binder,
+        scope: &Scope,
+        what_if: Option<&WhatIf>,
+        name: &Name,
+        row: &Condition,
+    ) -> Result<Question> {
+        let (_, capture) = scope.capture(name)?;
+        let mut bind = |condition: &Condition| binder.condition(condition, &name.text, &capture.fields);
+        let whole = bind(row)?;
+        let parts = row.conjuncts().into_iter().filter_map(|(text, part)| Some((text, bind(&part).ok()?))).collect();
+        Ok(Question { scenario: ask::scenarios(binder, scope, what_if)?.remove(0), whole, parts })
+    }
+}
+
+pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Question) -> Result<Rows> {
+    let (found, capture) = scope.capture(name)?;
+    let Some(kept) = &capture.why_not else {
+        return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
+            .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
+    };
+    let valuation = ask::admit(call, found, &capture.admission(&question.scenario)?).await?;
+    let terrain =
+        Terrain { long_scan_terms: call.settings.long_scan_terms(), shards: call.engine.cluster.shard_count().into() };
+    let plan = kept.polynomials.reader.route(&valuation, Way::Direct, terrain)?.plan;
+    let inquiry = Inquiry { call, found, kept, plan };
+    let (relaxations, declaration) = (&kept.relaxations, &capture.declaration);
+    let report = Report {
+        relaxations,
+        fields: &capture.fields,
+        parameters: &declaration.parameters,
+        values: valuation.parameters(),
+    };
+
+    // An error of the query as it stands is the scenario's own.
+    let findings = inquiry.findings(Set::EMPTY, &question.whole).await?;
+    let mut rows = Vec::new();
+    if findings.has_row() {
+        rows.push(report.explanation(Set::EMPTY, &findings)?);
+    } else {
+        let trials = Trials::prepare(&inquiry, &question.whole, &relaxations.declare(declaration)).await?;
+        let mut search = Search::among(trials.suspects);
+        while let Some(set) = search.next() {
+            if set != Set::EMPTY
+                && trials.may_explain(&inquiry, set).await?
+                && let Some(findings) = unless_about_data(inquiry.findings(set, &question.whole).await)?
+                && findings.has_row()
+            {
+                search.explained_by(set);
+                rows.push(report.explanation(set, &findings)?);
+            }
+        }
+    }
+    if rows.is_empty() {
+        rows.push(report.no_source(unless_about_data(inquiry.parts_found(&question.parts).await)?.as_deref()));
+    }
+    Ok(Rows::of_values(whynot::fields(), &rows))
+}
+
+/// None for an error that the relaxed query itself would raise. Any other ends the search, which is whole or refused.
+fn unless_about_data<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.code.is_about_data() => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// A capture's relaxable query under one scenario.
+struct Inquiry<'a> {
+    call: &'a Call,
+    found: &'a Found,
+    kept: &'a WhyNot,
+    /// Over stored terms, with the switches open.
+    plan: Plan,
+}
+
+impl Inquiry<'_> {
+    /// Runs a plan over the stored terms and those `at_hand`.
+    async fn run(&self, plan: Plan, at_hand: &Inputs) -> Result<Batches> {
+        let mut inputs =
+            self.kept.polynomials.inputs(self.found, plan.sources().into_iter().filter(|s| !at_hand.contains_key(s)));
+        inputs.extend(at_hand.clone());
+        let executor = if self.call.settings.fast_paths() { Executor::Fast } else { Executor::General };
+        Ok(self.call.engine.run(plan, inputs, executor).await?.batches)
+    }
+
+    /// All rows of the query with `set` relaxed, each with its answers to the questions last.
+    async fn judged(&self, set: Set, questions: &[Expr]) -> Result<Batches> {
+        let relaxations = &self.kept.relaxations;
+        self.run(relaxations.judged(relaxations.relax(&self.plan, set)?, questions), &Inputs::new()).await
+    }
+
+    async fn findings(&self, set: Set, question: &Expr) -> Result<Findings> {
+        let (mut batches, mut findings) =
+            (self.judged(set, std::slice::from_ref(question)).await?, Findings::default());
+        while let Some(batch) = batches.try_next().await? {
+            (0..batch.rows)
+                .for_each(|row| findings.observe(&self.kept.relaxations, |column| batch.columns[column].value(row)));
+        }
+        Ok(findings)
+    }
+
+    /// For each part of a question, whether any row meets it when everything is relaxed.
+    async fn parts_found(&self, parts: &[(String, Expr)]) -> Result<Vec<(String, bool)>> {
+        let (mut found, questions): (Vec<_>, Vec<_>) =
+            parts.iter().map(|(text, part)| ((text.clone(), false), part.clone())).unzip();
+        let mut batches = self.judged(self.kept.relaxations.all(), &questions).await?;
+        while let Some(batch) = batches.try_next().await? {
+            for ((_, found), answers) in found.iter_mut().zip(&batch.columns[batch.columns.len() - parts.len()..]) {
+                *found |= (0..batch.rows).any(|row| answers.value(row) == Value::Bool(true));
+            }
+        }
+        Ok(found)
+    }
+}

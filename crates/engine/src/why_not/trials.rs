@@ -1,0 +1,93 @@
+//! Ruling out sets of operators quickly.
+//!
+//! There may be thousands of sets, and the terms may lie all over the cluster. So the terms are read once, and summed up
+//! by all that the switches can tell apart, after the scenario and as much of the question as can go first. For a
+//! question about one group, a handful of rows is left, and each trial reads only those.
+
+use std::sync::Arc;
+
+use algebra::{Plan, Source};
+use exact::{Bounds, Code, Expr, Result, Vector};
+use futures::TryStreamExt;
+use language::Declaration;
+use whynot::Set;
+
+use super::{Inquiry, switches, unless_about_data};
+use crate::dataflow::{Input, Inputs};
+
+pub(super) struct Trials {
+    /// Has a row if the question has a matching one. Its switches are open.
+    plan: Plan,
+    at_hand: Inputs,
+    /// The operators that can change that.
+    pub suspects: Set,
+}
+
+impl Trials {
+    pub async fn prepare(inquiry: &Inquiry<'_>, question: &Expr, declaration: &Declaration) -> Result<Trials> {
+        let relaxations = &inquiry.kept.relaxations;
+        let plan = relaxations.matching(inquiry.plan.clone(), question);
+        match Trials::focused(inquiry, plan.clone(), declaration).await {
+            Err(error) if error.code.is_about_data() || error.code == Code::OUT_OF_MEMORY => {
+                Ok(Trials { plan: algebra::prune(plan), at_hand: Inputs::new(), suspects: relaxations.all() })
+            }
+            trials => trials,
+        }
+    }
+
+    async fn focused(inquiry: &Inquiry<'_>, plan: Plan, declaration: &Declaration) -> Result<Trials> {
+        let relaxations = &inquiry.kept.relaxations;
+        // Asking only whether there is a row lets like terms fold even in a query without an aggregate.
+        let count = algebra::Fresh::after([&plan]).column(exact::Type::Int8);
+        let counted = plan.aggregate(Vec::new(), vec![(count, exact::Aggregate::count_rows())]);
+        let any = Expr::call(exact::Function::Greater, vec![count.into(), Expr::integer(0)])?;
+        let focus =
+            inquiry.kept.polynomials.reader.focus(counted.filter(vec![any]), declaration, &switches(relaxations))?;
+
+        let (mut plan, mut at_hand) = (focus.residual, Inputs::new());
+        for (id, query) in focus.terms {
+            let mut held = inquiry.call.engine.node.transit.hold();
+            let mut batches = inquiry.run(query, &Inputs::new()).await?;
+            while let Some(batch) = batches.try_next().await? {
+                held.push(batch)?;
+            }
+            if held.rows() == 0 {
+                plan = algebra::optimize(without(plan, &Source::Terms(id)), &algebra::Sources::new())?;
+            } else {
+                at_hand.insert(Source::Terms(id), Input::Rows(Arc::new(held)));
+            }
+        }
+        let bounds = |source: &Source, position: usize| match at_hand.get(source) {
+            Some(Input::Rows(held)) => {
+                let parts: Vec<_> = held.batches.iter().map(|batch| batch.columns[position].clone()).collect();
+                Vector::concat(&parts, parts[0].ty).bounds()
+            }
+            _ => Bounds::ANY,
+        };
+        Ok(Trials { suspects: relaxations.suspects(&plan, &bounds), plan, at_hand })
+    }
+
+    /// False only if the set is surely no explanation.
+    pub async fn may_explain(&self, inquiry: &Inquiry<'_>, set: Set) -> Result<bool> {
+        let has_row = async {
+            let mut batches = inquiry.run(inquiry.kept.relaxations.relax(&self.plan, set)?, &self.at_hand).await?;
+            while let Some(batch) = batches.try_next().await? {
+                if batch.rows > 0 {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        Ok(unless_about_data(has_row.await)?.unwrap_or(true))
+    }
+}
+
+/// The plan, given that a source has no rows.
+fn without(mut plan: Plan, empty: &Source) -> Plan {
+    plan.walk_mut(&mut |node| {
+        if matches!(node, Plan::Scan { source, .. } if source == empty) {
+            *node = Plan::Values { columns: node.columns(), rows: Vec::new() };
+        }
+    });
+    plan
+}

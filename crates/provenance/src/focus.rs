@@ -1,0 +1,30 @@
+//! Cutting a residual once more, for a statement that will evaluate it under many values of a few parameters.
+//!
+//! All that those parameters do not touch, the scenario and the statement's own conditions included, is done once. What
+//! comes of it are the terms of one more level, which lives only as long as the statement.
+
+use algebra::{Plan, optimize};
+use exact::Result;
+use language::Declaration;
+
+use crate::classes::Classes;
+use crate::levels::Polynomials;
+use crate::split::Cut;
+
+pub struct Focus {
+    /// Ordinary plans over stored terms, each with the number by which the residual reads its rows as terms.
+    pub terms: Vec<(u32, Plan)>,
+    pub residual: Plan,
+}
+
+impl Polynomials {
+    /// Cuts a plan over stored terms, in which only the `open` parameters have yet to be filled in.
+    ///
+    /// It may raise errors about data that the plan would not, and miss some that it would.
+    pub fn focus(&self, plan: Plan, declaration: &Declaration, open: &Classes) -> Result<Focus> {
+        let mut shelf = self.shelf.clone();
+        let residual = Cut { declaration, live: open, cautious: true }.split(plan, &mut shelf)?;
+        let terms = (self.shelf.len()..shelf.len()).map(|id| (id, shelf.get(id).definition.clone())).collect();
+        Ok(Focus { terms, residual: optimize(residual, &shelf.sources)? })
+    }
+}

@@ -1,0 +1,175 @@
+//! The rows that answer `WHY NOT`.
+
+use std::collections::BTreeMap;
+
+use exact::{Expr, Fold, Result, Type, Value};
+use language::{Field, Operator, OperatorKind, Parameter, string_literal};
+
+use crate::evidence::About;
+use crate::{Findings, Relaxations, Set};
+
+pub fn fields() -> Vec<Field> {
+    let types = [Type::Text, Type::Json, Type::Text, Type::Json, Type::Text];
+    let names = ["verdict", "operators", "relaxed_sql", "row", "detail"];
+    names.into_iter().zip(types).map(|(name, ty)| Field { name: name.into(), ty }).collect()
+}
+
+/// Words the answer to one question.
+pub struct Report<'a> {
+    pub relaxations: &'a Relaxations,
+    /// The query's.
+    pub fields: &'a [Field],
+    pub parameters: &'a [Parameter],
+    /// The parameters' values in the scenario.
+    pub values: &'a [Value],
+}
+
+/// The least and the greatest of some values.
+struct Ends<'a> {
+    least: &'a Value,
+    greatest: &'a Value,
+    ty: Type,
+}
+
+impl Report<'_> {
+    /// The row for a set whose relaxed query has a matching row. If the set is empty, the row was never missing.
+    pub fn explanation(&self, set: Set, findings: &Findings) -> Result<Vec<Value>> {
+        let (row, rank) = findings.first.as_ref().expect("the query has a matching row");
+        let mut relaxed: Vec<_> =
+            self.relaxations.operators.iter().enumerate().filter(|(at, _)| set.contains(*at)).collect();
+        relaxed.sort_by_key(|(_, operator)| operator.position);
+        let operators: Vec<&Operator> = relaxed.iter().map(|(_, operator)| *operator).collect();
+        let sql = self.relaxations.wording.relaxed(&operators, self.parameters, self.values)?;
+        let names: Vec<_> = operators.iter().map(|operator| json_string(&operator.name)).collect();
+        let sentences = relaxed.iter().flat_map(|(at, operator)| match operator.kind {
+            OperatorKind::Limit => vec![self.about_limit(operator, *rank)],
+            _ => self.about_condition(*at, operator, findings),
+        });
+        let (verdict, detail) = match set {
+            Set::EMPTY => ("present", "The row is in the result.".to_owned()),
+            _ => ("explained", sentences.collect::<Vec<_>>().join("\n")),
+        };
+        Ok([verdict, &format!("[{}]", names.join(", ")), &sql, &self.json(row), &detail].map(text).into())
+    }
+
+    /// The row for a question that no set explains. For each of its conjuncts, `found` has the text, and whether some
+    /// row of the fully relaxed query meets it. It is None if that query fails.
+    pub fn no_source(&self, found: Option<&[(String, bool)]>) -> Vec<Value> {
+        let parts = found.unwrap_or_default();
+        let list = |met: bool| parts.iter().filter(move |(_, found)| *found == met).map(|(part, _)| part.as_str());
+        let (unmet, met) = (list(false).collect::<Vec<_>>(), list(true).collect::<Vec<_>>());
+        let detail = match (found, &unmet[..]) {
+            (None, _) => "No relaxed query that runs has such a row.".to_owned(),
+            (_, []) => format!("There is data for each of {}, but no row has them together.", met.join(" and ")),
+            _ => format!("Even with everything relaxed, no row has {}.", unmet.join(", and none has ")),
+        };
+        vec![text("no_source"), text("[]"), Value::Null, Value::Null, text(&detail)]
+    }
+
+    fn about_limit(&self, operator: &Operator, rank: u64) -> String {
+        match self.relaxations.wording.is_outermost(operator) {
+            true => format!("{} cut the row off: without it, the row is number {rank}.", operator.name),
+            false => format!("{} in a subquery cut off what the row comes from.", operator.name),
+        }
+    }
+
+    fn about_condition(&self, at: usize, operator: &Operator, findings: &Findings) -> Vec<String> {
+        let clues = self.relaxations.clues.iter().zip(&findings.clues);
+        let own: Vec<_> = clues.filter(|(clue, value)| clue.operator == at && !value.is_null()).collect();
+        let ends = |wanted: fn(&About) -> bool| {
+            let end = |fold| own.iter().find(|(clue, _)| clue.fold == fold && wanted(&clue.about));
+            let ((clue, least), (_, greatest)) = (end(Fold::Min)?, end(Fold::Max)?);
+            Some((&clue.about, Ends { least, greatest, ty: clue.ty }))
+        };
+        let name = &operator.name;
+        let Some((_, Value::Int(count))) = own.iter().find(|(clue, _)| clue.about == About::Count) else {
+            return vec![format!("{name} held back rows that this one depends on.")];
+        };
+        let noun = if operator.kind == OperatorKind::Having { "group" } else { "row" };
+        let rows = format!("{count} {noun}{}", if *count == 1 { "" } else { "s" });
+        let examples = match ends(|about| matches!(about, About::Key { .. })) {
+            Some((About::Key { table, column }, keys)) => {
+                format!(", such as {table} with {column} {}", keys.spelled("and"))
+            }
+            _ => String::new(),
+        };
+        let mut sentences = vec![match operator.kind {
+            OperatorKind::Join => format!("{name} found no match for {rows}{examples}."),
+            _ => format!("{name} held back {rows}{examples}."),
+        }];
+        if let (Some(subject), Some((About::Subject { low, high }, values))) =
+            (&operator.subject, ends(|about| matches!(about, About::Subject { .. })))
+        {
+            let nearest = self.nearest(subject, &values, low.as_ref(), high.as_ref()).unwrap_or_default();
+            sentences.push(format!("  There {subject} is {}.{nearest}", values.spelled("to")));
+        }
+        sentences
+    }
+
+    /// The condition with the nearest constant that lets a held row through, if all lie on one side of it.
+    fn nearest(&self, subject: &str, held: &Ends, low: Option<&Expr>, high: Option<&Expr>) -> Option<String> {
+        let (low, high) = (low.and_then(|low| self.value_of(low)), high.and_then(|high| self.value_of(high)));
+        let (sign, nearest, furthest) = if low.as_ref().is_some_and(|low| held.greatest.compare(low).is_le()) {
+            (">=", held.greatest, held.least)
+        } else if high.as_ref().is_some_and(|high| held.least.compare(high).is_ge()) {
+            ("<=", held.least, held.greatest)
+        } else {
+            return None;
+        };
+        let (near, far) = (literal(nearest, held.ty), literal(furthest, held.ty));
+        Some(match (low == high, near == far) {
+            (true, true) => format!(" {subject} = {near} would let them through."),
+            (true, false) => format!(" The nearest constant that lets some through is {near}."),
+            (false, true) => format!(" {subject} {sign} {near} would let them through."),
+            (false, false) => {
+                format!(" {subject} {sign} {near} would let the nearest through, and {sign} {far} the furthest.")
+            }
+        })
+    }
+
+    fn value_of(&self, bound: &Expr) -> Option<Value> {
+        let mut bound = bound.clone();
+        bound.replace(&mut |part| match part {
+            Expr::Parameter(index, ty) => Some(Expr::Literal(self.values[*index].clone(), *ty)),
+            _ => None,
+        });
+        match bound.simplify() {
+            Ok(Expr::Literal(value, _)) if !value.is_null() => Some(value),
+            _ => None,
+        }
+    }
+
+    /// As `jsonb` has it: shorter keys first, and the last value of a key that repeats.
+    fn json(&self, row: &[Value]) -> String {
+        let members = self
+            .fields
+            .iter()
+            .zip(row)
+            .map(|(field, value)| ((field.name.len(), &field.name), value.to_json(field.ty)));
+        let members = members.collect::<BTreeMap<_, _>>().into_iter();
+        format!(
+            "{{{}}}",
+            members.map(|((_, key), value)| format!("{}: {value}", json_string(key))).collect::<Vec<_>>().join(", ")
+        )
+    }
+}
+
+impl Ends<'_> {
+    fn spelled(&self, between: &str) -> String {
+        let (least, greatest) = (literal(self.least, self.ty), literal(self.greatest, self.ty));
+        if least == greatest { least } else { format!("{least} {between} {greatest}") }
+    }
+}
+
+fn literal(value: &Value, ty: Type) -> String {
+    let shown = value.to_text(ty).unwrap_or_default();
+    if ty.is_number() { shown } else { string_literal(&shown) }
+}
+
+fn text(text: &str) -> Value {
+    Value::Text(text.into())
+}
+
+fn json_string(string: &str) -> String {
+    text(string).to_json(Type::Text)
+}
