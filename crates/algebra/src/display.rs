@@ -29,9 +29,10 @@ impl Display for Staged {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for (number, stage) in self.stages.iter().enumerate() {
             let runs = match stage.runs {
-                Runs::Once => "once",
-                Runs::PerShard { combine: None } => "on each shard",
-                Runs::PerShard { combine: Some(_) } => "on each shard, combined on the way",
+                Runs::Once => "once".into(),
+                Runs::PerShard { combine: None } => "on each shard".into(),
+                Runs::PerShard { combine: Some(_) } => "on each shard, combined on the way".into(),
+                Runs::Shuffled { key } => format!("on each shard, shuffled by #{}", stage.plan.columns()[key].id),
             };
             writeln!(f, "Stage {number}, {runs}")?;
             write_tree(&stage.plan, 1, f)?;

@@ -175,7 +175,7 @@ impl Estimate {
         }
     }
 
-    fn distinct(&self, expr: &Expr) -> f64 {
+    pub fn distinct(&self, expr: &Expr) -> f64 {
         self.spread(expr).distinct
     }
 
@@ -197,6 +197,9 @@ impl Estimate {
                 let periods = periods.map_or(f64::INFINITY, |((low, high), period)| (high - low) / period + 1.0);
                 let range = source.range.filter(|_| *function == Function::DateTrunc);
                 Spread { distinct: source.distinct.min(periods), range }
+            }
+            Expr::Call { function: Function::Case, args, .. } => {
+                unknown(args.chunks(2).filter_map(<[_]>::last).map(|branch| self.distinct(branch)).sum())
             }
             Expr::Call { .. } => unknown(expr.columns().into_iter().map(|c| self.distinct(&c.into())).product()),
         }

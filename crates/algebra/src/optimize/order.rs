@@ -35,7 +35,7 @@ struct Needs {
 }
 
 enum State {
-    Waiting(Item),
+    Waiting(Box<Item>),
     /// On the tree that has this leaf.
     Placed(usize),
 }
@@ -97,7 +97,7 @@ impl<'a> Forest<'a> {
             needs
         };
         let needs = items.iter().map(needs).collect();
-        let states = items.into_iter().map(State::Waiting).collect();
+        let states = items.into_iter().map(|item| State::Waiting(Box::new(item))).collect();
         Forest { optimizer, trees: BTreeMap::new(), tree_of_leaf: (0..leaves.len()).collect(), states, needs, origins }
     }
 
@@ -107,9 +107,17 @@ impl<'a> Forest<'a> {
 
     fn waiting(&self) -> impl Iterator<Item = (usize, &Item)> {
         self.states.iter().enumerate().filter_map(|(number, state)| match state {
-            State::Waiting(item) => Some((number, item)),
+            State::Waiting(item) => Some((number, &**item)),
             State::Placed(_) => None,
         })
+    }
+
+    /// The item, if it is a condition that still waits.
+    fn condition(&self, item: usize) -> Option<&Expr> {
+        match &self.states[item] {
+            State::Waiting(item) => item.condition(),
+            State::Placed(_) => None,
+        }
     }
 
     fn take(&mut self, item: usize, tree: usize) -> Action {
@@ -153,9 +161,8 @@ impl<'a> Forest<'a> {
         own.sort_by_key(|item| survey[*item].1);
         let (mut conditions, mut overtaking) = (vec![], false);
         for item in own {
-            let State::Waiting(waiting) = &self.states[item] else { continue };
-            let plain = waiting.condition().is_some_and(|condition| reads_only(condition, &columns));
-            if plain && self.is_ready(item) && !(overtaking && waiting.can_fail) {
+            let plain = |condition: &Expr| reads_only(condition, &columns) && !(overtaking && condition.can_fail());
+            if self.condition(item).is_some_and(plain) && self.is_ready(item) {
                 conditions.push(self.take_condition(item, number));
             } else {
                 overtaking = true;
@@ -261,9 +268,7 @@ impl<'a> Forest<'a> {
         for risk in [false, true] {
             for item in 0..self.states.len() {
                 let survey = self.survey();
-                let State::Waiting(Item { action: Action::Condition(condition), .. }) = &self.states[item] else {
-                    continue;
-                };
+                let Some(condition) = self.condition(item) else { continue };
                 let is_key = self.key(condition, left, &survey).is_some();
                 let needs = self.needs[item].items.clone();
                 let separable = needs.iter().all(|other| survey[*other].0.len() <= 1);

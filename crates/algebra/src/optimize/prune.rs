@@ -39,10 +39,10 @@ fn narrow(mut plan: Plan, mut wanted: BTreeSet<Column>) -> Plan {
         {
             return narrow(input.take(), wanted);
         }
-        Plan::Join { kind: JoinKind::Left, left, right, on } => {
-            if right.columns().iter().all(unwanted) && matches_once(right, on, &left.columns()) {
-                return narrow(left.take(), wanted);
-            }
+        Plan::Join { kind: JoinKind::Left, left, right, on }
+            if right.columns().iter().all(unwanted) && matches_once(right, on, &left.columns()) =>
+        {
+            return narrow(left.take(), wanted);
         }
         Plan::Vary { input, vary } => {
             vary.after.retain(|(_, column)| !unwanted(column));

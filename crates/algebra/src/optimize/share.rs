@@ -1,6 +1,7 @@
 //! Computing once what an aggregate asks for twice.
 
 use exact::{Aggregate, Column, Expr, Function};
+use itertools::Itertools;
 
 use crate::{Fresh, Plan};
 
@@ -32,8 +33,7 @@ pub(super) fn share(plan: Plan, fresh: &mut Fresh) -> Plan {
 fn repeated<'a>(arguments: impl Iterator<Item = &'a Expr>) -> Option<Expr> {
     let mut calls = vec![];
     arguments.for_each(|argument| certain_calls(argument, &mut calls));
-    let mut met = std::collections::HashSet::new();
-    calls.into_iter().find(|call| !met.insert(*call)).cloned()
+    calls.into_iter().duplicates().next().cloned()
 }
 
 /// The calls that no row is spared, innermost first.

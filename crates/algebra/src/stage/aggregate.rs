@@ -1,9 +1,11 @@
 //! Aggregates over shards.
 
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+use itertools::Itertools;
 
 use super::part::{Part, heavy_and_light};
 use super::{FEW_ROWS, Planner};
+use crate::estimate::Estimate;
 use crate::{Plan, estimate_rows};
 
 type Aggregates = Vec<(Column, Aggregate)>;
@@ -23,51 +25,101 @@ impl Planner<'_> {
             // Only the groups of heavy values lie in several shards, so only they are merged.
             Some(key) if estimate_rows(original, self.sources) > FEW_ROWS => {
                 let (heavy, light) = heavy_and_light(key.column, &key.split)?;
-                let merged = self.two_phases(input.clone().filter(heavy), keys, aggregates)?;
+                let merged = self.phases(input.clone().filter(heavy), keys, aggregates)?.gathered(self);
                 let parts = vec![local(input.filter(light)), merged.in_first_shard(vec![key])];
                 Ok(self.together(parts, original.columns()))
             }
-            _ => self.two_phases(input, keys, aggregates),
+            _ => {
+                let phases = self.phases(input, keys, aggregates)?;
+                match self.key_to_merge_by(&phases, original) {
+                    Some(key) => phases.shuffled(key, self),
+                    None => Ok(phases.gathered(self)),
+                }
+            }
         }
     }
 
-    /// Each shard aggregates its own rows, and the results are merged. The values of a `DISTINCT` aggregate travel
-    /// as further keys.
-    fn two_phases(&mut self, mut input: Part, keys: &[Column], aggregates: &Aggregates) -> Result<Part> {
+    fn phases(&mut self, mut input: Part, keys: &[Column], aggregates: &Aggregates) -> Result<Phases> {
         // No value of a key is in two shards, so the distinct values of one can be counted shard by shard.
         let confined = |value: &Expr| input.key(value).is_some_and(|key| key.split.is_empty());
         let separable = aggregates.iter().all(|(_, aggregate)| !aggregate.distinct || confined(&aggregate.argument));
-        let (mut partial_keys, mut partials, mut merges, mut counts) = (keys.to_vec(), vec![], vec![], vec![]);
+        let (mut values, mut partials, mut merges, mut counts) = (vec![], vec![], vec![], vec![]);
         for (column, aggregate) in aggregates {
             if aggregate.distinct && !separable {
                 let value;
                 (input, value) = self.computed(input, &aggregate.argument);
-                partial_keys.extend((!partial_keys.contains(&value)).then_some(value));
+                values.push((value, aggregate.argument.clone()));
                 merges.push((*column, Aggregate { argument: value.into(), ..aggregate.clone() }));
                 continue;
             }
             let partial = self.fresh.column(column.ty);
             partials.push((partial, aggregate.clone()));
             // With further keys, an empty input leaves no partial counts, and their sum is NULL.
-            let may_lack_parts = aggregate.fold == Fold::Count && keys.is_empty() && !separable;
-            let merged = if may_lack_parts { self.fresh.column(column.ty) } else { *column };
-            counts.extend(may_lack_parts.then_some((*column, merged)));
-            merges.push((merged, merge(aggregate, partial)));
+            if aggregate.fold == Fold::Count && keys.is_empty() && !separable {
+                let (sum, zero) = (self.fresh.column(column.ty), Expr::Literal(Value::Int(0), Type::Int8));
+                merges.push((sum, merge(aggregate, partial)));
+                counts.push((*column, Expr::call(Function::Coalesce, vec![sum.into(), zero])?));
+            } else {
+                merges.push((*column, merge(aggregate, partial)));
+            }
         }
+        let values = values.into_iter().unique_by(|(value, _)| *value).collect();
+        Ok(Phases { input, keys: keys.to_vec(), values, partials, merges, counts })
+    }
 
-        let again = partials.iter().map(|(part, aggregate)| (self.fresh.column(part.ty), merge(aggregate, *part)));
-        let again: Aggregates = again.collect();
-        let has_keys = !partial_keys.is_empty();
-        let additive = has_keys && !partials.iter().any(|(_, aggregate)| aggregate.distinct);
-        let partial = input.map(|input| grouped(input, partial_keys.clone(), partials, additive));
-        let parts = self.cut(partial, |parts| Some(grouped(parts.clone(), partial_keys, again, has_keys)));
+    /// If the shards' results are too many to gather: the column that spreads them best and leaves little to gather.
+    fn key_to_merge_by(&self, phases: &Phases, original: &Plan) -> Option<Column> {
+        let input = Estimate::of(original.inputs()[0], self.sources);
+        let keys = phases.keys.iter().map(|key| (*key, input.distinct(&(*key).into())));
+        let values = phases.values.iter().map(|(column, value)| (*column, input.distinct(value)));
+        let rows = keys.clone().chain(values.clone()).map(|(_, distinct)| distinct).product::<f64>().min(input.rows);
+        let candidates = keys.chain(values.filter(|_| phases.values.len() == 1));
+        candidates.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| rows > self.gather_rows_max).map(|(key, _)| key)
+    }
+}
 
-        let mut whole = parts.map(|parts| grouped(parts, keys.to_vec(), merges, false));
-        for (count, sum) in counts {
-            let zero = Expr::Literal(Value::Int(0), Type::Int8);
-            whole = whole.extend(count, &Expr::call(Function::Coalesce, vec![sum.into(), zero])?);
-        }
-        Ok(whole)
+/// An aggregate as one that each shard makes of its own rows, and one that merges their results.
+struct Phases {
+    input: Part,
+    keys: Vec<Column>,
+    /// The arguments of `DISTINCT` aggregates, which travel as further keys.
+    values: Vec<(Column, Expr)>,
+    partials: Aggregates,
+    merges: Aggregates,
+    /// Computed after the merge.
+    counts: Vec<(Column, Expr)>,
+}
+
+impl Phases {
+    fn partial_keys(&self) -> Vec<Column> {
+        self.keys.iter().chain(self.values.iter().map(|(column, _)| column)).copied().unique().collect()
+    }
+
+    fn partial(&self) -> Part {
+        let keys = self.partial_keys();
+        let additive = !keys.is_empty() && !self.partials.iter().any(|(_, aggregate)| aggregate.distinct);
+        self.input.clone().map(|input| grouped(input, keys, self.partials.clone(), additive))
+    }
+
+    fn gathered(&self, planner: &mut Planner) -> Part {
+        let again = |(part, aggregate): &(Column, Aggregate)| (planner.fresh.column(part.ty), merge(aggregate, *part));
+        let (again, keys) = (self.partials.iter().map(again).collect(), self.partial_keys());
+        let additive = !keys.is_empty();
+        let parts = planner.cut(self.partial(), |parts| Some(grouped(parts.clone(), keys, again, additive)));
+        self.counted(parts.map(|parts| grouped(parts, self.keys.clone(), self.merges.clone(), false)))
+    }
+
+    fn shuffled(&self, key: Column, planner: &mut Planner) -> Result<Part> {
+        let parts = planner.shuffle(self.partial(), key);
+        Ok(self.counted(if self.keys.contains(&key) {
+            parts.map(|parts| grouped(parts, self.keys.clone(), self.merges.clone(), false))
+        } else {
+            planner.phases(parts, &self.keys, &self.merges)?.gathered(planner)
+        }))
+    }
+
+    fn counted(&self, merged: Part) -> Part {
+        self.counts.iter().fold(merged, |part, (column, count)| part.extend(*column, count))
     }
 }
 

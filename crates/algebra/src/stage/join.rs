@@ -3,12 +3,15 @@
 //! A join works shard by shard if every left row finds all its matches in its own shard: because the right side is
 //! whole, or because both are spread by the join's key. The other cases are brought to these two.
 
+use std::cmp::Reverse;
+
 use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::aggregate::grouped;
 use super::part::{Key, Part, heavy_and_light, merged, same_value_as};
 use super::{FEW_ROWS, Planner, Wanted};
-use crate::{JoinKind, Plan, estimate_rows};
+use crate::estimate::Estimate;
+use crate::{JoinKey, JoinKind, Plan, estimate_rows, join_keys};
 
 /// A join apart from its inputs.
 #[derive(Clone, Copy)]
@@ -100,8 +103,17 @@ impl Planner<'_> {
     ) -> Result<Part> {
         let join = Join { kind, on, wanted, left, right };
         let needs = join.needs();
-        let (left, right) = (self.part(left, &needs, None)?, self.part(right, &needs, None)?);
-        match join.shared_key(&left, &right) {
+        let (mut left, mut right) = (self.part(left, &needs, None)?, self.part(right, &needs, None)?);
+        let mut shared = join.shared_key(&left, &right);
+        if shared.is_none()
+            && let Some(key) = self.key_to_shuffle_by(join, &left, &right)
+        {
+            let (a, b);
+            (left, a) = self.spread_by(left, &key.left, &needs);
+            (right, b) = self.spread_by(right, &key.right, &needs);
+            shared = Some((a, b));
+        }
+        match shared {
             Some((a, b)) if a.split.is_empty() && b.split.is_empty() => Ok(join.local(left, right)),
             Some(keys) => self.with_heavy_values(join, left, right, keys),
             None => Ok(self.apart(join, left, right)),
@@ -110,6 +122,32 @@ impl Planner<'_> {
 
     fn rows(&self, plan: &Plan) -> f64 {
         estimate_rows(plan, self.sources)
+    }
+
+    /// If both sides are too large to gather: the key that moves the fewest rows, and then spreads them best.
+    fn key_to_shuffle_by(&self, join: Join, left: &Part, right: &Part) -> Option<JoinKey> {
+        if left.is_whole() || right.is_whole() {
+            return None;
+        }
+        let (ours, theirs) = (Estimate::of(join.left, self.sources), Estimate::of(join.right, self.sources));
+        let moved =
+            |part: &Part, value, estimate: &Estimate| if part.key(value).is_some() { 0 } else { estimate.rows as u64 };
+        let (keys, _) = join_keys(join.on, &join.left.columns());
+        let best = keys.iter().min_by_key(|key| {
+            let spread = ours.distinct(&key.left).min(theirs.distinct(&key.right));
+            (moved(left, &key.left, &ours).saturating_add(moved(right, &key.right, &theirs)), Reverse(spread as u64))
+        });
+        best.filter(|_| ours.rows.min(theirs.rows) > self.gather_rows_max).cloned()
+    }
+
+    /// The part with this value as a key, shuffled unless it is one already.
+    fn spread_by(&mut self, part: Part, value: &Expr, wanted: &Wanted) -> (Part, Key) {
+        if let Some(key) = part.key(value).cloned() {
+            return (part, key);
+        }
+        let (part, column) = self.computed(part, value);
+        let part = part.narrowed(&(wanted | &Wanted::from([column])));
+        (self.shuffle(part, column), Key { column, split: vec![] })
     }
 
     /// A join whose sides share a key, but for some heavy values. Only the rows with those are treated as apart.

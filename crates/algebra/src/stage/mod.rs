@@ -4,6 +4,7 @@
 //! be run on every shard, where its rows are then spread by some *keys*. Most operators work on each shard alone.
 //! For one that needs rows of several shards, an input is *gathered*: it becomes a stage, whose result is whole.
 //! All the art is in gathering little: partial aggregates, the smaller side of a join, the rows of one heavy key.
+//! Where even that is too much, the input is *shuffled*: it becomes a stage whose result is sharded by another key.
 
 mod aggregate;
 mod join;
@@ -46,9 +47,12 @@ pub enum Runs {
         /// `Source::Stage`. It may be applied any number of times, or never.
         combine: Option<Plan>,
     },
+    /// As `PerShard`, but each row then goes to the shard that its value at this position hashes to. So the result
+    /// is a sharded source. It is never the last stage.
+    Shuffled { key: usize },
 }
 
-/// Stages in an order in which they can run. `Source::Stage(n)` is the whole result of the one at place `n`.
+/// Stages in an order in which they can run. `Source::Stage(n)` is the result of the one at place `n`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Staged {
     /// The last gives the plan's rows.
@@ -57,8 +61,9 @@ pub struct Staged {
     pub distribution: Distribution,
 }
 
-/// Cuts an optimised plan, without parameters or `Vary`, into stages.
-pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal) -> Result<Staged> {
+/// Cuts an optimised plan, without parameters or `Vary`, into stages. An input that is thought to have more than
+/// `gather_rows_max` rows is shuffled, if that spares gathering it.
+pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64) -> Result<Staged> {
     if goal == Goal::Answer {
         merge_topmost(&mut plan);
     }
@@ -68,7 +73,8 @@ pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal) -> Result<Staged> {
     }
     let columns = plan.columns();
     let wanted = columns.iter().copied().collect();
-    let mut planner = Planner { sources, fresh: Fresh::after([&plan]), stages: vec![] };
+    let mut planner =
+        Planner { sources, gather_rows_max: gather_rows_max as f64, fresh: Fresh::after([&plan]), stages: vec![] };
     let mut part = planner.part(&plan, &wanted, None)?;
     if goal == Goal::Answer {
         part = planner.gather(part, &wanted);
@@ -98,6 +104,7 @@ type Wanted = BTreeSet<Column>;
 
 struct Planner<'a> {
     sources: &'a Sources,
+    gather_rows_max: f64,
     fresh: Fresh,
     stages: Vec<Stage>,
 }
@@ -175,11 +182,24 @@ impl Planner<'_> {
 
     /// Makes the part a stage, and gives a scan of its result. `combine` gets that scan too.
     fn cut(&mut self, part: Part, combine: impl FnOnce(&Plan) -> Option<Plan>) -> Part {
-        let columns = part.plan.columns().into_iter().enumerate().collect();
-        let result = Plan::Scan { source: Source::Stage(self.stages.len() as u32), columns };
+        let result = self.next_result(&part.plan);
         let runs = if part.is_whole() { Runs::Once } else { Runs::PerShard { combine: combine(&result) } };
         self.stages.push(Stage { plan: part.plan, runs });
         Part::whole(result)
+    }
+
+    /// The part, spread by one of its columns.
+    fn shuffle(&mut self, part: Part, column: Column) -> Part {
+        let result = self.next_result(&part.plan);
+        let key = part.plan.columns().iter().position(|other| *other == column).expect("the part has its key");
+        self.stages.push(Stage { plan: part.plan, runs: Runs::Shuffled { key } });
+        Part { plan: result, keys: Some(vec![Key { column, split: vec![] }]) }
+    }
+
+    /// A scan of the next stage, which is to have this plan.
+    fn next_result(&self, plan: &Plan) -> Plan {
+        let columns = plan.columns().into_iter().enumerate().collect();
+        Plan::Scan { source: Source::Stage(self.stages.len() as u32), columns }
     }
 
     /// A whole part that every shard may compute for itself. A limit might choose other rows each time.

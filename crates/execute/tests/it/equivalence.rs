@@ -19,7 +19,7 @@ proptest! {
     fn the_executor_agrees_with_the_interpreter(seed: u64, parallelism in 1..=2_usize) {
         let Case { plan, tables, sources } = case(seed);
         let expected = bag(interpret(&fill_in(plan.clone()), &tables)?);
-        let plan = fill_in(if seed % 3 == 0 { plan } else { optimize(plan, &sources)? });
+        let plan = fill_in(if seed.is_multiple_of(3) { plan } else { optimize(plan, &sources)? });
         let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows, &TYPES, 4))).collect();
         let rows = run(&executor(1 << 30).0, &plan, &inputs, parallelism);
         prop_assert_eq!(rows.map(bag), Ok(expected), "\n{}", plan);
@@ -36,11 +36,12 @@ proptest! {
     }
 
     #[test]
-    fn stages_give_the_rows_of_the_whole_plan(seed: u64, store: bool) {
+    fn stages_give_the_rows_of_the_whole_plan(seed: u64, store: bool, shuffle: bool) {
         let mut case = case(seed);
         let plan = fill_in(case.plan.take());
-        let plan = if seed % 3 == 0 { plan } else { optimize(plan, &case.sources)? };
-        let staged = stage(plan.clone(), &case.sources, if store { Goal::Store } else { Goal::Answer })?;
+        let plan = if seed.is_multiple_of(3) { plan } else { optimize(plan, &case.sources)? };
+        let goal = if store { Goal::Store } else { Goal::Answer };
+        let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX })?;
         staged.stages.iter().for_each(|stage| defines_each_column_once(&stage.plan));
         prop_assert!(store || staged.distribution == Distribution::Whole);
 
@@ -96,9 +97,14 @@ fn run_stages(staged: &Staged, case: &Case) -> Result<Vec<Rows>> {
             let some = runs.split_off(1).concat();
             runs.push(interpret(combine, &Tables::from([(result.clone(), some)]))?);
         }
-        for tables in shards.iter_mut().chain([&mut whole]) {
-            tables.insert(result.clone(), runs.concat());
+        let distribution = match stage.runs {
+            Runs::Shuffled { key } => Distribution::Sharded { key: Some(key), split: vec![] },
+            _ => Distribution::Whole,
+        };
+        for (shard, tables) in shards.iter_mut().enumerate() {
+            tables.insert(result.clone(), deal(&runs.concat(), &distribution, shard));
         }
+        whole.extend((distribution == Distribution::Whole).then(|| (result, runs.concat())));
     }
     Ok(runs)
 }

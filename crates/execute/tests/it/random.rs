@@ -25,7 +25,8 @@ struct Random {
 }
 
 pub fn case(seed: u64) -> Case {
-    let source = |n: usize| if seed % 4 == 0 { Source::Terms(n as u32) } else { Source::Named(format!("t{n}")) };
+    let source =
+        |n: usize| if seed.is_multiple_of(4) { Source::Terms(n as u32) } else { Source::Named(format!("t{n}")) };
     let sources: Vec<_> = (0..TABLE_COUNT).map(source).collect();
     let mut random = Random { rng: StdRng::seed_from_u64(seed), fresh: Fresh::default(), sources: sources.clone() };
     let tables: Tables = sources.into_iter().map(|source| (source, random.table())).collect();
