@@ -1,12 +1,25 @@
 //! Carrying our errors through DataFusion, and naming its own.
 
+use std::fmt;
 use std::io::ErrorKind;
 
 use datafusion::error::DataFusionError;
 use exact::{Code, Error};
 
+/// Between nodes only an error's text survives, so this one's text is all of it, in JSON.
+#[derive(Debug)]
+struct Carried(Error);
+
+impl fmt::Display for Carried {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(&self.0).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl std::error::Error for Carried {}
+
 pub(crate) fn theirs(error: Error) -> DataFusionError {
-    DataFusionError::External(Box::new(error))
+    DataFusionError::External(Box::new(Carried(error)))
 }
 
 /// The error that a client should see, from however many wrappers it has gathered.
@@ -17,14 +30,12 @@ pub(crate) fn ours(error: impl std::error::Error + 'static) -> Error {
 }
 
 fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
-    if let Some(error) = cause.downcast_ref::<Error>() {
-        return Some(error.clone());
-    }
     if let Some(error) = cause.downcast_ref::<std::io::Error>() {
         let full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         return Some(Error::new(if full { Code::DISK_FULL } else { Code::IO }, error.to_string()));
     }
     match cause.downcast_ref()? {
+        DataFusionError::External(carried) => serde_json::from_str(&carried.to_string()).ok(),
         DataFusionError::ResourcesExhausted(_) => Some(
             Error::new(Code::OUT_OF_MEMORY, "the statement needs more memory than the node can spare")
                 .with_hint("Retry when less is running, or join on the columns that the tables are distributed by."),

@@ -11,6 +11,7 @@ mod group;
 mod input;
 mod join;
 mod lower;
+mod shuffle;
 mod step;
 
 use std::path::Path;
@@ -31,6 +32,7 @@ use futures::{StreamExt, TryStreamExt};
 use crate::failure::ours;
 pub use crate::input::{Input, Inputs, Scan};
 use crate::lower::Lowering;
+pub use crate::shuffle::{Addressed, Ends, Shuffle, Shuffler};
 
 /// Few enough rows that a batch's columns stay in the processor's cache.
 pub const BATCH_ROWS: usize = 8192;

@@ -4,6 +4,7 @@ mod equivalence;
 mod grouping;
 mod naive;
 mod random;
+mod shuffling;
 
 use std::sync::LazyLock;
 
