@@ -14,6 +14,7 @@ use crate::catalog::record;
 use crate::copies::unreachable;
 use crate::disk::{Disk, blocking};
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
+use crate::peers::Patience;
 use crate::placement::losses_survived;
 use crate::start::Machine;
 use crate::{
@@ -55,9 +56,14 @@ impl Cluster {
         self.machine.mounted.get_or_init(|| routes);
     }
 
-    /// The connection to a peer, for calling what it has mounted.
+    /// A connection to a peer, for calling what it has mounted. Bulk that waits on it holds up no ping.
     pub fn channel(&self, address: &str) -> Result<Channel> {
-        self.machine.links.channel(address)
+        self.machine.bulk_links.channel(address)
+    }
+
+    /// Returns when a peer has stopped answering. It then comes last among the [`Cluster::holders`].
+    pub async fn silence(&self, address: &str) {
+        self.node.silence(address, Patience::Long.duration()).await;
     }
 
     /// Stops background work and lets go of the folder.

@@ -34,6 +34,8 @@ const FIRST_PASS_WAIT: Duration = Duration::from_secs(1);
 pub(crate) struct Machine {
     pub store: Store,
     pub links: Arc<Links>,
+    /// For calls to what is mounted.
+    pub bulk_links: Arc<Links>,
     pub mounted: Arc<OnceLock<Routes>>,
     embedded: Option<Embedded>,
     voter: Option<Arc<Voter>>,
@@ -53,7 +55,9 @@ impl Machine {
             return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
         }
         let (store, stop) = (Store::open(&data.join("store"))?, CancellationToken::new());
-        let mut machine = Machine { store, links, mounted: Arc::default(), embedded: None, voter: None, stop, lock };
+        let bulk_links = Links::new(links.tls.clone());
+        let mut machine =
+            Machine { store, links, bulk_links, mounted: Arc::default(), embedded: None, voter: None, stop, lock };
         let catalog = machine.open_catalog(&config, settings.incarnation)?;
         let disk = Arc::new(machine.store.clone());
         let node = Node::new(settings, catalog, machine.links.clone(), disk, machine.stop.clone());

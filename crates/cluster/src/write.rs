@@ -105,6 +105,11 @@ impl Write {
         self.tidy(&self.fence(reason)).await;
     }
 
+    /// Gives up a write that only held scratch segments, leaving no failure for anyone to read.
+    pub async fn discard(self) {
+        self.tidy(&Transaction::default().set(&self.key, None)).await;
+    }
+
     /// `decide` sees what the name stands for now, and is called again if another write comes between.
     pub async fn commit(
         self,

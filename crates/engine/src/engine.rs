@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use crate::dataflow::{Budget, OpenTerms};
 use crate::lanes::Lanes;
 use crate::load::Loads;
+use crate::settings::Settings;
 use crate::tasks::Requests;
 use crate::{Generator, Kind, Session, User};
 
@@ -68,6 +69,8 @@ pub struct Listed {
 pub struct Engine {
     pub(crate) cluster: Cluster,
     pub(crate) node: Arc<Node>,
+    /// The session's setting of this name.
+    pub(crate) gather_limit_rows: u64,
 }
 
 /// What all statements on a node share.
@@ -100,8 +103,10 @@ impl Engine {
             loads: Loads::new(cores, share(2)),
             options,
         };
-        let engine = Engine { cluster, node: Arc::new(node) };
+        let engine =
+            Engine { cluster, node: Arc::new(node), gather_limit_rows: Settings::default().gather_limit_rows() };
         engine.cluster.serve(Arc::new(Requests(engine.clone())));
+        engine.cluster.mount(engine.shuffler().routes());
         Ok(engine)
     }
 

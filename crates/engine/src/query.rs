@@ -28,12 +28,15 @@ pub(crate) async fn select(call: &Call, scope: &Scope, select: &Select, explain:
 pub(crate) fn stages(call: &Call, plan: Plan, inputs: &Inputs) -> Result<Vec<String>> {
     let cluster = &call.engine.cluster;
     let mut lines = vec![];
-    for (number, stage) in algebra::stage(plan, &facts(inputs), Goal::Answer)?.stages.iter().enumerate() {
+    for (number, stage) in call.engine.stage(plan, inputs, Goal::Answer)?.stages.iter().enumerate() {
         lines.push(match (&stage.runs, cluster.shard_count(), cluster.node_count()) {
             (Runs::Once, ..) => format!("Stage {number}, once"),
             (_, shards, 1) => format!("Stage {number}, for each of {shards} shards on 1 node"),
             (_, shards, nodes) => format!("Stage {number}, for each of {shards} shards on {nodes} nodes"),
         });
+        if let Runs::Shuffled { key } = stage.runs {
+            lines.push(format!("  Shuffle by #{}", stage.plan.columns()[key].id));
+        }
         lines.extend(stage.plan.to_string().lines().map(|line| format!("  {line}")));
     }
     Ok(lines)

@@ -138,10 +138,10 @@ impl Session {
         Ok(Outcome::Done(tag.into()))
     }
 
-    /// The engine, with this session's patience for nodes that are out of reach.
+    /// The engine, with this session's patience for nodes that are out of reach, and its bound on gathering.
     fn engine(&self) -> Engine {
         let cluster = self.engine.cluster.with_timeout(self.state.settings().unreachable_timeout());
-        Engine { cluster, node: self.engine.node.clone() }
+        Engine { cluster, node: self.engine.node.clone(), gather_limit_rows: self.state.settings().gather_limit_rows() }
     }
 
     /// Whether the transaction and the role allow the command now. The server asks too, for those that it runs itself.

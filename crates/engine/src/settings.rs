@@ -34,6 +34,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("default_transaction_read_only", "off", Accepts::Only(&["off", "false"])),
     ("extra_float_digits", "1", Accepts::Anything),
     ("fast_paths", "on", Accepts::Switch),
+    ("gather_limit_rows", "4000000", Accepts::Count),
     ("idle_in_transaction_session_timeout", "0", Accepts::Milliseconds),
     ("integer_datetimes", "on", Accepts::Nothing),
     ("intervalstyle", "postgres", Accepts::Only(&["postgres"])),
@@ -134,6 +135,11 @@ impl Settings {
     /// The bytes that a capture may take. If absent, what the disks can spare.
     pub fn capture_budget(&self) -> Option<u64> {
         Some(self.amount("capture_budget", SIZE_UNITS)).filter(|bytes| *bytes > 0)
+    }
+
+    /// The most rows that are expected to be brought to one node, or copied to all, where a shuffle would do instead.
+    pub fn gather_limit_rows(&self) -> u64 {
+        self.amount("gather_limit_rows", COUNT_UNITS)
     }
 
     /// The most terms of a level that a capture merges across shards.

@@ -12,6 +12,7 @@ const SETTINGS: &[(u32, &[&str])] = &[
     (50, &["SET merge_limit_terms = 0", "SET merge_limit_terms = 4", "SET merge_limit_terms = 20"]),
     (65, &["SET long_scan_terms = 0", "SET long_scan_terms = 0", "SET long_scan_terms = 10"]),
     (15, &["SET fast_paths = off"]),
+    (15, &["SET gather_limit_rows = 0", "SET gather_limit_rows = 5"]),
 ];
 
 #[derive(Clone, Debug)]

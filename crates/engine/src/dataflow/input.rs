@@ -8,6 +8,7 @@ use exact::{Type, Value, Vector};
 
 use super::budget::Held;
 use super::shards::ShardTask;
+use super::shuffle::Scratch;
 use crate::Batch;
 use crate::catalog::Found;
 use crate::relation::Relation;
@@ -19,6 +20,11 @@ pub(crate) enum Input {
     Committed(Found, usize),
     /// A relation of a write that is still running.
     Staged(Arc<Relation>),
+    /// An earlier stage, whose rows were moved to the shards of their keys.
+    Shuffled {
+        relation: Arc<Relation>,
+        _scratch: Arc<Scratch>,
+    },
     Rows(Arc<Held>),
     /// An earlier stage that is run as it is read, a few shards at a time.
     Waves(Arc<ShardTask>),
@@ -35,7 +41,7 @@ impl Input {
     pub fn relation(&self) -> Option<&Arc<Relation>> {
         match self {
             Input::Committed(found, place) => Some(&found.entry.relations[*place]),
-            Input::Staged(relation) => Some(relation),
+            Input::Staged(relation) | Input::Shuffled { relation, .. } => Some(relation),
             Input::Rows(_) | Input::Waves(_) => None,
         }
     }

@@ -3,7 +3,7 @@
 //! Plain queries, term queries and scenarios all go this one way. [`algebra::stage`] cuts the plan into stages. One
 //! that runs for each shard goes through the cluster's gather, which gives a result only with a receipt for every
 //! shard. One that runs once does so here. The last stage's rows stream to the client ([`Engine::run`]) or into
-//! segments ([`Engine::materialize`]).
+//! segments ([`Engine::materialize`]). A stage whose rows are too many to gather is shuffled to other shards.
 //!
 //! ```text
 //! SELECT region, sum(seconds) FROM calls JOIN customers USING (customer_id) GROUP BY 1
@@ -20,13 +20,14 @@ mod deferred;
 mod input;
 mod open_terms;
 mod shards;
+mod shuffle;
 mod step;
 mod store;
 mod wire;
 
 use std::sync::Arc;
 
-use algebra::{Goal, Plan, Runs, Source, Stage};
+use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
 use evaluate::Trace;
 use exact::Result;
 use serde::{Deserialize, Serialize};
@@ -68,11 +69,15 @@ pub(crate) struct Route {
 impl Engine {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub(crate) async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let staged = algebra::stage(plan, &facts(&inputs), Goal::Answer)?;
+        let staged = self.stage(plan, &inputs, Goal::Answer)?;
         let (last, mut route) = self.run_to_last(staged.stages, inputs, executor).await?;
         let (batches, trace) = last.stream().await?;
         route.traces.push(trace);
         Ok(Flow { batches, route })
+    }
+
+    pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Staged> {
+        algebra::stage(plan, &facts(inputs), goal, self.gather_limit_rows)
     }
 
     /// Runs all stages but the last, which it returns ready to run.
@@ -93,6 +98,11 @@ impl Engine {
             let source = Source::Stage(route.traces.len() as u32);
             let (result, trace) = match runs {
                 Runs::Once => step.collect(&[]).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?,
+                Runs::Shuffled { key } => {
+                    let (result, nodes) = self.shuffle(step, key).await?;
+                    route.nodes = route.nodes.max(nodes);
+                    (result, None)
+                }
                 Runs::PerShard { combine } => {
                     let task = Arc::new(ShardTask::new(step, combine, source.clone()));
                     if executor == Executor::General && is_read_in_one_pass(&source, &stages) && task.is_large() {

@@ -161,7 +161,7 @@ impl Step {
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
             stored => stored.relation().expect("it is stored"),
         };
-        let Engine { cluster, node } = &self.engine;
+        let Engine { cluster, node, .. } = &self.engine;
         let segments = stream::iter(relation.segments_for(shards));
         Ok(match relation.format {
             Format::Parquet => {
@@ -180,7 +180,7 @@ impl Step {
     pub fn request(&self) -> Result<StepRequest> {
         let sent = |input: &Input| match input {
             Input::Committed(found, place) => Ok(Sent::Committed(found.snapshot.id(), *place)),
-            Input::Staged(relation) => Ok(Sent::Staged(relation.clone())),
+            Input::Staged(relation) | Input::Shuffled { relation, .. } => Ok(Sent::Staged(relation.clone())),
             Input::Rows(held) => Packed::new(&held.batches).map(Sent::Rows),
             Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
         };

@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use super::step::{Step, StepRequest};
-use super::{Executor, Inputs, facts};
+use super::{Executor, Inputs};
 use crate::Engine;
 use crate::lanes::Priority;
 use crate::relation::{Format, Relation};
@@ -52,7 +52,7 @@ impl Engine {
         storing: Storing,
     ) -> Result<Stored> {
         let goal = if storing.whole { Goal::Answer } else { Goal::Store };
-        let staged = algebra::stage(plan, &facts(&inputs), goal)?;
+        let staged = self.stage(plan, &inputs, goal)?;
         let (step, _) = self.run_to_last(staged.stages, inputs, executor).await?;
         let (types, budget_bytes) = (step.types(), storing.budget_bytes);
         let job = Store::new(Step { priority: Priority::Bulk, ..step }, storing);

@@ -11,6 +11,7 @@ mod load;
 mod operations;
 mod protocol;
 mod raw;
+mod shuffle;
 mod tpch;
 
 const WHATIF: &str = env!("CARGO_BIN_EXE_whatif");

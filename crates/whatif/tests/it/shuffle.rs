@@ -1,0 +1,95 @@
+//! Joins and groups that move rows between real nodes, while some of those die or pause.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+
+const NODES: usize = 7;
+const ROWS: u64 = 200_000;
+const CLIENTS: usize = 3;
+/// So many answers come before each fault, and after the last.
+const ANSWERS_A_FAULT: usize = 2 * CLIENTS;
+
+/// Neither side is distributed by the key of the join, nor the join's rows by the key of the groups.
+const QUERY: &str = "SELECT count(*), sum(total) FROM (
+    SELECT a.n % 1000, sum(a.n * b.n) AS total FROM numbers a JOIN numbers b ON a.up = b.down GROUP BY 1
+) AS groups";
+
+fn start() -> Service {
+    let service = Service::start(WHATIF, NODES).unwrap();
+    let mut client = connect(&service, 0);
+    client.execute("CREATE TABLE numbers (n bigint, up integer, down bigint) DISTRIBUTED BY (n)").unwrap();
+    let rows: String = (0..ROWS).map(|n| format!("{n},{},{}\n", n + 1, ROWS - n)).collect();
+    client.copy("numbers", rows.as_bytes()).unwrap().unwrap();
+    let plan = client.execute(&format!("EXPLAIN {QUERY}")).unwrap().golden_rows().concat();
+    assert_eq!(plan.iter().filter(|line| line.contains("Shuffle")).count(), 3, "{plan:#?}");
+    service
+}
+
+fn connect(service: &Service, node: usize) -> Connection {
+    let mut client = service.connect(node).unwrap();
+    client.execute("SET gather_limit_rows = 100").unwrap();
+    client
+}
+
+fn expected(factor: u64) -> Vec<Vec<String>> {
+    let total: u64 = (0..ROWS).map(|n| n * (ROWS - 1 - n)).sum();
+    vec![vec!["1000".into(), (total * factor).to_string()]]
+}
+
+/// Asks without a break from the first nodes, while `fault` is done to the last two in turn.
+fn stays_exact_under(fault: impl Fn(&mut Service, usize)) {
+    let mut service = start();
+    let (answers, done) = (AtomicUsize::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let ask = |mut client: Connection| {
+            while !done.load(Ordering::Relaxed) {
+                assert_eq!(client.execute(QUERY).unwrap().golden_rows(), expected(1));
+                answers.fetch_add(1, Ordering::Relaxed);
+            }
+        };
+        let clients = (0..CLIENTS).map(|node| connect(&service, node));
+        let clients: Vec<_> = clients.map(|client| scope.spawn(move || ask(client))).collect();
+        for victim in [Some(NODES - 1), Some(NODES - 2), None] {
+            let enough = answers.load(Ordering::Relaxed) + ANSWERS_A_FAULT;
+            while answers.load(Ordering::Relaxed) < enough && !clients.iter().any(|client| client.is_finished()) {
+                std::thread::sleep(Duration::from_millis(7));
+            }
+            victim.into_iter().for_each(|victim| fault(&mut service, victim));
+        }
+        done.store(true, Ordering::Relaxed);
+    });
+}
+
+#[test]
+fn answers_are_exact_while_two_nodes_are_killed() {
+    stays_exact_under(|service, node| service.kill(node).unwrap());
+}
+
+#[test]
+fn answers_are_exact_while_two_nodes_are_paused() {
+    stays_exact_under(|service, node| service.pause(node).unwrap());
+}
+
+#[test]
+fn a_capture_that_shuffles_answers_scenarios() {
+    let service = start();
+    let mut client = connect(&service, 0);
+    client.execute("CREATE TABLE factors (factor integer) DISTRIBUTED REPLICATED").unwrap();
+    client.execute("INSERT INTO factors VALUES (1)").unwrap();
+    let query = QUERY.replace("a.n * b.n", "a.n * b.n * factor").replace(" GROUP BY", ", factors GROUP BY");
+    client.execute(&format!("CREATE CAPTURE products AS {query} ALLOW (UPDATE factors SET factor)")).unwrap();
+    let answer = connect(&service, 1).execute("WHAT IF (UPDATE factors SET factor = 3) SELECT * FROM products");
+    assert_eq!(answer.unwrap().golden_rows(), expected(3));
+}
+
+#[test]
+fn without_a_copy_of_every_shard_there_is_no_answer() {
+    let mut service = start();
+    let mut client = connect(&service, 0);
+    (1..NODES).for_each(|node| service.kill(node).unwrap());
+    assert_eq!(client.run(QUERY).unwrap().unwrap_err().code, "WI002");
+}
