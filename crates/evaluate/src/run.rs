@@ -15,6 +15,9 @@ use crate::join::Join;
 use crate::table::{Columns, Table};
 use crate::{Batch, Terms};
 
+/// Copying this many rows costs about as much as taking one more frame through a plan.
+const FEW_ROWS: usize = 2048;
+
 /// A piece of a source.
 #[derive(Clone, Debug)]
 pub enum Part {
@@ -81,12 +84,7 @@ impl Run<'_> {
                     sink(frame, context)
                 });
             }
-            Plan::Filter { input, conditions } => {
-                return self.frames(input, &and_reads(), &mut |mut frame, context| {
-                    conditions.iter().for_each(|condition| frame.filter(condition, context));
-                    sink(frame, context)
-                });
-            }
+            Plan::Filter { input, conditions } => return self.filter(input, conditions, needed, &and_reads(), sink),
             Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, needed, sink),
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
@@ -117,6 +115,27 @@ impl Run<'_> {
             Plan::Vary { .. } => return Err(Error::internal("a plan was run before its scenario was filled in")),
         };
         sink(table.into(), &mut self.context)
+    }
+
+    /// The few rows that are picked out of several frames go on as one, since each frame has its costs above.
+    fn filter(
+        &mut self,
+        input: &Plan,
+        conditions: &[Expr],
+        needed: &Columns,
+        read: &Columns,
+        sink: Sink,
+    ) -> Result<()> {
+        let mut picked = vec![];
+        self.frames(input, read, &mut |mut frame, context| {
+            let rows = frame.rows;
+            conditions.iter().for_each(|condition| frame.filter(condition, context));
+            if frame.rows == rows || frame.rows > FEW_ROWS {
+                return sink(frame, context);
+            }
+            frame.settle(needed, context).map(|table| picked.push(table))
+        })?;
+        if picked.is_empty() { Ok(()) } else { sink(self.context.concat(picked, needed)?.into(), &mut self.context) }
     }
 
     fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {

@@ -65,7 +65,12 @@ impl Table {
     }
 
     pub fn has(&self, column: Column) -> bool {
-        self.own(column).is_some() || self.dimensions.iter().any(|dimension| dimension.table.has(column))
+        self.source(column).is_some()
+    }
+
+    /// A column's values in the table where it lives.
+    pub fn source(&self, column: Column) -> Option<&Vector> {
+        self.own(column).or_else(|| self.dimensions.iter().find_map(|dimension| dimension.table.source(column)))
     }
 
     pub fn has_all(&self, columns: &Columns) -> bool {

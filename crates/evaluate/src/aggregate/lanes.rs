@@ -7,12 +7,17 @@
 //! Words are added in pairs, which cost one cache miss and one vector addition. Where a dimension decides both factors
 //! of a pair, all the work for a term is `sums[slot] += coefficients * table[code]`, in one loop.
 
+use std::ops::Range;
+
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Vector};
 
 use super::linear::{Linear, Monomial};
 use crate::frame::Chunk;
 use crate::integers::Integers;
+
+/// The rows added between two requests for the next chunk's bits.
+const STRIP_ROWS: usize = 64;
 
 type Words = [i64; 2];
 
@@ -109,24 +114,36 @@ impl Lanes {
     }
 
     pub fn add(&mut self, chunk: &Chunk, slots: &[u32]) {
-        for (addend, sums) in &mut self.pairs {
+        for (index, (addend, sums)) in self.pairs.iter_mut().enumerate() {
+            let to = Scatter { sums, slots, fetches: (index == 0).then_some(chunk) };
             match addend {
                 Addend::Tabulated { coefficients, dimension, table } => {
-                    let factors = chunk.codes(*dimension).iter().map(|&code| table[code as usize]);
+                    let (codes, table) = (&chunk.codes(*dimension)[..], &table[..]);
+                    let factors = |rows: Range<usize>| codes[rows].iter().map(|&code| table[code as usize]);
                     let times = |([x, y], [a, b]): (Words, Words)| [x.wrapping_mul(a), y.wrapping_mul(b)];
-                    match coefficients.map(|column| column.map(|column| integers(chunk, column))) {
-                        [None, None] => scatter(sums, slots, factors),
-                        [Some(a), None] => scatter(sums, slots, factors.zip(a.iter().map(|&a| [a, 1])).map(times)),
-                        [None, Some(b)] => scatter(sums, slots, factors.zip(b.iter().map(|&b| [1, b])).map(times)),
-                        [Some(a), Some(b)] => scatter(sums, slots, factors.zip(side_by_side(&a, &b)).map(times)),
+                    let coefficients = coefficients.map(|column| column.map(|column| integers(chunk, column)));
+                    match coefficients.each_ref().map(Option::as_deref) {
+                        [None, None] => to.add(factors),
+                        [Some(a), None] => {
+                            to.add(|rows| factors(rows.clone()).zip(a[rows].iter().map(|&a| [a, 1])).map(times))
+                        }
+                        [None, Some(b)] => {
+                            to.add(|rows| factors(rows.clone()).zip(b[rows].iter().map(|&b| [1, b])).map(times))
+                        }
+                        [Some(a), Some(b)] => {
+                            to.add(|rows| factors(rows.clone()).zip(side_by_side(a, b, rows)).map(times))
+                        }
                     }
                 }
-                Addend::Computed([low, high]) => match (low.constant(), high.constant()) {
-                    (Some(a), Some(b)) => scatter(sums, slots, (0..slots.len()).map(|_| [a, b])),
-                    (Some(a), None) => scatter(sums, slots, high.values(chunk).iter().map(|&b| [a, b])),
-                    (None, Some(b)) => scatter(sums, slots, low.values(chunk).iter().map(|&a| [a, b])),
-                    (None, None) => scatter(sums, slots, side_by_side(&low.values(chunk), &high.values(chunk))),
-                },
+                Addend::Computed([low, high]) => {
+                    let values = [&*low, &*high].map(|word| word.values(chunk));
+                    match (values.each_ref().map(Option::as_deref), [low.constant(), high.constant()]) {
+                        ([None, None], constants) => to.add(|rows| rows.map(move |_| constants)),
+                        ([None, Some(b)], [a, _]) => to.add(|rows| b[rows].iter().map(move |&b| [a, b])),
+                        ([Some(a), None], [_, b]) => to.add(|rows| a[rows].iter().map(move |&a| [a, b])),
+                        ([Some(a), Some(b)], _) => to.add(|rows| side_by_side(a, b, rows)),
+                    }
+                }
             }
         }
     }
@@ -164,16 +181,31 @@ fn integers(chunk: &Chunk, column: Column) -> ScalarBuffer<i64> {
     Integers::of(&chunk.vector(column)).expect("coefficients are integers").values
 }
 
-fn side_by_side<'a>(low: &'a [i64], high: &'a [i64]) -> impl Iterator<Item = Words> {
-    low.iter().zip(high).map(|(&low, &high)| [low, high])
+fn side_by_side<'a>(low: &'a [i64], high: &'a [i64], rows: Range<usize>) -> impl Iterator<Item = Words> {
+    low[rows.clone()].iter().zip(&high[rows]).map(|(&low, &high)| [low, high])
 }
 
-/// The innermost loop of every scenario. As a function of its own, it is known to be all that writes to the sums.
-#[inline(never)]
-fn scatter(sums: &mut [Words], slots: &[u32], addends: impl Iterator<Item = Words>) {
-    for (&slot, [low, high]) in slots.iter().zip(addends) {
-        let sum = &mut sums[slot as usize];
-        *sum = [sum[0].wrapping_add(low), sum[1].wrapping_add(high)];
+struct Scatter<'a> {
+    sums: &'a mut [Words],
+    slots: &'a [u32],
+    /// The chunk whose successor is to be fetched meanwhile.
+    fetches: Option<&'a Chunk<'a>>,
+}
+
+impl Scatter<'_> {
+    /// The innermost loop of every scenario.
+    #[inline(never)]
+    fn add<I: Iterator<Item = Words>>(self, addends: impl Fn(Range<usize>) -> I) {
+        let Scatter { sums, slots, fetches } = self;
+        let mut ahead = fetches.map(Chunk::ahead).unwrap_or_default();
+        let lines = ahead.lines().div_ceil(slots.len().div_ceil(STRIP_ROWS)) + 1;
+        for (slots, start) in slots.chunks(STRIP_ROWS).zip((0..).step_by(STRIP_ROWS)) {
+            ahead.fetch(lines);
+            for (&slot, [low, high]) in slots.iter().zip(addends(start..start + slots.len())) {
+                let sum = &mut sums[slot as usize];
+                *sum = [sum[0].wrapping_add(low), sum[1].wrapping_add(high)];
+            }
+        }
     }
 }
 
@@ -246,17 +278,16 @@ impl Word {
         add_multiples(factors, values, multiplier);
     }
 
-    fn constant(&self) -> Option<i64> {
-        match self.products[..] {
-            [] => Some(0),
-            [Product { coefficient: None, factor: None, constant }] => Some(constant),
-            _ => None,
-        }
+    fn constant(&self) -> i64 {
+        self.products.first().map_or(0, |product| product.constant)
     }
 
-    fn values(&self, chunk: &Chunk) -> ScalarBuffer<i64> {
-        if let [Product { coefficient: Some(column), factor: None, constant: 1 }] = self.products[..] {
-            return integers(chunk, column);
+    /// None if it is [`Word::constant`] in every row.
+    fn values(&self, chunk: &Chunk) -> Option<ScalarBuffer<i64>> {
+        match self.products[..] {
+            [] | [Product { coefficient: None, factor: None, .. }] => return None,
+            [Product { coefficient: Some(column), factor: None, constant: 1 }] => return Some(integers(chunk, column)),
+            _ => {}
         }
         let mut values = vec![0; chunk.rows()];
         for Product { coefficient, factor, constant } in &self.products {
@@ -269,7 +300,7 @@ impl Word {
                 None => add_multiples(&mut values, &coefficients, *constant),
             }
         }
-        values.into()
+        Some(values.into())
     }
 }
 

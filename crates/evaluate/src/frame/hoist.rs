@@ -13,7 +13,7 @@
 //! A dimension may hold rows that no term reaches, or that a `CASE` would have spared. So where computing fails, the
 //! expression is not hoisted: the rows that really reach it then decide whether there is an error.
 
-use exact::{Column, Expr, Type, Value, Vector};
+use exact::{Column, Expr, Function, Type, Value, Vector};
 
 use super::ranges::RangeTest;
 use super::{Codes, Digit, Frame};
@@ -36,19 +36,24 @@ impl Frame {
     /// The same expression, with each largest part that a dimension can compute replaced by a column there.
     pub fn hoist(&mut self, expr: &Expr, context: &mut Context) -> Expr {
         let mut expr = expr.clone();
-        expr.replace(&mut |part| match part {
-            Expr::Column(column) => self.constant(*column).map(|value| Expr::Literal(value.clone(), column.ty)),
-            _ => None,
-        });
-        expr.replace(&mut |part| match part {
-            Expr::Call { .. } if !part.contains(&|part| matches!(part, Expr::Column(_))) => {
-                let value = part.evaluate(1, &|_| unreachable!("it reads no column")).ok()?.value(0);
-                Some(Expr::Literal(value, part.ty()))
-            }
-            Expr::Call { .. } => self.tabulate(part, context).map(Expr::Column),
-            _ => None,
+        expr.replace(&mut |part| self.constant_part(part).map(|value| Expr::Literal(value, part.ty())));
+        // Simplifying drops branches, and must not drop an error with them.
+        expr.replace(&mut |part| (!part.can_fail()).then(|| part.clone().simplify().ok()).flatten());
+        expr.replace(&mut |part| {
+            matches!(part, Expr::Call { .. }).then(|| self.tabulate(part, context)).flatten().map(Expr::Column)
         });
         expr
+    }
+
+    /// The value of an expression that the frame's columns show to be the same in all rows.
+    fn constant_part(&self, part: &Expr) -> Option<Value> {
+        match part {
+            Expr::Column(column) => self.constant(*column).cloned(),
+            Expr::Call { function: Function::IsNull, args, .. } if let [Expr::Column(column)] = args[..] => {
+                self.is_never_null(column).then_some(Value::Bool(false))
+            }
+            _ => None,
+        }
     }
 
     fn known(&self, expr: &Expr) -> Option<Column> {

@@ -5,6 +5,7 @@
 //! a chunk at a time, so their results never leave the cache.
 
 mod hoist;
+mod pick;
 mod ranges;
 mod scan;
 
@@ -13,7 +14,7 @@ use exact::{Column, Data, Expr, Result, Value, Vector};
 
 use crate::context::Context;
 use crate::segment::{Packed, StoredColumn};
-use crate::table::{Columns, Table, compose};
+use crate::table::{Columns, Table};
 use ranges::RangeTest;
 pub use scan::{Chunk, Scan};
 
@@ -111,6 +112,17 @@ impl Frame {
         }
     }
 
+    pub fn is_never_null(&self, column: Column) -> bool {
+        match self.plain(column) {
+            Some(Plain::Stored(stored)) => stored.valid.is_none(),
+            Some(Plain::Memory(vector)) => vector.validity().is_none(),
+            None => self
+                .dimensions
+                .iter()
+                .any(|(_, table)| table.source(column).is_some_and(|vector| vector.validity().is_none())),
+        }
+    }
+
     pub fn dimension_of(&self, column: Column) -> Option<usize> {
         self.dimensions.iter().position(|(_, table)| table.has(column))
     }
@@ -139,46 +151,24 @@ impl Frame {
     }
 
     pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
-        if self.pick_few(condition, context).is_some() {
-            return;
+        if let Some(rows) = self.few_in_ranges(condition) {
+            return self.pick(&rows, context);
         }
-        let condition = self.hoist(condition, context);
-        let always = match &condition {
-            Expr::Column(column) if let Some(index) = self.dimension_of(*column) => {
-                let home = self.dimensions[index].1.home(&Columns::from([*column]));
-                home.vector(*column).truths().count_set_bits() == home.rows
+        match self.hoist(condition, context) {
+            Expr::Literal(Value::Bool(true), _) => {}
+            Expr::Column(column) if let Some(index) = self.dimension_of(column) => {
+                let home = self.dimensions[index].1.home(&Columns::from([column]));
+                let passing = home.vector(column).truths().count_set_bits();
+                if passing == home.rows {
+                    return;
+                }
+                match (passing <= home.rows / SELECTIVE).then(|| self.few_with(column)).flatten() {
+                    Some(rows) => self.pick(&rows, context),
+                    None => self.steps.push(Step::Filter(column.into())),
+                }
             }
-            _ => condition == true.into(),
-        };
-        if !always {
-            self.steps.push(Step::Filter(condition));
+            condition => self.steps.push(Step::Filter(condition)),
         }
-    }
-
-    /// Applies a filter that the zone maps help with and that few rows pass. Large dimensions dissolve as those rows
-    /// are copied out, so all that follows costs in proportion to them.
-    fn pick_few(&mut self, condition: &Expr, context: &mut Context) -> Option<()> {
-        // Earlier steps will see only the rows picked, so they must have no error to raise on the others.
-        self.steps.iter().all(|step| !step.expr().can_fail()).then_some(())?;
-        let rows = RangeTest::new(condition, self)?.rows(self.rows / SELECTIVE)?;
-        let column = |(column, plain): &(Column, Plain)| match plain {
-            Plain::Stored(stored) => (*column, stored.take(&rows)),
-            Plain::Memory(vector) => (*column, vector.take(&rows)),
-        };
-        let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
-        for (Codes(digits), table) in &self.dimensions {
-            let codes = match &digits[..] {
-                [(Digit::Stored(codes), _)] => codes.take(&rows).into_iter().map(|code| code as u32).collect(),
-                [(Digit::Memory(codes), _)] => compose(codes, &rows),
-                _ => return None,
-            };
-            picked.attach(codes, table.clone());
-        }
-        let skipped = (self.rows - rows.len()) as u64;
-        context.trace.terms_skipped += skipped;
-        context.trace.terms_read -= skipped;
-        *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };
-        Some(())
     }
 
     /// Takes out the filters that read only a dimension, as which of its rows pass, for the caller to apply last.

@@ -7,10 +7,11 @@ use exact::{Column, Expr, Function, Value};
 
 use super::{Frame, Plain};
 use crate::integers;
-use crate::segment::{BLOCK_ROWS, Packed};
+use crate::segment::{BLOCK_ROWS, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
+const BLOCKS_AHEAD: usize = 2;
 const SIEVE_SLOTS: usize = 1 << 15;
 
 /// Inclusive, ascending and apart.
@@ -39,9 +40,21 @@ impl RangeTest {
 
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
-        let (mut runs, mut count, mut near) = (vec![], 0, 0..0);
-        for index in 0..self.values.blocks().len() {
-            self.passing(index, &mut near, &mut |run| {
+        let mut near = 0..0;
+        let zone = |index| {
+            near = self.near(index, near.end);
+            (self.outside || !near.is_empty()).then(|| (index, near.clone()))
+        };
+        let blocks: Vec<_> = (0..self.values.blocks().len()).filter_map(zone).collect();
+        let (mut runs, mut count) = (vec![], 0);
+        for (place, (index, near)) in blocks.iter().enumerate() {
+            if let Some((later, near)) = blocks.get(place + BLOCKS_AHEAD) {
+                prefetch(
+                    self.values
+                        .bits_up_to(*later, self.ranges[near.clone()].last().map_or(i64::MIN, |(_, high)| *high)),
+                );
+            }
+            self.passing(*index, near.clone(), &mut |run| {
                 count += run.len();
                 runs.push((index * BLOCK_ROWS + run.start) as u32..(index * BLOCK_ROWS + run.end) as u32);
             });
@@ -52,29 +65,31 @@ impl RangeTest {
 
     /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
     pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
-        let mut near = 0..0;
         for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
-            self.passing(index, &mut near, &mut |run| add(&mut codes[run], radix));
+            self.passing(index, self.near(index, 0), &mut |run| add(&mut codes[run], radix));
         }
     }
 
-    /// Reports, in order, the runs of a block's rows that pass. `near` is kept from block to block: the ranges that
-    /// reach into the zone, which in a column that ascends are those just after the last block's.
-    fn passing(&self, index: usize, near: &mut Range<usize>, report: &mut impl FnMut(Range<usize>)) {
+    /// The ranges that reach into a block's zone. In a column that ascends, they begin where the last block's ended.
+    fn near(&self, index: usize, guess: usize) -> Range<usize> {
+        let block = &self.values.blocks()[index];
+        let start = partition_near(&self.ranges, guess, |(_, high)| *high < block.min);
+        start..partition_near(&self.ranges, start, |(low, _)| *low <= block.max)
+    }
+
+    /// Reports, in order, the runs of a block's rows that pass.
+    fn passing(&self, index: usize, near: Range<usize>, report: &mut impl FnMut(Range<usize>)) {
         let (block, len) = (&self.values.blocks()[index], BLOCK_ROWS.min(self.values.len() - index * BLOCK_ROWS));
-        near.start = partition_near(&self.ranges, near.end, |(_, high)| *high < block.min);
-        near.end = partition_near(&self.ranges, near.start, |(low, _)| *low <= block.max);
         let mut end = 0;
         let mut inside = |run: Range<usize>| match self.outside {
             true => report(std::mem::replace(&mut end, run.end)..run.start),
             false => report(run),
         };
-        match &self.ranges[near.clone()] {
+        match &self.ranges[near] {
             [] => {}
             [(low, high)] if *low <= block.min && block.max <= *high => inside(0..len),
             near if block.ascending && near.len() <= RANGES_TRIED_MAX => {
-                let rank = |value| self.values.rank(index, value);
-                near.iter().for_each(|(low, high)| inside(rank(*low)..high.checked_add(1).map_or(len, rank)));
+                near.iter().for_each(|range| inside(self.values.rows_between(index, *range)));
             }
             near => self.try_each(self.values.read_block(index, &mut vec![]), near, &mut inside),
         }

@@ -6,7 +6,7 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Result, Vector};
 
 use super::{Codes, Digit, Frame, Plain, Step};
-use crate::segment::BLOCK_ROWS;
+use crate::segment::{Ahead, BLOCK_ROWS};
 use crate::table::compose;
 
 /// A few columns of this many rows stay in the first-level cache.
@@ -104,8 +104,28 @@ impl Chunk<'_> {
     pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
         self.codes[dimension].get_or_init(|| {
             let codes = self.unfiltered_codes(&self.scan.frame.dimensions[dimension].0);
-            self.passing.as_ref().map_or_else(|| codes.clone(), |passing| compose(&codes, passing))
+            match &self.passing {
+                Some(passing) => compose(&codes, passing),
+                None => codes,
+            }
         })
+    }
+
+    /// The next chunk's bits, of all that has been read of this one.
+    pub fn ahead(&self) -> Ahead<'_> {
+        let (frame, mut packed) = (&self.scan.frame, vec![]);
+        for (column, _) in self.vectors.0.borrow().iter() {
+            if let Some(Plain::Stored(stored)) = frame.plain(*column) {
+                packed.push(&stored.values);
+            }
+        }
+        let read = frame.dimensions.iter().zip(&self.codes).filter(|(_, codes)| codes.get().is_some());
+        for (digit, _) in read.flat_map(|((Codes(digits), _), _)| digits) {
+            if let Digit::Stored(codes) = digit {
+                packed.push(codes);
+            }
+        }
+        Ahead(packed.into_iter().map(|packed| packed.bits_of(self.start + CHUNK_ROWS, CHUNK_ROWS)).collect())
     }
 
     fn unfiltered_codes(&self, Codes(digits): &Codes) -> ScalarBuffer<u32> {

@@ -18,6 +18,7 @@ use super::column::{Staged, Staging, StoredColumn};
 use super::dictionary::Dictionary;
 use super::format::{self, DEPTH_MAX, SEGMENT_ROWS_MAX, StoredTable};
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
+use super::reorder;
 use crate::numbering::{Keys, Numbered};
 use crate::summary::Sketch;
 use crate::{Batch, Summary};
@@ -37,7 +38,7 @@ pub enum Layout {
     Group(Vec<Layout>),
 }
 
-/// Turns a stream of rows into segments, in the same order.
+/// Turns a stream of rows into segments. The rows may change their order.
 pub struct Encoder {
     types: Vec<Type>,
     layout: Layout,
@@ -115,7 +116,7 @@ impl Encoder {
             absorb(member, &mut members, rows);
         }
         self.summary.rows += rows as u64;
-        format::write(&self.types, &table(members, rows, None, &mut self.summary))
+        format::write(&self.types, &reorder::for_locality(table(members, rows, None, &mut self.summary)))
     }
 }
 

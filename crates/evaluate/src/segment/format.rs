@@ -10,8 +10,9 @@ use bytes::Bytes;
 use exact::{Error, Result, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
+use super::ahead::CACHE_LINE_BYTES;
 use super::column::StoredColumn;
-use super::packed::{CACHE_LINE_BYTES, Directory, Packed};
+use super::packed::{Directory, Packed};
 use crate::integers;
 
 const MAGIC: &[u8; 4] = b"WIT1";

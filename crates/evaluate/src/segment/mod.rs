@@ -1,16 +1,19 @@
 //! Terms as immutable bytes.
 
+mod ahead;
 mod column;
 mod dictionary;
 mod encoder;
 mod format;
 mod packed;
+mod reorder;
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use exact::{Column, Error, Result, Type};
 
+pub use ahead::{Ahead, prefetch};
 pub use column::StoredColumn;
 pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};

@@ -8,6 +8,7 @@
 //! width, the compiler vectorises it, and a single value can still be found without reading the rest. Distances of more
 //! than 32 bits are two such planes, the low one first.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,12 +17,13 @@ use serde::{Deserialize, Serialize};
 use crate::integers;
 
 pub const BLOCK_ROWS: usize = 1024;
-pub const CACHE_LINE_BYTES: usize = 64;
 const LANES: usize = 32;
 /// One word of every lane. A block has one for each bit of its width.
 const STRIPE_BYTES: usize = LANES * size_of::<u32>();
 /// Differences must be summed to be read, which is worth it only if they save this many bits a value.
 const DELTA_SAVING_BITS: u32 = 4;
+/// The differences of all lanes can be summed in 32 bits.
+const DELTA_BITS_MAX: u8 = 27;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Block {
@@ -55,7 +57,9 @@ impl Packed {
     pub fn new(len: usize, directory: Directory, bits: Bytes) -> Option<Packed> {
         let fits = |block: &Block| {
             let end = (block.stripe as usize + usize::from(block.width)) * STRIPE_BYTES;
-            block.min <= block.max && block.width <= if block.ascending { 32 } else { 64 } && end <= bits.len()
+            block.min <= block.max
+                && block.width <= if block.ascending { DELTA_BITS_MAX } else { 64 }
+                && end <= bits.len()
         };
         let blocks = &directory.blocks;
         let range = blocks.iter().map(|block| (block.min, block.max)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
@@ -81,6 +85,18 @@ impl Packed {
 
     pub fn blocks(&self) -> &[Block] {
         &self.directory.blocks
+    }
+
+    pub fn mostly_ascends(&self) -> bool {
+        self.blocks().iter().filter(|block| block.ascending).count() * 2 > self.blocks().len()
+    }
+
+    /// The bits of those of `len` rows from `start` that there are.
+    pub fn bits_of(&self, start: usize, len: usize) -> &[u8] {
+        let offset = |row: usize| {
+            self.blocks().get(row / BLOCK_ROWS).map_or(self.bits.len(), |block| block.stripe as usize * STRIPE_BYTES)
+        };
+        self.bits.get(offset(start)..offset(start + len)).unwrap_or_default()
     }
 
     /// Bounds on some rows, by the zone maps.
@@ -124,24 +140,29 @@ impl Packed {
     fn read_with<T>(&self, start: usize, len: usize, unpack: impl Fn(&Plane, &Block, &mut Vec<T>)) -> Vec<T> {
         assert!(start.is_multiple_of(BLOCK_ROWS) && start + len <= self.len);
         let mut values = Vec::with_capacity(len.next_multiple_of(BLOCK_ROWS));
-        let (blocks, later) = self.blocks()[start / BLOCK_ROWS..].split_at(len.div_ceil(BLOCK_ROWS));
-        // A scan will ask for as many again, and they can be on their way from memory while it works on these.
-        later.iter().take(blocks.len()).for_each(|block| prefetch(self.stripes(block).as_flattened()));
-        for block in blocks {
+        for block in &self.blocks()[start / BLOCK_ROWS..][..len.div_ceil(BLOCK_ROWS)] {
             unpack(self.stripes(block), block, &mut values);
         }
         values.truncate(len);
         values
     }
 
-    /// In an ascending block, how many values are below this one.
-    pub fn rank(&self, index: usize, value: i64) -> usize {
+    /// The rows of an ascending block whose values lie in an inclusive range.
+    pub fn rows_between(&self, index: usize, (low, high): (i64, i64)) -> Range<usize> {
         let (block, len) = (&self.blocks()[index], BLOCK_ROWS.min(self.len - index * BLOCK_ROWS));
-        match value {
-            _ if value <= block.min => 0,
-            _ if value > block.max => len,
-            _ => steps_below(self.stripes(block), value.abs_diff(block.min)).min(len),
+        if high < block.min {
+            return 0..0;
         }
+        let rows = steps_between(self.stripes(block), low.max(block.min).abs_diff(block.min), high.abs_diff(block.min));
+        rows.start.min(len)..rows.end.min(len)
+    }
+
+    /// About those bits of a block that must be read to get as far as `value`.
+    pub fn bits_up_to(&self, index: usize, value: i64) -> &[u8] {
+        let block = &self.blocks()[index];
+        let share = value.clamp(block.min, block.max).abs_diff(block.min) as f32 / block.max.abs_diff(block.min) as f32;
+        let stripes = self.stripes(block);
+        stripes[..stripes.len().min((share * f32::from(block.width)) as usize + 2)].as_flattened()
     }
 
     /// The values of these rows, which had best ascend.
@@ -169,18 +190,6 @@ impl Block {
         self.min.wrapping_add_unsigned(distance.min(self.max.abs_diff(self.min)))
     }
 }
-
-#[cfg(target_arch = "x86_64")]
-fn prefetch(bytes: &[u8]) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-    for line in bytes.chunks(CACHE_LINE_BYTES) {
-        // SAFETY: every x86-64 has the instruction, and it has no effect but on the cache.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
-    }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch(_: &[u8]) {}
 
 type Plane = [[u8; STRIPE_BYTES]];
 
@@ -256,23 +265,28 @@ vectorised! {
 }
 
 vectorised! {
-    /// How many of a block's differences can be added up before the sum reaches `distance`.
-    fn steps_below(plane: &Plane, distance: u64) -> usize {
-        let mut sum = 0;
+    /// The places at which the running sum of a block's differences lies in `low..=high`.
+    fn steps_between(plane: &Plane, low: u64, high: u64) -> Range<usize> {
+        let (mut sum, mut rows) = (0, 0..0);
         for row in 0..BLOCK_ROWS / LANES {
-            let (step, before) = (unpack_row(plane, row), sum);
-            for lane in 0..LANES {
-                sum += u64::from(step(lane));
+            let (step, mut steps, mut total) = (unpack_row(plane, row), [0; LANES], 0);
+            for (lane, slot) in steps.iter_mut().enumerate() {
+                *slot = step(lane);
+                total += *slot;
             }
-            if sum >= distance {
-                let sums = (0..LANES).scan(before, |sum, lane| {
-                    *sum += u64::from(step(lane));
-                    Some(*sum)
-                });
-                return row * LANES + sums.filter(|sum| *sum < distance).count();
+            if sum + u64::from(total) < low {
+                (sum, rows) = (sum + u64::from(total), rows.start + LANES..rows.end + LANES);
+                continue;
+            }
+            for step in steps {
+                sum += u64::from(step);
+                rows = rows.start + usize::from(sum < low)..rows.end + usize::from(sum <= high);
+            }
+            if sum > high {
+                break;
             }
         }
-        BLOCK_ROWS
+        rows
     }
 }
 
@@ -338,7 +352,7 @@ impl Packer {
         let mut ascending = false;
         if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
             let step = bits(values.windows(2).fold(0, |any, pair| any | pair[1].abs_diff(pair[0])));
-            ascending = step <= 32 && step + DELTA_SAVING_BITS <= width;
+            ascending = step <= DELTA_BITS_MAX.into() && step + DELTA_SAVING_BITS <= width;
             width = if ascending { step } else { width };
         }
         let stripe = (self.bits.len() / STRIPE_BYTES) as u32;

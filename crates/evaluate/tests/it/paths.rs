@@ -103,6 +103,14 @@ fn a_list_of_ids_reads_only_their_terms() {
 }
 
 #[test]
+fn a_filter_that_few_rows_of_a_dimension_pass_picks_their_terms() {
+    let mut shop = Shop::new();
+    let one = call(Function::Equal, [shop.shop.into(), Expr::integer(17)]);
+    let plan = shop.sum_by_shop(shop.orders().filter(vec![one]), shop.amount.into());
+    assert!(shop.check(&plan).unwrap().terms_read < ORDERS as u64 / 40);
+}
+
+#[test]
 fn a_sum_that_may_pass_63_bits_is_not_packed() {
     let mut shop = Shop::new();
     let large = call(Function::Multiply, [shop.amount.into(), Expr::integer(1 << 46)]);

@@ -1,5 +1,7 @@
 //! The stored format.
 
+use std::collections::HashSet;
+
 use algebra::{Fresh, Plan, Source};
 use evaluate::{Batch, Encoder, Inputs, Layout, Part, Terms};
 use exact::{Aggregate, Fold, Type, Value, Vector};
@@ -7,7 +9,7 @@ use proptest::prelude::{any, prop, proptest};
 use rand::prelude::*;
 
 use crate::random::{TYPES, layout, table};
-use crate::{Rows, batch, encode, group, rows, run};
+use crate::{Rows, batch, encode, group, rows, run, sorted};
 
 fn decode(segments: Vec<bytes::Bytes>, width: usize) -> Rows {
     let positions: Vec<_> = (0..width).collect();
@@ -65,7 +67,10 @@ fn use_every_column(terms: Terms) {
     let columns: Vec<_> = terms.types().iter().map(|ty| fresh.column(*ty)).collect();
     let sums = columns.iter().filter_map(|column| Aggregate::new(Fold::Sum, (*column).into(), false).ok());
     let scan = Plan::Scan { source: Source::Terms(0), columns: columns.iter().copied().enumerate().collect() };
-    let plan = scan.aggregate(columns[1..5].to_vec(), sums.map(|sum| (fresh.column(sum.ty), sum)).collect());
+    let plan = scan.aggregate(
+        columns.iter().skip(1).take(4).copied().collect(),
+        sums.map(|sum| (fresh.column(sum.ty), sum)).collect(),
+    );
     drop(run(&plan, &Inputs::from([(Source::Terms(0), vec![Part::Terms(terms)])])));
 }
 
@@ -92,6 +97,16 @@ fn a_long_stream_is_cut_into_small_segments() {
     for (facts, distinct) in summary.columns().iter().zip([ROWS, 4000, 200, 4000]) {
         assert!((0.9..1.1).contains(&(facts.distinct as f64 / distinct as f64)), "{facts:?}");
     }
+}
+
+#[test]
+fn terms_without_an_id_are_bucketed_by_their_largest_dimension() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let amount = |rng: &mut StdRng| if rng.random_bool(0.1) { Value::Null } else { Value::Int(rng.random_range(0..9)) };
+    let rows: Rows = (0..30_000).map(|_| vec![Value::Int(rng.random_range(0..5000)), amount(rng)]).collect();
+    let decoded = decode(encode(&rows, &[Type::Int8; 2], &group([0])), 2);
+    assert!(decoded[..2000].iter().map(|row| &row[0]).collect::<HashSet<_>>().len() <= 512);
+    assert!(sorted(decoded) == sorted(rows));
 }
 
 #[test]

@@ -13,8 +13,10 @@ mod polynomial;
 mod region;
 mod spread;
 
+use std::collections::BTreeSet;
+
 use algebra::{Fresh, Plan, Source, optimize, prune};
-use exact::{Expr, Result};
+use exact::{Column, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
@@ -35,8 +37,8 @@ impl Cut<'_> {
         let plan = optimize(plan, &shelf.sources)?;
         let mut splitter = Splitter { cut: self, is_finest, fresh: Fresh::after([&plan]), first: shelf.len(), shelf };
         let columns = plan.columns();
-        let separated = prune(splitter.separate(plan)?.keep(columns));
-        splitter.store_fixed(separated, true)
+        let separated = prune(splitter.separate(plan)?.keep(columns.clone()));
+        splitter.store_fixed(separated, &columns.into_iter().collect(), true)
     }
 }
 
@@ -81,12 +83,17 @@ impl Splitter<'_> {
         self.shelf.add(plan, self.cut.declaration)
     }
 
-    /// Shelves the largest fixed subplans. Stored rows have no order, so a sort whose order `shows` stays.
-    fn store_fixed(&mut self, plan: Plan, shows: bool) -> Result<Plan> {
+    /// Shelves what is `needed` of the largest fixed subplans. Stored rows have no order, so a sort whose order `shows`
+    /// stays.
+    fn store_fixed(&mut self, plan: Plan, needed: &BTreeSet<Column>, shows: bool) -> Result<Plan> {
         let is_fixed = self.is_fixed(&plan);
         if is_fixed && !(shows && is_sorted(&plan)) {
-            let columns = plan.columns();
-            return if is_at_hand(&plan) { Ok(plan) } else { Ok(self.store(plan)?.keep(columns)) };
+            let columns: Vec<_> = plan.columns().into_iter().filter(|column| needed.contains(column)).collect();
+            return if is_at_hand(&plan) {
+                Ok(plan)
+            } else {
+                Ok(self.store(plan.keep(columns.clone()))?.keep(columns))
+            };
         }
         if let Plan::Limit { input, .. } = &plan
             && let (true, Plan::Sort { keys, .. }) = (is_fixed, &**input)
@@ -96,7 +103,8 @@ impl Splitter<'_> {
         }
         let shows =
             matches!(plan, Plan::Limit { .. }) || shows && matches!(plan, Plan::Keep { .. } | Plan::Extend { .. });
-        plan.map_inputs(|input| self.store_fixed(input, shows))
+        let needed = needed | &plan.reads();
+        plan.map_inputs(|input| self.store_fixed(input, &needed, shows))
     }
 }
 

@@ -1,0 +1,73 @@
+//! Filters that few rows pass, applied at once so that all that follows costs in proportion to those rows.
+
+use exact::{Column, Expr};
+
+use super::ranges::RangeTest;
+use super::{Codes, Digit, Frame, Plain, SELECTIVE};
+use crate::context::Context;
+use crate::segment::Packed;
+use crate::table::{Table, compose};
+
+/// Codes are sifted this many at a time.
+const SIFT_ROWS: usize = 4 * crate::segment::BLOCK_ROWS;
+
+impl Frame {
+    /// The rows that pass a condition on a stored column, if they are few.
+    pub(super) fn few_in_ranges(&self, condition: &Expr) -> Option<Vec<u32>> {
+        self.can_pick().then(|| RangeTest::new(condition, self)?.rows(self.rows / SELECTIVE))?
+    }
+
+    /// The rows in which a column of a dimension is true, if they are few.
+    pub(super) fn few_with(&self, column: Column) -> Option<Vec<u32>> {
+        let (Codes(digits), table) = &self.dimensions[self.dimension_of(column)?];
+        let [(Digit::Stored(codes), _)] = &digits[..] else { return None };
+        let truths = self.can_pick().then(|| table.vector(column).truths())?;
+
+        let mut passing = vec![false; table.rows];
+        truths.set_indices().for_each(|code| passing[code] = true);
+        sift(codes, &passing, self.rows / SELECTIVE)
+    }
+
+    /// Earlier steps will see only the rows picked, so they must have no error to raise on the others.
+    fn can_pick(&self) -> bool {
+        let is_plain =
+            |(Codes(digits), _): &(Codes, Table)| matches!(digits[..], [(Digit::Stored(_) | Digit::Memory(_), _)]);
+        self.dimensions.iter().all(is_plain) && self.steps.iter().all(|step| !step.expr().can_fail())
+    }
+
+    /// Keeps only these rows. Large dimensions dissolve as the rows are copied out.
+    pub(super) fn pick(&mut self, rows: &[u32], context: &mut Context) {
+        let column = |(column, plain): &(Column, Plain)| match plain {
+            Plain::Stored(stored) => (*column, stored.take(rows)),
+            Plain::Memory(vector) => (*column, vector.take(rows)),
+        };
+        let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
+        for (Codes(digits), table) in self.dimensions.drain(..) {
+            let codes = match &digits[..] {
+                [(Digit::Stored(codes), _)] => codes.take(rows).into_iter().map(|code| code as u32).collect(),
+                [(Digit::Memory(codes), _)] => compose(codes, rows),
+                _ => unreachable!("computed codes cannot be picked"),
+            };
+            picked.attach(codes, table);
+        }
+        let skipped = (self.rows - rows.len()) as u64;
+        context.trace.terms_skipped += skipped;
+        context.trace.terms_read -= skipped;
+        *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };
+    }
+}
+
+/// The rows whose code passes, unless they are more than `limit`.
+fn sift(codes: &Packed, passing: &[bool], limit: usize) -> Option<Vec<u32>> {
+    let (mut rows, mut found) = (vec![], [0; SIFT_ROWS]);
+    for start in (0..codes.len()).step_by(SIFT_ROWS) {
+        let mut count = 0;
+        for (row, code) in (start as u32..).zip(codes.read_codes(start, SIFT_ROWS.min(codes.len() - start))) {
+            found[count % SIFT_ROWS] = row;
+            count += usize::from(passing[code as usize]);
+        }
+        rows.extend_from_slice(&found[..count]);
+        (rows.len() <= limit).then_some(())?;
+    }
+    Some(rows)
+}
