@@ -6,6 +6,7 @@
 use crate::calendar::Unit;
 use crate::numeric::MAX_SCALE;
 use crate::scalar::to_char;
+use crate::simplify::is_stable;
 use crate::value::no_cast;
 use crate::{Code, Coercion, Error, Expr, Function, Numeric, Result, Type, Value};
 
@@ -84,7 +85,12 @@ impl Expr {
         match self {
             _ if from == ty => Ok(self),
             _ if from.coercion(ty).is_none() => Err(no_cast(from, ty)),
-            Expr::Literal(ref value, _) if let Ok(value) = value.cast(from, ty) => Ok(Expr::Literal(value, ty)),
+            Expr::Literal(ref value, _)
+                if !is_stable(&Function::Cast, std::slice::from_ref(&self), ty)
+                    && let Ok(value) = value.cast(from, ty) =>
+            {
+                Ok(Expr::Literal(value, ty))
+            }
             _ if from.is_float() && ty.is_number() => Err(floats("a cast")),
             _ => Ok(Expr::Call { function: Function::Cast, args: vec![self], ty }),
         }

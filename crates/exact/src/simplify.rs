@@ -32,7 +32,7 @@ fn call(function: Function, args: Vec<Expr>, ty: Type) -> Result<Expr> {
 }
 
 /// Whether the call depends on settings in PostgreSQL, whose planner therefore leaves it, and all around it, to the rows.
-fn is_stable(function: &Function, args: &[Expr], ty: Type) -> bool {
+pub(crate) fn is_stable(function: &Function, args: &[Expr], ty: Type) -> bool {
     let prints_a_time = || args.iter().any(|arg| matches!(arg.ty(), Type::Date | Type::Timestamp | Type::Timestamptz));
     match function {
         Function::ToChar | Function::Concat | Function::ConcatWith => true,

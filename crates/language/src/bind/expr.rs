@@ -156,12 +156,8 @@ impl Binder<'_> {
     }
 
     fn unary(&mut self, op: &UnaryOperator, operand: &ast::Expr) -> Result<Expr> {
-        match (op, unparenthesized(operand)) {
-            // The sign is part of the literal, so that -2147483648 is an integer.
-            (
-                UnaryOperator::Minus,
-                ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }),
-            ) => Expr::number(&format!("-{digits}")),
+        match (op, negated_number(operand)) {
+            (UnaryOperator::Minus, Some(number)) => Expr::number(&number),
             (UnaryOperator::Minus, _) => self.call(Function::Negate, [operand]),
             (UnaryOperator::Plus, _) => match self.expr(operand)? {
                 value if value.ty().is_number() => Ok(value),
@@ -229,5 +225,17 @@ impl Binder<'_> {
         let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
         let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);
         Expr::call(Function::Case, pairs.chain(otherwise).collect())
+    }
+}
+
+/// The opposite of a written number. Signs are part of a literal, so -2147483648 is an integer, and its opposite not.
+fn negated_number(written: &ast::Expr) -> Option<String> {
+    match unparenthesized(written) {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => Some(format!("-{digits}")),
+        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            let number = negated_number(expr)?;
+            Some(number.strip_prefix('-').map_or_else(|| format!("-{number}"), str::to_owned))
+        }
+        _ => None,
     }
 }

@@ -37,7 +37,7 @@ impl Region {
                 && !possible.can_fail()
                 && !possible.columns().is_empty()
             {
-                pruning.push(Step { action: Action::Prune(possible), home: step.home });
+                pruning.push(Step { action: Action::Prune(possible), below: step.below.clone() });
             }
         }
         self.steps.extend(pruning);

@@ -6,6 +6,7 @@
 //! number of terms does not depend on how many plans a customer could move to.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use algebra::{JoinKind, Plan, Vary, estimate_rows, join_keys};
 use exact::{Column, Expr, Result};
@@ -48,8 +49,8 @@ pub enum Action {
 
 pub struct Step {
     pub action: Action,
-    /// The leaf whose part it goes to, should it read no column.
-    pub home: usize,
+    /// The leaves that lay below it. It goes to the part of the first, should it read no column.
+    pub below: Range<usize>,
 }
 
 #[derive(Default)]
@@ -144,7 +145,8 @@ impl Region {
             _ => unreachable!("the plan spans a region"),
         };
         inputs.into_iter().for_each(|input| self.flatten(*input, splitter));
-        self.steps.extend(actions.into_iter().map(|action| Step { action, home }));
+        let below = home..self.parts.len();
+        self.steps.extend(actions.into_iter().map(|action| Step { action, below: below.clone() }));
     }
 
     /// Runs each step that can run now, and tells whether there was one.
@@ -160,7 +162,8 @@ impl Region {
     fn can_run(&self, step: &Step, splitter: &Splitter) -> bool {
         let exprs = step.action.exprs();
         let can_fail = exprs.iter().any(Expr::can_fail);
-        let overtakes = self.steps.iter().any(|step| !matches!(step.action, Action::Prune(_)));
+        let overtakes =
+            self.steps.iter().any(|step| !matches!(step.action, Action::Prune(_))) || self.awaited(step).len() > 1;
         if exprs.iter().any(|expr| splitter.has_live_parameter(expr))
             || (can_fail && overtakes && splitter.cut.cautious)
         {
@@ -187,10 +190,17 @@ impl Region {
             return self
                 .parts
                 .iter()
-                .position(|part| part.leaves.contains(&step.home))
+                .position(|part| part.leaves.contains(&step.below.start))
                 .map(|home| BTreeSet::from([home]));
         }
         reads.into_iter().map(|column| self.owner(column)).collect()
+    }
+
+    /// The parts whose product a step must wait for. If one of them is empty, a value that can fail is never computed.
+    fn awaited(&self, step: &Step) -> BTreeSet<usize> {
+        let waits = matches!(&step.action, Action::Extend(_, value) if value.can_fail());
+        let is_below = |part: &usize| self.parts[*part].leaves.iter().any(|leaf| step.below.contains(leaf));
+        (0..self.parts.len()).filter(|part| waits && is_below(part)).collect()
     }
 
     pub fn owner(&self, column: Column) -> Option<usize> {
@@ -292,6 +302,10 @@ impl Region {
                         Region::of(right.take(), splitter)?.without_repeats(keys, splitter)?
                     }
                 };
+            }
+            let awaited = self.awaited(&step);
+            if !awaited.is_empty() {
+                self.join(awaited);
             }
             self.run(step);
         }
