@@ -19,7 +19,7 @@ pub enum Outcome {
     /// A command tag, such as `INSERT 0 3`.
     Done(String),
     /// The statement goes on when the client sends its data.
-    CopyIn(CopyIn),
+    CopyIn(Box<CopyIn>),
     CopyOut(CopyOut),
 }
 

@@ -149,7 +149,7 @@ pub(crate) async fn copy(call: &Call, scope: &Scope, copy: &CopyFrom) -> Result<
         let dialect = dialect.ok_or_else(|| {
             Error::unsupported("Parquet from STDIN").with_hint("Load it from an s3:// URL or an allowed folder.")
         })?;
-        return Ok(Outcome::CopyIn(CopyIn::start(call.clone(), write, load, dialect, turn)));
+        return Ok(Outcome::CopyIn(Box::new(CopyIn::start(call.clone(), write, load, dialect, turn))));
     };
     let loaded = SharedLoad::plan(&call.engine, load.clone(), path, dialect).await?.spread(&call.engine).await?;
     Ok(Outcome::Done(format!("COPY {}", load.commit(call, write, loaded).await?)))

@@ -92,7 +92,7 @@ impl Client {
 
     pub async fn start_copy(&mut self, sql: &str) -> Result<engine::CopyIn> {
         let Outcome::CopyIn(copy) = self.execute(sql).await? else { panic!("{sql} wants no data") };
-        Ok(copy)
+        Ok(*copy)
     }
 
     /// Sends the data in pieces that end anywhere.

@@ -213,7 +213,7 @@ impl Connection {
                     self.is_report_due = true;
                     Ok(Started::Done(tag, 0))
                 }
-                Outcome::CopyIn(copy) => self.copy_in(copy).await.map(Started::copied),
+                Outcome::CopyIn(copy) => self.copy_in(*copy).await.map(Started::copied),
                 Outcome::CopyOut(copy) => self.copy_out(copy).await.map(Started::copied),
             }
         };

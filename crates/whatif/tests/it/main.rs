@@ -13,5 +13,6 @@ mod protocol;
 mod raw;
 mod shuffle;
 mod tpch;
+mod writes;
 
 const WHATIF: &str = env!("CARGO_BIN_EXE_whatif");

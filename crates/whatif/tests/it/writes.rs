@@ -1,0 +1,115 @@
+//! Loads and inserts while nodes are killed, and loads that all nodes share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use bench::{Connection, Login, Service};
+use larkspur::{Generator, Table, Workload};
+
+use crate::WHATIF;
+
+const WRITERS: usize = 3;
+const POLL: Duration = Duration::from_millis(5);
+
+/// What a client was told of each numbered write.
+#[derive(Default)]
+struct History {
+    acknowledged: BTreeSet<u64>,
+    refused: BTreeSet<u64>,
+}
+
+/// From one row to enough for every shard.
+fn rows_of(write: u64) -> u64 {
+    [1, 40, 3_000, 60_000][write as usize % 4]
+}
+
+fn keep_writing(addresses: &[String], next: &AtomicU64, done: &AtomicU64, stop: &AtomicBool) -> History {
+    let mut history = History::default();
+    while !stop.load(SeqCst) {
+        let write = next.fetch_add(1, SeqCst);
+        let address = &addresses[write as usize % addresses.len()];
+        let Ok(mut connection) = Connection::open(address, &Login::default(), Duration::from_secs(5)) else {
+            thread::sleep(POLL);
+            continue;
+        };
+        let csv: String = (0..rows_of(write)).map(|n| format!("{n},{write}\n")).collect();
+        match connection.copy("t", csv.as_bytes()) {
+            Ok(Ok(_)) => {
+                history.acknowledged.insert(write);
+                done.fetch_add(1, SeqCst);
+            }
+            Ok(Err(failure)) if failure.code != "40003" => _ = history.refused.insert(write),
+            _ => {}
+        }
+    }
+    history
+}
+
+/// Kills and restarts each set of `victims` in turn, each time after some more writes have been acknowledged.
+fn writes_are_whole_or_absent(nodes: usize, victims: &[&[usize]]) {
+    let mut service = Service::start(WHATIF, nodes).unwrap();
+    service.connect(0).unwrap().execute("CREATE TABLE t (n bigint, w bigint) DISTRIBUTED BY (n)").unwrap();
+    let (addresses, next, done, stop) =
+        (service.addresses(), AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
+    let histories = thread::scope(|scope| {
+        let writers = [(); WRITERS].map(|()| scope.spawn(|| keep_writing(&addresses, &next, &done, &stop)));
+        for (round, victims) in victims.iter().enumerate() {
+            let enough = done.load(SeqCst) + 5 + round as u64;
+            while done.load(SeqCst) < enough {
+                thread::sleep(POLL);
+            }
+            victims.iter().for_each(|victim| service.kill(*victim).unwrap());
+            victims.iter().for_each(|victim| service.restart(*victim).unwrap());
+            victims.iter().for_each(|victim| drop(service.connect(*victim).unwrap()));
+        }
+        stop.store(true, SeqCst);
+        writers.map(|writer| writer.join().unwrap())
+    });
+    for node in 0..nodes {
+        let answer = service.connect(node).unwrap().execute("SELECT w, count(*), sum(n) FROM t GROUP BY 1").unwrap();
+        let number = |value: &Option<String>| value.as_deref().unwrap().parse::<u64>().unwrap();
+        let found: BTreeMap<_, _> =
+            answer.rows.iter().map(|row| (number(&row[0]), (number(&row[1]), number(&row[2])))).collect();
+        for (write, totals) in &found {
+            assert_eq!(*totals, (rows_of(*write), (0..rows_of(*write)).sum()), "write {write} is not whole");
+        }
+        for history in &histories {
+            assert_eq!(history.acknowledged.iter().find(|write| !found.contains_key(write)), None, "lost");
+            assert_eq!(history.refused.iter().find(|write| found.contains_key(write)), None, "refused, yet there");
+        }
+    }
+}
+
+#[test]
+fn a_lone_node_that_is_killed_keeps_what_it_acknowledged_and_shows_nothing_partial() {
+    writes_are_whole_or_absent(1, &[&[0][..]; 12]);
+}
+
+#[test]
+fn so_does_a_cluster_whose_nodes_are_killed_two_at_a_time() {
+    writes_are_whole_or_absent(5, &[&[0, 1], &[2, 4], &[1, 3]]);
+}
+
+#[test]
+fn a_hot_key_is_spread_over_a_cluster_which_answers_as_a_lone_node_does() {
+    let generator = Generator { hot_key: true, ..Generator::new(2_000_000, 1) };
+    let workload = Workload::larkspur();
+    let query = "SELECT cu.region, count(*), count(DISTINCT c.customer_id), sum(c.seconds * p.rate) \
+                 FROM customers cu LEFT JOIN calls c USING (customer_id) LEFT JOIN plans p USING (plan_id) GROUP BY 1";
+    let [lone, cluster] = [(1, 8), (3, 12)].map(|(nodes, shards)| {
+        let service = Service::start(WHATIF, nodes).unwrap();
+        let mut connection = service.connect(0).unwrap();
+        for table in &workload.tables {
+            connection.execute(&table.create(&generator)).unwrap();
+        }
+        for table in Table::ALL {
+            connection.execute(&generator.copy(table)).unwrap();
+        }
+        let even = format!("SELECT split_keys = 1 AND largest_shard_rows < 1.5 * rows / {shards} FROM whatif.tables WHERE name = 'calls'");
+        assert_eq!(connection.execute(&even).unwrap().scalar(), Some("t"));
+        service.connect(nodes - 1).unwrap().execute(query).unwrap()
+    });
+    assert!(cluster.equals(&lone, false));
+}
