@@ -33,7 +33,8 @@ pub(super) fn encode(batches: Vec<Batch>) -> Result<Vec<u8>> {
                     .set_column_encoding(column.clone(), Encoding::PLAIN)
                     .set_column_compression(column, Compression::LZ4_RAW);
             }
-            _ => {}
+            DataType::Float32 | DataType::Float64 => {}
+            _ => properties = properties.set_column_dictionary_enabled(column, false),
         }
     }
     let mut writer = ArrowWriter::try_new(vec![], schema, Some(properties.build())).map_err(Error::internal)?;
