@@ -44,18 +44,18 @@ impl Keys {
         }
     }
 
-    /// Adds a column of integers in `min..=max`, which `slices` hands over piece by piece.
-    pub fn push_integers(&mut self, (min, max): (i64, i64), slices: impl FnOnce(&mut dyn FnMut(&[i64]))) {
+    fn push_integers(&mut self, values: &[i64]) {
+        let (min, max) = integers::range(values);
         if self.unique {
             return;
         }
         if max.abs_diff(min) >= u32::MAX.into() {
             let mut alone = Keys { span: u64::MAX, ..Keys::new(self.keys.len()) };
-            alone.add(min, 1, slices);
+            add_digits(&mut alone.keys, values, min, 1);
             let Numbered { ids, firsts } = alone.number();
             self.push_ids(ids.into_iter(), firsts.len());
         } else if let Some(radix) = self.make_room(max.abs_diff(min) + 1) {
-            self.add(min, radix, slices);
+            add_digits(&mut self.keys, values, min, radix);
         }
     }
 
@@ -73,20 +73,12 @@ impl Keys {
             values = values.iter().zip(&nulls).map(|(&value, valid)| if valid { value } else { filler }).collect();
             self.push_ids(nulls.iter().map(u32::from), 2);
         }
-        self.push_integers(integers::range(&values), |add| add(&values));
-    }
-
-    fn add(&mut self, min: i64, radix: u64, slices: impl FnOnce(&mut dyn FnMut(&[i64]))) {
-        let mut start = 0;
-        slices(&mut |values| {
-            add_digits(&mut self.keys[start..], values, min, radix);
-            start += values.len();
-        });
+        self.push_integers(&values);
     }
 
     /// The radix of a new digit below `span`, or None if the digit cannot matter.
     fn make_room(&mut self, span: u64) -> Option<u64> {
-        let (rows, slots) = (self.keys.len(), self.array_slots());
+        let (rows, slots) = (self.keys.len(), array_slots(self.keys.len()));
         // While an array still serves, it is cheap to find out whether the keys so far tell all rows apart.
         let may_be_unique = (rows as u64..=slots).contains(&self.span);
         if !self.unique && self.span.checked_mul(span).is_none_or(|product| product > slots && may_be_unique) {
@@ -98,52 +90,87 @@ impl Keys {
         (!self.unique).then(|| self.span *= span).map(|()| radix)
     }
 
-    fn array_slots(&self) -> u64 {
-        (self.keys.len() * ARRAY_SLOTS_PER_ROW).min(ARRAY_SLOTS_MAX) as u64
-    }
-
     pub fn number(&self) -> Numbered {
-        self.number_at_most(usize::MAX).expect("there is no limit")
-    }
-
-    /// Gives up as soon as there are more than `limit` different keys.
-    pub fn number_at_most(&self, limit: usize) -> Option<Numbered> {
         if self.unique {
             let ids: Vec<u32> = (0..self.keys.len() as u32).collect();
-            (ids.len() <= limit).then(|| Numbered { firsts: ids.clone(), ids })
-        } else if self.span <= self.array_slots() {
-            // Numbers are stored plus one, because zeroed memory is the cheapest to get.
-            let mut slots = vec![0_u32; self.span as usize];
-            self.number_with(limit, |key, next| {
+            return Numbered { firsts: ids.clone(), ids };
+        }
+        let mut numbering = Ids::new(self.span, self.keys.len());
+        let ids = numbering.number(&self.keys, usize::MAX).expect("there is no limit");
+        Numbered { ids, firsts: numbering.firsts }
+    }
+}
+
+fn array_slots(rows: usize) -> u64 {
+    (rows * ARRAY_SLOTS_PER_ROW).min(ARRAY_SLOTS_MAX) as u64
+}
+
+/// The numbers given to keys so far.
+pub struct Ids {
+    slots: Slots,
+    /// The first row with each number.
+    pub firsts: Vec<u32>,
+    rows: u32,
+}
+
+enum Slots {
+    /// Numbers are stored plus one, because zeroed memory is the cheapest to get.
+    Array(Vec<u32>),
+    Hashed(HashMap<u64, u32>),
+}
+
+impl Ids {
+    /// For so many keys in all, each below `span`.
+    pub fn new(span: u64, rows: usize) -> Ids {
+        let slots = if span <= array_slots(rows) {
+            Slots::Array(vec![0; span as usize])
+        } else {
+            Slots::Hashed(HashMap::new())
+        };
+        Ids { slots, firsts: vec![], rows: 0 }
+    }
+
+    /// The numbers of the next rows' keys. Gives up as soon as there are more than `limit` different ones.
+    pub fn number(&mut self, keys: &[u64], limit: usize) -> Option<Vec<u32>> {
+        let start = self.rows;
+        self.rows += keys.len() as u32;
+        match &mut self.slots {
+            Slots::Array(slots) => number_with(keys, start, &mut self.firsts, limit, |key, next| {
                 let slot = &mut slots[key as usize];
                 if *slot == 0 {
                     *slot = next + 1;
                 }
                 *slot - 1
-            })
-        } else {
-            let mut ids = HashMap::new();
-            self.number_with(limit, |key, next| *ids.entry(key).or_insert(next))
-        }
-    }
-
-    fn number_with(&self, limit: usize, mut id_or: impl FnMut(u64, u32) -> u32) -> Option<Numbered> {
-        let (mut ids, mut firsts) = (vec![0; self.keys.len()], vec![]);
-        for (row, (id, &key)) in ids.iter_mut().zip(&self.keys).enumerate() {
-            *id = id_or(key, firsts.len() as u32);
-            if *id as usize == firsts.len() {
-                if firsts.len() == limit {
-                    return None;
-                }
-                firsts.push(row as u32);
+            }),
+            Slots::Hashed(ids) => {
+                number_with(keys, start, &mut self.firsts, limit, |key, next| *ids.entry(key).or_insert(next))
             }
         }
-        Some(Numbered { ids, firsts })
     }
 }
 
+fn number_with(
+    keys: &[u64],
+    start: u32,
+    firsts: &mut Vec<u32>,
+    limit: usize,
+    mut id_or: impl FnMut(u64, u32) -> u32,
+) -> Option<Vec<u32>> {
+    let mut ids = vec![0; keys.len()];
+    for (row, (id, &key)) in (start..).zip(ids.iter_mut().zip(keys)) {
+        *id = id_or(key, firsts.len() as u32);
+        if *id as usize == firsts.len() {
+            if firsts.len() == limit {
+                return None;
+            }
+            firsts.push(row);
+        }
+    }
+    Some(ids)
+}
+
 vectorised! {
-    fn add_digits(keys: &mut [u64], values: &[i64], min: i64, radix: u64) {
+    pub fn add_digits(keys: &mut [u64], values: &[i64], min: i64, radix: u64) {
         for (key, value) in keys.iter_mut().zip(values) {
             *key += value.wrapping_sub(min) as u64 * radix;
         }

@@ -86,9 +86,9 @@ fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, 
         let vary = Vary { table: table.name.clone(), classes: scopes, before, after, deletes };
         plan = Plan::Vary { input: Box::new(plan), vary };
     }
-    for (position, column) in wanted {
-        plan = plan.extend(*column, (*after.get(position).unwrap_or(&row[position])).into());
-    }
+    plan.rename(
+        &wanted.iter().map(|(position, column)| (*after.get(position).unwrap_or(&row[position]), *column)).collect(),
+    );
     plan.keep(wanted.iter().map(|(_, column)| *column).collect())
 }
 

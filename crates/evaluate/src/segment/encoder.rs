@@ -14,12 +14,12 @@ use bytes::Bytes;
 use exact::{Type, Vector};
 use serde::{Deserialize, Serialize};
 
+use super::coding::number;
 use super::column::{Staged, Staging, StoredColumn};
 use super::dictionary::Dictionary;
 use super::format::{self, DEPTH_MAX, SEGMENT_ROWS_MAX, StoredTable};
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
 use super::reorder;
-use crate::numbering::{Keys, Numbered};
 use crate::summary::Sketch;
 use crate::{Batch, Summary};
 
@@ -145,20 +145,14 @@ impl Member {
 
     /// Keeps only the dictionary's rows that are used.
     fn looked_up(numbers: &Packed, dictionary: &Dictionary) -> Member {
-        let mut keys = Keys::new(numbers.len());
-        keys.push_integers(numbers.range(), |add| numbers.for_each_block(add));
-        let Numbered { ids, firsts } = keys.number();
+        let (codes, firsts) = number(&[numbers], usize::MAX).expect("there is no limit");
         let used: Vec<u32> = numbers.take(&firsts).into_iter().map(|number| number as u32).collect();
         let member = |(position, column): (&usize, &Vector)| {
             let mut staging = Staging::new(column.ty);
             staging.push(&column.take(&used));
             Member::new(*position, staging.finish())
         };
-        Member::LookedUp(
-            pack_codes(&ids),
-            used.len(),
-            dictionary.positions.iter().zip(&dictionary.columns).map(member).collect(),
-        )
+        Member::LookedUp(codes, used.len(), dictionary.positions.iter().zip(&dictionary.columns).map(member).collect())
     }
 
     /// Rows are equal in this member if they are in all of these.
@@ -224,12 +218,8 @@ impl Factoring {
         if matches!(members[..], [] | [Member::Coded(..) | Member::LookedUp(..) | Member::Dimension { .. }]) {
             return Err(members);
         }
-        let mut keys = Keys::new(self.rows);
-        for part in members.iter().flat_map(Member::parts) {
-            keys.push_integers(part.range(), |add| part.for_each_block(add));
-        }
-        match keys.number_at_most(self.rows / USES_PER_ROW_MIN) {
-            Some(Numbered { ids, firsts }) => Ok(Member::Dimension { codes: pack_codes(&ids), firsts, members }),
+        match number(&members.iter().flat_map(Member::parts).collect::<Vec<_>>(), self.rows / USES_PER_ROW_MIN) {
+            Some((codes, firsts)) => Ok(Member::Dimension { codes, firsts, members }),
             None => Err(members),
         }
     }

@@ -1,6 +1,7 @@
 //! Terms as immutable bytes.
 
 mod ahead;
+mod coding;
 mod column;
 mod dictionary;
 mod encoder;

@@ -83,27 +83,31 @@ impl Splitter<'_> {
         self.shelf.add(plan, self.cut.declaration)
     }
 
-    /// Shelves what is `needed` of the largest fixed subplans. Stored rows have no order, so a sort whose order `shows`
-    /// stays.
+    /// Shelves the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so
+    /// a sort whose order `shows` stays.
     fn store_fixed(&mut self, plan: Plan, needed: &BTreeSet<Column>, shows: bool) -> Result<Plan> {
         let is_fixed = self.is_fixed(&plan);
+        let within = |plan: &Plan, needed: &BTreeSet<Column>| {
+            plan.columns().into_iter().filter(|c| needed.contains(c)).collect()
+        };
         if is_fixed && !(shows && is_sorted(&plan)) {
-            let columns: Vec<_> = plan.columns().into_iter().filter(|column| needed.contains(column)).collect();
+            let columns: Vec<Column> = within(&plan, needed);
             return if is_at_hand(&plan) {
                 Ok(plan)
             } else {
                 Ok(self.store(plan.keep(columns.clone()))?.keep(columns))
             };
         }
+        let mut needed = needed | &plan.reads();
         if let Plan::Limit { input, .. } = &plan
             && let (true, Plan::Sort { keys, .. }) = (is_fixed, &**input)
         {
-            let keys = keys.clone();
-            return Ok(Plan::Sort { input: Box::new(self.store(plan)?), keys });
+            needed.extend(input.reads());
+            let (keys, columns) = (keys.clone(), within(&plan, &needed));
+            return Ok(Plan::Sort { input: Box::new(self.store(plan.keep(columns))?), keys });
         }
         let shows =
             matches!(plan, Plan::Limit { .. }) || shows && matches!(plan, Plan::Keep { .. } | Plan::Extend { .. });
-        let needed = needed | &plan.reads();
         plan.map_inputs(|input| self.store_fixed(input, &needed, shows))
     }
 }
