@@ -1,0 +1,68 @@
+// One capture: its levers and SQL on the left, and what they come to on the right.
+import { quote, useSql } from "./api.js";
+import { compare } from "./comparison.js";
+import { Editor } from "./editor.js";
+import { Levers, classesOf, whatIf } from "./levers.js";
+import { Problem } from "./parts.js";
+import { Compared, Plain } from "./results.js";
+import { WhyNot } from "./why-not.js";
+import { html, useEffect, useMemo, useState } from "./vendor/libraries.js";
+
+/** `link` is what the page's address holds: the levers' positions, and any SQL that was typed over theirs. */
+export function Bench({ name, link, onLink }) {
+  const capture = quote(name);
+  const description = useSql(`DESCRIBE CAPTURE ${capture}`);
+  const baseline = useSql(`SELECT * FROM ${capture}`);
+  const classes = useMemo(() => description.result && classesOf(description.result), [description.result]);
+  const levered = classes && `${whatIf(classes, link.positions ?? {})}SELECT * FROM ${capture}`;
+  // Typed SQL runs only when asked to, since a link could hold any.
+  const [typed, setTyped] = useState(null);
+  const text = link.sql ?? levered ?? "";
+  const answer = useSql(typed?.sql ?? levered, typed?.round);
+  const [question, setQuestion] = useState(null);
+  const comparison = useMemo(
+    () => baseline.result && answer.result && compare(baseline.result, answer.result),
+    [baseline.result, answer.result],
+  );
+
+  const run = () => setTyped({ sql: text, round: (typed?.round ?? 0) + 1 });
+  function move(positions) {
+    setTyped(null);
+    onLink({ positions });
+  }
+  const scenario = answer.sql?.match(/^\s*(WHAT\s+IF\b[^]*?)SELECT\s+\*\s+FROM\b/i)?.[1] ?? "";
+  const error = description.error ?? answer.error;
+  return html`<main class="bench">
+    <div class="side">
+      <div class="card levers">
+        <header><h2>What if…</h2><button class="link" onClick=${() => move({})}>reset all</button></header>
+        ${classes && html`<${Levers} classes=${classes} positions=${link.positions ?? {}} onMove=${move} />`}
+      </div>
+      <div class="card sql">
+        <${Editor} text=${text} onEdit=${(sql) => onLink({ positions: link.positions, sql })} onRun=${run} />
+        <footer>
+          <button class="primary" title="Ctrl-Enter" onClick=${run}>Run</button>
+          <${Share} />
+          ${text !== (typed?.sql ?? levered ?? "") && html`<span>not run yet</span>`}
+        </footer>
+      </div>
+    </div>
+    <div class="results ${answer.isStale && "stale"}">
+      ${error && html`<${Problem} error=${error} />`}
+      ${comparison
+        ? html`<${Compared} name=${name} comparison=${comparison} elapsedMs=${answer.result.elapsedMs} onAsk=${setQuestion} />`
+        : answer.result && !baseline.isStale && html`<${Plain} result=${answer.result} />`}
+    </div>
+    ${question && html`<${WhyNot} whatIf=${scenario} capture=${capture} condition=${question} onClose=${() => setQuestion(null)} />`}
+  </main>`;
+}
+
+function Share() {
+  const [copied, setCopied] = useState(null);
+  useEffect(() => {
+    const timer = setTimeout(() => setCopied(null), 1500);
+    return () => clearTimeout(timer);
+  }, [copied]);
+  const copy = () => navigator.clipboard.writeText(location.href).then(() => setCopied("Copied"), () => setCopied("Copy the address"));
+  return html`<button onClick=${copy}>${copied ?? "Copy link"}</button>`;
+}

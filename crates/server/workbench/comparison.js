@@ -1,0 +1,80 @@
+// Pairs a scenario's rows with the baseline's.
+import { isNumber, literal, quote } from "./api.js";
+import { sign, subtract, sum } from "./decimal.js";
+
+/** The columns that name a row: all that are no numbers, and then as many numbers as it takes to tell rows apart. */
+function findKeys(columns, ...results) {
+  const positions = columns.map((_, position) => position);
+  const keys = positions.filter((position) => !isNumber(columns[position].type));
+  const numbers = positions.filter((position) => !keys.includes(position));
+  const isUnique = ({ rows }) => new Set(rows.map((row) => nameOf(row, keys))).size === rows.length;
+  while (numbers.length && !results.every(isUnique)) keys.push(numbers.shift());
+  return { keys: keys.sort((a, b) => a - b), measures: numbers };
+}
+
+const nameOf = (row, keys) => JSON.stringify(keys.map((key) => row[key]));
+
+/** Null if the two cannot be compared: their columns differ, or none is left to measure by. */
+export function compare(baseline, scenario) {
+  const { columns } = baseline;
+  if (JSON.stringify(columns) !== JSON.stringify(scenario.columns)) return null;
+  const { keys, measures } = findKeys(columns, baseline, scenario);
+  if (!measures.length) return null;
+  const pairs = new Map();
+  for (const [side, { rows }] of Object.entries({ before: baseline, after: scenario })) {
+    for (const row of rows) {
+      const name = nameOf(row, keys);
+      pairs.set(name, { ...pairs.get(name), row, [side]: row });
+    }
+  }
+  return { columns, keys, measures, pairs: [...pairs.values()] };
+}
+
+export const status = ({ before, after }) => (!before ? "appears" : !after ? "vanishes" : "");
+
+/** One measure's sums over some pairs. */
+export function totals(pairs, measure) {
+  const [before, after] = ["before", "after"].map((side) => sum(pairs.map((pair) => pair[side]?.[measure])));
+  return { before, after, difference: subtract(after, before) };
+}
+
+const collator = new Intl.Collator("en", { numeric: true });
+
+export const order = (type) => (a, b) =>
+  a === null || b === null ? (a === null) - (b === null) : isNumber(type) ? sign(subtract(a, b)) : collator.compare(a, b);
+
+/** `[value, pairs]` for each value of a key, in order. */
+export function groups({ columns }, pairs, key) {
+  const found = Map.groupBy(pairs, (pair) => pair.row[key]);
+  return [...found].sort(([a], [b]) => order(columns[key].type)(a, b));
+}
+
+export const equals = ({ name, type }, value) =>
+  `${quote(name)} ${value === null ? "IS NULL" : `= ${literal(value, type)}`}`;
+
+/** The comparison as a result like any other, with every digit. */
+export function flatten({ columns, keys, measures, pairs }) {
+  const triple = (name) => [`${name} baseline`, `${name} scenario`, `${name} difference`];
+  const names = measures.flatMap((measure) => triple(columns[measure].name));
+  const values = ({ before, after }, measure) => {
+    const [was, is] = [before?.[measure] ?? null, after?.[measure] ?? null];
+    return [was, is, subtract(is, was)];
+  };
+  return {
+    columns: [
+      ...keys.map((key) => columns[key]),
+      ...names.map((name) => ({ name, type: "numeric" })),
+      { name: "change", type: "text" },
+    ],
+    rows: pairs.map((pair) => [
+      ...keys.map((key) => pair.row[key]),
+      ...measures.flatMap((measure) => values(pair, measure)),
+      status(pair),
+    ]),
+  };
+}
+
+export function csv({ columns, rows }) {
+  const field = (text) => (text === null ? "" : /[",\r\n]|^$/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
+  return [columns.map(({ name }) => name), ...rows].map((row) => `${row.map(field).join(",")}\n`).join("");
+}

@@ -1,0 +1,59 @@
+// Arithmetic on numbers as text, so that no digit passes through a float on its way to the table.
+
+function parse(text) {
+  const [whole, places = ""] = text.split(".");
+  return { digits: BigInt(whole + places), scale: places.length };
+}
+
+export const scaleOf = (text) => parse(text).scale;
+
+/** The number times 10 ^ `scale`, which is at least its own. */
+export function toDigits(text, scale) {
+  const own = parse(text);
+  return own.digits * 10n ** BigInt(scale - own.scale);
+}
+
+export function fromDigits(digits, scale) {
+  const text = (digits < 0n ? -digits : digits).toString().padStart(scale + 1, "0");
+  const point = text.length - scale;
+  return (digits < 0n ? "-" : "") + text.slice(0, point) + (scale ? `.${text.slice(point)}` : "");
+}
+
+/** As in SQL's `sum`, a NULL counts for nothing. */
+export function add(a, b, sign = 1n) {
+  const scale = Math.max(scaleOf(a ?? "0"), scaleOf(b ?? "0"));
+  return fromDigits(toDigits(a ?? "0", scale) + sign * toDigits(b ?? "0", scale), scale);
+}
+
+export const subtract = (a, b) => add(a, b, -1n);
+
+export const sum = (texts) => texts.reduce((total, text) => add(total, text), "0");
+
+export function sign(text) {
+  const { digits } = parse(text ?? "0");
+  return digits > 0n ? 1 : digits < 0n ? -1 : 0;
+}
+
+/** Rounds half away from zero, as PostgreSQL does. */
+function quotient(dividend, divisor) {
+  const twice = (2n * dividend) / divisor;
+  return (twice + (twice < 0n ? -1n : 1n)) / 2n;
+}
+
+export function round(text, places) {
+  const { digits, scale } = parse(text);
+  return scale <= places ? text : fromDigits(quotient(digits, 10n ** BigInt(scale - places)), places);
+}
+
+/** To two places, or null if the whole is zero. */
+export function percent(part, whole) {
+  const scale = Math.max(scaleOf(part), scaleOf(whole));
+  return sign(whole) ? fromDigits(quotient(toDigits(part, scale) * 10000n, toDigits(whole, scale)), 2) : null;
+}
+
+export function grouped(text) {
+  const [whole, places] = text.split(".");
+  return whole.replace(/\B(?=(\d{3})+$)/g, ",").replace("-", "−") + (places ? `.${places}` : "");
+}
+
+export const signed = (text) => (sign(text) > 0 ? "+" : "") + grouped(text);
