@@ -25,7 +25,7 @@ build-tools:
 
 # PostgreSQL is the oracle. The rest are the real clients that the tests drive.
 test-tools: $(PYTHON)/requirements.txt
-	@scripts/install etcd postgresql jdbc
+	@scripts/install etcd postgresql jdbc chromium
 
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)
 	@scripts/install venv

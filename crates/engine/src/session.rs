@@ -93,6 +93,7 @@ impl Session {
                 why_not::Question::bind(&mut binder, &scope, what_if.as_ref(), capture, condition)?;
                 Some(whynot::fields())
             }
+            Command::DescribeCapture(_) => Some(ask::describe::fields()),
             Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
             Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
             Command::Show(name) => Some(self.show(name.as_deref())?.fields),
@@ -219,6 +220,7 @@ async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
                 why_not::Question::bind(&mut call.binder(scope), scope, what_if.as_ref(), capture, condition)?;
             why_not::answer(call, scope, capture, question).boxed().await.map(Outcome::Rows)
         }
+        Command::DescribeCapture(name) => ask::describe::capture(call, scope, name).boxed().await.map(Outcome::Rows),
         _ => Err(Error::unsupported("this statement")),
     }
 }

@@ -48,6 +48,7 @@ pub enum Command {
         condition: Option<Condition>,
         limit: Option<u64>,
     },
+    DescribeCapture(Name),
     User(UserChange),
     Transaction(Transaction),
     /// The name is in lower case, and a list of values is joined by commas. No value means `DEFAULT`.
@@ -166,6 +167,7 @@ impl Statement {
             Command::CreateCapture(create) => create.relations(),
             Command::CopyFrom(CopyFrom { table: name, .. })
             | Command::Insert(Insert { table: name, .. })
+            | Command::DescribeCapture(name)
             | Command::WhyNot { capture: name, .. }
             | Command::ShowPolynomial { capture: name, .. } => BTreeSet::from([name.text.clone()]),
             _ => BTreeSet::new(),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{Facts, Fresh, Plan, Source, Sources};
+use algebra::{ColumnFacts, Facts, Fresh, Plan, Source, Sources};
 use exact::{Column, Result, Type};
 use language::{Action, Class, Declaration};
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,13 @@ impl Variables {
             scopes,
             facts: (self.shelf.facts(id), places),
         }
+    }
+
+    /// For a column that some class reads: a plan for its distinct values, how many rows that reads, and its facts.
+    pub fn values(&self, table: &language::Table, position: usize) -> (Plan, u64, &ColumnFacts) {
+        let scanned = self.scan(table, &BTreeSet::from([Holds::Value(position)]), &mut Fresh::default());
+        let (column, (facts, places)) = (scanned.row[&position], scanned.facts);
+        (scanned.plan.aggregate(vec![column], vec![]), facts.rows, &facts.columns[places[&column]])
     }
 
     /// How many tables of variables it has. The keeper may forget any others that it was given.

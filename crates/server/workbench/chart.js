@@ -1,32 +1,41 @@
-// Baseline and scenario side by side. Only the bars' heights are floats; the tooltip has the digits.
-import { groups, totals } from "./comparison.js";
-import { grouped, round, signed } from "./decimal.js";
+// Baseline and scenario side by side, and their difference. Only the bars' heights are floats; tooltips have the digits.
+import { groups, labels, totals } from "./comparison.js";
+import { grouped, round } from "./decimal.js";
 import { Chart, html, useEffect, useRef } from "./vendor/libraries.js";
 
 const BARS_MAX = 60;
-const SERIES = [
+const VALUES = [
   { label: "Baseline", side: "before", backgroundColor: "#cbd2e1" },
   { label: "Scenario", side: "after", backgroundColor: "#4f46e5" },
 ];
+const DIFFERENCE = [
+  { label: "Difference", side: "difference", backgroundColor: ({ raw }) => (raw < 0 ? "#e2647a" : "#35b08a") },
+];
 
-export function Bars({ comparison, measure, by }) {
-  const [canvas, chart] = [useRef(), useRef()];
+export function Charts({ comparison, measure, by }) {
   const all = by === undefined ? [["all", comparison.pairs]] : groups(comparison, comparison.pairs, by);
+  const names = labels(all.map(([value]) => value));
+  const bars = all.slice(0, BARS_MAX).map(([, pairs], index) => ({ name: names[index], ...totals(pairs, measure) }));
+  return html`<div class="charts"><${Bars} series=${VALUES} bars=${bars} /><${Bars} series=${DIFFERENCE} bars=${bars} /></div>
+    ${all.length > BARS_MAX && html`<p class="quiet">The first ${BARS_MAX} of ${all.length}.</p>`}`;
+}
+
+function Bars({ series, bars }) {
+  const [canvas, chart] = [useRef(), useRef()];
   useEffect(() => {
-    Object.assign(Chart.defaults, { color: "#64748b" }).font.family = getComputedStyle(document.body).fontFamily;
-    const datasets = SERIES.map((series) => ({ ...series, data: [], borderRadius: 3, maxBarThickness: 40 }));
+    Object.assign(Chart.defaults.font, { family: getComputedStyle(document.body).fontFamily, size: 11 });
+    const datasets = series.map((own) => ({ ...own, data: [], borderRadius: 3, maxBarThickness: 40 }));
     chart.current = new Chart(canvas.current, { type: "bar", data: { datasets }, options: options() });
     return () => chart.current.destroy();
   }, []);
   useEffect(() => {
-    const bars = all.slice(0, BARS_MAX).map(([label, pairs]) => ({ label: label ?? "NULL", ...totals(pairs, measure) }));
     const { data } = chart.current;
-    data.labels = bars.map(({ label }) => label);
-    data.datasets.forEach((series) => Object.assign(series, { bars, data: bars.map((bar) => Number(bar[series.side])) }));
+    data.labels = bars.map(({ name }) => name);
+    data.datasets.forEach((own) => Object.assign(own, { bars, data: bars.map((bar) => Number(bar[own.side])) }));
     chart.current.update();
-  }, [comparison, measure, by]);
-  return html`<div class="chart"><canvas ref=${canvas} role="img" aria-label="Baseline and scenario"></canvas></div>
-    ${all.length > BARS_MAX && html`<p class="quiet">The first ${BARS_MAX} of ${all.length}.</p>`}`;
+  }, [bars]);
+  const label = series.map((own) => own.label).join(" and ");
+  return html`<div class="chart"><canvas ref=${canvas} role="img" aria-label=${label}></canvas></div>`;
 }
 
 const options = () => ({
@@ -41,8 +50,7 @@ const options = () => ({
     legend: { align: "end", labels: { boxWidth: 10, boxHeight: 10 } },
     tooltip: {
       callbacks: {
-        label: ({ dataset, dataIndex }) => ` ${dataset.label}: ${grouped(round(dataset.bars[dataIndex][dataset.side], 2))}`,
-        footer: ([{ dataset, dataIndex }]) => signed(round(dataset.bars[dataIndex].difference, 2)),
+        label: ({ dataset: { label, bars, side }, dataIndex }) => ` ${label}: ${grouped(round(bars[dataIndex][side], 2))}`,
       },
     },
   },

@@ -27,7 +27,8 @@ export function compare(baseline, scenario) {
       pairs.set(name, { ...pairs.get(name), row, [side]: row });
     }
   }
-  return { columns, keys, measures, pairs: [...pairs.values()] };
+  const byKeys = (a, b) => keys.reduce((found, key) => found || order(columns[key].type)(a.row[key], b.row[key]), 0);
+  return { columns, keys, measures, pairs: [...pairs.values()].sort(byKeys) };
 }
 
 export const status = ({ before, after }) => (!before ? "appears" : !after ? "vanishes" : "");
@@ -47,6 +48,12 @@ export const order = (type) => (a, b) =>
 export function groups({ columns }, pairs, key) {
   const found = Map.groupBy(pairs, (pair) => pair.row[key]);
   return [...found].sort(([a], [b]) => order(columns[key].type)(a, b));
+}
+
+/** Dates that are all the first of a month are months. */
+export function labels(values) {
+  const areMonths = values.every((value) => /^\d{4}-\d\d-01( 00:00:00)?$/.test(value));
+  return values.map((value) => (areMonths ? value.slice(0, 7) : (value ?? "NULL")));
 }
 
 export const equals = ({ name, type }, value) =>

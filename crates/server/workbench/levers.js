@@ -12,7 +12,8 @@ const FILTERS_SHOWN_MAX = 4;
 export function classesOf(description) {
   return [...Map.groupBy(records(description), (row) => row.class)].map(([text, rows]) => {
     const columns = rows.map((row) => ({ ...row, name: row.column, values: row.values && JSON.parse(row.values) }));
-    const { action, table, scope } = rows[0];
+    const { action, table } = rows[0];
+    const scope = text.match(/\sWHERE\s+([^]+)/i)?.[1];
     const [set, by] = ["set", "by"].map((use) => columns.filter((column) => column.use === use));
     return { text, action, table, scope, set, by };
   });

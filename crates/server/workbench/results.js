@@ -1,5 +1,5 @@
 // What a scenario comes to: totals, a chart, and the differences.
-import { Bars } from "./chart.js";
+import { Charts } from "./chart.js";
 import { csv, flatten, status, totals } from "./comparison.js";
 import { grouped, percent, round, sign, signed } from "./decimal.js";
 import { Switch, Tile } from "./parts.js";
@@ -51,7 +51,7 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
         <${Switch} options=${named(measures)} value=${measure} onChange=${setMeasure} />
         ${keys.length > 0 && html`<span class="quiet">by</span><${Switch} options=${named(keys)} value=${across} onChange=${setAcross} />`}
       </header>
-      <${Bars} comparison=${comparison} measure=${measure} by=${across} />
+      <${Charts} comparison=${comparison} measure=${measure} by=${across} />
     </section>
     <section class="card">
       <header>

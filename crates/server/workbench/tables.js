@@ -1,16 +1,19 @@
 // Results as tables: plain rows, or a grid of differences in which an empty cell can be asked about.
 import { isNumber } from "./api.js";
-import { equals, groups, order, totals } from "./comparison.js";
+import { equals, groups, labels, order, totals } from "./comparison.js";
 import { grouped, round, sign, signed } from "./decimal.js";
 import { Tabulator, html, useEffect, useRef } from "./vendor/libraries.js";
 
 const GRID_COLUMNS_MAX = 60;
+const CHARACTER_PX = 7.8;
+const PADDING_PX = 17;
 
-/** Rebuilt only when `shape` changes, so that new values keep the scroll and the sort. */
-function Table({ shape, columns, data }) {
+/** Rebuilt only when the columns change, so that new values keep the scroll and the sort. */
+function Table({ columns, data }) {
+  const shape = JSON.stringify(columns);
   const [parent, built] = [useRef(), useRef()];
   useEffect(() => {
-    const options = { columns, layout: "fitDataFill", maxHeight: 620, nestedFieldSeparator: false, placeholder: "No rows" };
+    const options = { columns, layout: "fitColumns", maxHeight: 620, nestedFieldSeparator: false, placeholder: "No rows" };
     const table = new Tabulator(parent.current.appendChild(document.createElement("div")), options);
     const ready = (built.current = new Promise((resolve) => table.on("tableBuilt", () => resolve(table))));
     return () => ready.then(() => (table.destroy(), table.element.remove()));
@@ -24,20 +27,28 @@ function element(tag, textContent, properties = {}) {
   return Object.assign(document.createElement(tag), { textContent }, properties);
 }
 
-function plainColumn({ name, type }, field) {
-  const formatter = (cell) => {
-    const value = cell.getValue();
-    return value === null ? element("i", "null", { className: "quiet" }) : element("span", isNumber(type) ? grouped(value) : value);
-  };
+const show = (value, type) => (value !== null && isNumber(type) ? grouped(value) : value);
+
+/** Wide enough for all of `texts`, since a number that is cut off reads as another. */
+function column({ name, type }, field, texts) {
+  const width = (text) => text.length - (text.match(/[,. ]/g)?.length ?? 0) / 2;
+  const characters = texts.reduce((most, text) => Math.max(most, width(text ?? "null")), name.length + 1);
   const align = isNumber(type) ? "right" : "left";
-  const titleFormatter = () => element("span", name);
-  return { field, title: "", titleFormatter, formatter, sorter: order(type), hozAlign: align, headerHozAlign: align };
+  return {
+    field: String(field),
+    title: encodeURIComponent(name),
+    titleFormatter: () => element("span", name),
+    formatter: (cell) => element("span", show(cell.getValue(), type) ?? "null", { className: cell.getValue() === null ? "quiet" : "" }),
+    minWidth: characters * CHARACTER_PX + PADDING_PX,
+    sorter: order(type),
+    hozAlign: align,
+    headerHozAlign: align,
+  };
 }
 
-export function Rows({ result: { columns, rows } }) {
-  return html`<${Table} shape=${JSON.stringify(columns)} data=${rows.map((row) => ({ ...row }))}
-    columns=${columns.map((column, position) => plainColumn(column, String(position)))} />`;
-}
+export const Rows = ({ result: { columns, rows } }) =>
+  html`<${Table} data=${rows.map((row) => ({ ...row }))}
+    columns=${columns.map((own, position) => column(own, position, rows.map((row) => show(row[position], own.type))))} />`;
 
 export const fitsGrid = (comparison, across) =>
   comparison.keys.length > 1 && new Set(comparison.pairs.map(({ row }) => row[across])).size <= GRID_COLUMNS_MAX;
@@ -59,25 +70,29 @@ export function Grid({ comparison, measure, down, across, onAsk }) {
   });
   const largest = lines.flatMap(({ cells }) => cells).reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), 0);
   const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest })) }));
-  const columns = headings.map((heading, position) => ({
-    ...plainColumn({ name: heading ?? "NULL", type: "numeric" }, String(position)),
+  const texts = (position) => lines.map(({ cells }) => gridText(cells[position], largest));
+  const columns = labels(headings).map((name, position) => ({
+    ...column({ name, type: "numeric" }, position, texts(position)),
     formatter: (cell) => gridCell(cell.getValue(), (condition) => ask.current(condition)),
     headerSort: false,
     cssClass: "heat",
   }));
-  return html`<${Table} shape=${JSON.stringify([down, headings])} data=${data}
-    columns=${[{ ...plainColumn(comparison.columns[down], "value"), frozen: true }, ...columns]} />`;
+  const first = column(comparison.columns[down], "value", lines.map(({ value }) => value));
+  return html`<${Table} data=${data} columns=${[{ ...first, frozen: true }, ...columns]} />`;
 }
 
-function gridCell({ before, after, difference, was, is, condition, largest }, ask) {
+const gridText = ({ after, difference }, largest) => (largest ? signed(round(difference, 2)) : grouped(round(after, 2)));
+
+function gridCell(values, ask) {
+  const { before, after, difference, was, is, condition, largest } = values;
   if (!is) {
     const [text, title] = was ? ["vanishes", `It was ${grouped(before)}. Why not now?`] : ["why not?", `Why not ${condition}?`];
     return element("button", text, { className: was ? "absent vanished" : "absent", title, onclick: () => ask(condition) });
   }
   const title = `baseline ${was ? grouped(before) : "absent"}\nscenario ${grouped(after)}\ndifference ${signed(difference)}`;
-  if (!largest) return element("span", grouped(round(after, 2)), { title });
+  if (!largest) return element("span", gridText(values, largest), { title });
   const className = `${["fall", "quiet", "rise"][sign(difference) + 1]} ${was ? "" : "appeared"}`;
-  const cell = element("span", signed(round(difference, 2)), { title, className });
+  const cell = element("span", gridText(values, largest), { title, className });
   cell.style.setProperty("--heat", 0.04 + 0.3 * Math.sqrt(Math.abs(difference) / largest));
   return cell;
 }

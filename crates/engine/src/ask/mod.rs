@@ -4,6 +4,7 @@
 //! terms, which takes the place of its name in the `SELECT`, and the whole goes to the dataflow.
 
 mod answer;
+pub(crate) mod describe;
 mod explain;
 
 use algebra::{Plan, Source};

@@ -94,6 +94,8 @@ impl<'a> Reader<'a> {
             self.copy()
         } else if self.words(&["insert", "into"]) {
             self.insert().map(Command::Insert)
+        } else if self.words(&["describe", "capture"]) {
+            self.relation().map(Command::DescribeCapture)
         } else if self.words(&["show", "polynomial"]) {
             self.show_polynomial()
         } else if self.at_word("update") || self.at_word("delete") {

@@ -3,6 +3,7 @@
 mod monitoring;
 mod sign_in;
 mod sql;
+mod workbench;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub fn routes(server: &Arc<Server>) -> Router {
         .route_layer(middleware::from_fn_with_state(server.clone(), sign_in::require))
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(monitoring::readiness))
+        .merge(workbench::routes())
         .with_state(server.clone())
 }
 

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use bench::Service;
 use serde_json::{Value, json};
 
-use crate::clients::prepared_service;
+use crate::clients::{client, output, prepared_service, python};
 
 pub struct Http {
     pub address: String,
@@ -67,4 +67,17 @@ fn another_site_cannot_use_the_administrators_browser() {
     assert_eq!(http.post("rebound.example:80", "application/json", &drop).0, 401);
     assert_eq!(http.post("localhost", "text/plain", &drop).0, 400);
     assert_eq!(http.sql(json!({ "sql": "SELECT * FROM calls" })).0, 200);
+}
+
+#[test]
+fn the_workbench_in_a_browser() {
+    let mut service = prepared_service();
+    // Its sums have more digits than a float.
+    let capture = "CREATE CAPTURE usage AS
+        SELECT p.name, date_trunc('month', c.started_at)::date AS month,
+               sum((c.seconds * 1e18 + 1) * p.rate) AS revenue
+        FROM calls c JOIN plans p USING (plan_id) GROUP BY 1, 2 ALLOW (UPDATE plans SET rate BY (name); WHY NOT)";
+    service.connect(0).unwrap().execute(capture).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    output(client(&service, python()).args(["workbench.py", &http.address]));
 }

@@ -1,0 +1,109 @@
+//! `DESCRIBE CAPTURE`: what a scenario may set and read, a row for each column of each class, with what is known of its
+//! values. A person learns from it what can be asked, and the workbench makes its controls from it.
+
+use exact::{Result, Type, Value};
+use futures::TryStreamExt;
+use language::{Action, Class, Domain, Field, Name};
+
+use super::read;
+use crate::Rows;
+use crate::call::Call;
+use crate::capture::Capture;
+use crate::catalog::{Found, Scope};
+use crate::dataflow::Executor;
+
+/// A column's values are listed only if they are few, and quick to find.
+const VALUES_LISTED_MAX: u64 = 32;
+const VARIABLES_READ_MAX: u64 = 20_000_000;
+
+pub(crate) fn fields() -> Vec<Field> {
+    let texts = ["class", "action", "table", "use", "column", "type", "default", "least", "greatest"];
+    let fields = texts.map(|name| (name, Type::Text)).into_iter().chain([("values", Type::Json)]);
+    fields.map(|(name, ty)| Field { name: name.into(), ty }).collect()
+}
+
+pub(crate) async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
+    let (found, capture) = scope.capture(name)?;
+    let mut rows = vec![];
+    for class in &capture.declaration.classes {
+        let columns = &capture.declaration.tables[&class.table].columns;
+        let (action, set) = match &class.action {
+            Action::Update(set) => ("update", set.clone()),
+            Action::Delete => ("delete", vec![]),
+            Action::Insert => ("insert", (0..columns.len()).map(|position| (position, Domain::Any)).collect()),
+        };
+        let by = class.by.iter().filter(|position| set.iter().all(|(own, _)| own != *position));
+        let by: Vec<_> = by.map(|&position| ("by", position, Domain::Any)).collect();
+        let head = [&class.text, action, &class.table].map(text);
+        if set.is_empty() && by.is_empty() {
+            rows.push(head.iter().cloned().chain(std::iter::repeat(Value::Null)).take(fields().len()).collect());
+        }
+        for (usage, position, domain) in set.into_iter().map(|(position, domain)| ("set", position, domain)).chain(by) {
+            let known = match domain {
+                Domain::Any if class.action != Action::Insert => {
+                    captured(call, found, capture, class, position).await?
+                }
+                declared => Known::declared(&declared),
+            };
+            let column = &columns[position];
+            let middle = [text(usage), text(&column.name), text(&column.ty.to_string()), Value::Null];
+            rows.push([&head[..], &middle, &known.shown(column.ty)].concat());
+        }
+    }
+    for parameter in &capture.declaration.parameters {
+        let (name, ty) = (&parameter.name, parameter.ty);
+        let head = [text(&format!("SET ${name}")), text("set"), Value::Null];
+        let middle = [text("set"), text(name), text(&ty.to_string()), shown(&parameter.default, ty)];
+        rows.push([&head[..], &middle, &Known::declared(&parameter.domain).shown(ty)].concat());
+    }
+    Ok(Rows::of_values(fields(), &rows))
+}
+
+#[derive(Default)]
+struct Known {
+    range: Option<(Value, Value)>,
+    values: Option<Vec<Value>>,
+}
+
+impl Known {
+    fn declared(domain: &Domain) -> Known {
+        match domain {
+            Domain::Any => Known::default(),
+            Domain::List(values) => Known { range: None, values: Some(values.clone()) },
+            Domain::Between(least, greatest) => Known { range: Some((least.clone(), greatest.clone())), values: None },
+        }
+    }
+
+    /// The list holds strings, which no reader of JSON turns into floats.
+    fn shown(self, ty: Type) -> [Value; 3] {
+        let (least, greatest) = self.range.unwrap_or((Value::Null, Value::Null));
+        let list = self.values.map(|values| {
+            let present = values.iter().filter(|value| **value != Value::Null);
+            let members: Vec<_> = present.map(|value| shown(value, ty).to_json(Type::Text)).collect();
+            text(&format!("[{}]", members.join(", ")))
+        });
+        [shown(&least, ty), shown(&greatest, ty), list.unwrap_or(Value::Null)]
+    }
+}
+
+/// What the column held when it was captured.
+async fn captured(call: &Call, found: &Found, capture: &Capture, class: &Class, position: usize) -> Result<Known> {
+    let table = &capture.declaration.tables[&class.table];
+    let (plan, rows, facts) = capture.variables.reader.values(table, position);
+    let mut known = Known { range: facts.range.clone(), values: None };
+    if facts.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
+        let batches = read(call, found, &capture.variables, plan, Executor::Fast).await?.batches;
+        let batches: Vec<_> = batches.try_collect().await?;
+        let values = batches.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.columns[0].value(row)));
+        known.values.insert(values.collect()).sort_by(Value::compare);
+    }
+    Ok(known)
+}
+
+fn shown(value: &Value, ty: Type) -> Value {
+    value.to_text(ty).map_or(Value::Null, |shown| text(&shown))
+}
+
+fn text(text: &str) -> Value {
+    Value::Text(text.into())
+}

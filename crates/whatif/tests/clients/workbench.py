@@ -1,0 +1,72 @@
+"""The workbench, in a real browser. The argument is the node's HTTP address."""
+
+import shutil
+import sys
+from unittest import TestCase, main
+
+from playwright.sync_api import expect, sync_playwright
+
+ADDRESS = f"http://{sys.argv.pop()}/"
+expect.set_options(timeout=60_000)
+
+
+class Workbench(TestCase):
+    def setUp(self):
+        chromium = self.enterContext(sync_playwright()).chromium
+        self.browser = chromium.launch(executable_path=shutil.which("chromium"))
+        self.page, self.complaints = self.browser.new_page(), []
+        self.page.on("pageerror", lambda error: self.complaints.append(error))
+        self.page.on("request", lambda request: request.url.startswith(ADDRESS) or self.complaints.append(request))
+        self.page.goto(ADDRESS)
+        self.page.get_by_role("button", name="usage").click()
+
+    def tearDown(self):
+        self.assertEqual(self.complaints, [])
+
+    def click(self, name):
+        self.page.get_by_role("button", name=name, exact=True).click()
+
+    def tile(self, label):
+        return self.page.locator(".tile", has_text=label).locator("b")
+
+    def test_a_slider_moves_the_answer_and_every_digit_reaches_the_table_and_the_csv(self):
+        self.page.get_by_role("slider", name="rate").fill("-10")
+        self.page.get_by_label("name", exact=True).select_option("Basic")
+        expect(self.page.get_by_label("SQL")).to_contain_text("rate = rate * 0.90")
+        expect(self.tile("Difference")).to_have_text("−150,000,000,000,000,000.00")
+        self.click("Rows")
+        expect(self.page.locator(".table")).to_contain_text("900,000,000,000,000,000.009000")
+        with self.page.expect_download() as download:
+            self.click("Export CSV")
+        line = "Basic,2026-01-01,1000000000000000000.010000,900000000000000000.009000,-100000000000000000.001000,"
+        self.assertIn(line, download.value.path().read_text())
+
+    def test_an_empty_cell_tells_why(self):
+        self.click("why not?")
+        expect(self.page.get_by_label("Why not")).to_contain_text("name = 'Plus' AND month = '2026-02-01'")
+        expect(self.page.get_by_label("Why not")).to_contain_text("No relaxing")
+
+    def test_a_link_brings_back_the_levers_but_does_not_run_typed_sql(self):
+        self.page.get_by_role("slider", name="rate").fill("50")
+        self.page.get_by_label("SQL").fill("DROP CAPTURE usage")
+        self.page.wait_for_function("() => location.hash.includes('DROP')")
+        self.page.reload()
+        expect(self.tile("Difference")).to_have_text("+850,000,000,000,000,000.02")
+        expect(self.page.get_by_text("not run yet")).to_be_visible()
+
+    def test_typed_sql_runs_and_errors_have_hints(self):
+        expect(self.tile("Baseline")).to_be_visible()
+        self.page.get_by_label("SQL").fill("WHAT IF (DELETE FROM plans) SELECT * FROM usage")
+        self.click("Run")
+        expect(self.page.get_by_role("alert")).to_contain_text("WI001")
+        self.page.get_by_label("SQL").fill("SELECT '<img src=nowhere>' AS \"<b>\"")
+        self.click("Run")
+        expect(self.page.locator(".table")).to_contain_text("<b><img src=nowhere>")
+
+    def test_the_cluster_page(self):
+        self.page.get_by_role("button", name="Cluster").click()
+        expect(self.tile("Nodes up")).to_have_text("1 of 1")
+        expect(self.page.locator(".capture.committed")).to_have_count(2)
+
+
+main()
