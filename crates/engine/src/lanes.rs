@@ -146,7 +146,7 @@ impl Lane {
     ) -> BoxStream<'static, Result<T>> {
         let mut turn = Some(turn);
         let (sender, receiver) = mpsc::channel(READ_AHEAD);
-        let job = AbortOnDropHandle::new(self.handle().spawn(async move {
+        let job = self.spawn(async move {
             while let Some(item) = items.next().await {
                 turn.take();
                 let last = item.is_err();
@@ -154,12 +154,13 @@ impl Lane {
                     break;
                 }
             }
-        }));
+            Ok(())
+        });
         // A closed channel is the end only if the job says so: a panic closes it too.
         let items = futures::stream::try_unfold((receiver, job), |(mut receiver, job)| async {
             match receiver.recv().await {
                 Some(item) => Ok(Some((item?, (receiver, job)))),
-                None => job.await.map(|()| None).map_err(crashed),
+                None => job.await.map(|()| None),
             }
         });
         items.boxed()
@@ -167,20 +168,25 @@ impl Lane {
 }
 
 /// A running task. Dropping it cancels the task, and a panic in the task is an error here.
-pub(crate) struct Spawned<T>(AbortOnDropHandle<Result<T>>);
+pub(crate) struct Spawned<T> {
+    task: AbortOnDropHandle<Result<T>>,
+    _abandoned: RaiseOnDrop,
+}
 
 pub(crate) fn spawn_on<T: Send + 'static>(
     runtime: &Handle,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Spawned<T> {
-    Spawned(AbortOnDropHandle::new(runtime.spawn(work)))
+    let abandoned = RaiseOnDrop(Arc::default());
+    let task = AbortOnDropHandle::new(runtime.spawn(execute::until_abandoned(abandoned.0.clone(), work)));
+    Spawned { task, _abandoned: abandoned }
 }
 
 impl<T> Future for Spawned<T> {
     type Output = Result<T>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
-        Pin::new(&mut self.0).poll(context).map(|joined| joined.map_err(crashed)?)
+        Pin::new(&mut self.task).poll(context).map(|joined| joined.map_err(crashed)?)
     }
 }
 

@@ -7,7 +7,10 @@
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 use crate::kernel::{self, lanes};
-use crate::{Column, Data, Expr, Function, Result, Type, Value, Vector, scalar};
+use crate::{Code, Column, Data, Error, Expr, Function, Result, Type, Value, Vector, scalar};
+
+/// What the texts or numerics of one vector may take. Without a bound, a short statement could fill any memory.
+const MAX_VECTOR_BYTES: usize = 128 << 20;
 
 impl Expr {
     /// Its value for each of `rows` rows, whose columns `input` supplies.
@@ -138,6 +141,9 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Result<Ve
     if args.iter().all(|arg| arg.as_constant().is_some()) {
         return Ok(Vector::constant(by_rows(function, args, ty, 1)?.remove(0), ty, len));
     }
+    if *function == Function::Append {
+        check_size(args.iter().map(text_bytes).sum())?;
+    }
     // These kernels are slow enough for a table to be worth trying first.
     let costly = matches!(
         (function, ty),
@@ -155,12 +161,38 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Result<Ve
 fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result<Vec<Value>> {
     let types: Vec<Type> = args.iter().map(|arg| arg.ty).collect();
     let mut values = Vec::with_capacity(args.len());
+    let mut bytes = 0;
     let row = |row| {
         values.clear();
         values.extend(args.iter().map(|arg| arg.value(row)));
-        scalar::apply(function, &values, &types, ty)
+        let value = scalar::apply(function, &values, &types, ty)?;
+        bytes += value_bytes(&value);
+        check_size(bytes).map(|()| value)
     };
     (0..len).map(row).collect()
+}
+
+fn value_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Numeric(number) => number.digits.bits() as usize / 8,
+        _ => 0,
+    }
+}
+
+fn text_bytes(texts: &Vector) -> usize {
+    match &texts.data {
+        Data::Text(texts) => texts.lengths().map(|length| length as usize).sum(),
+        Data::Constant(text) => value_bytes(text) * texts.len,
+        _ => (0..texts.len).map(|row| value_bytes(&texts.value(row))).sum(),
+    }
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= MAX_VECTOR_BYTES {
+        return Ok(());
+    }
+    Err(Error::new(Code::OUT_OF_MEMORY, "out of memory: an expression makes values that are too long"))
 }
 
 /// Where one argument varies, and among few values, computes the function once for each of those. They may include

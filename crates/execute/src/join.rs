@@ -14,11 +14,12 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
 use datafusion::physical_plan::joins::{HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode};
 use exact::{Column, Expr, Function, Result, Type};
 
+use crate::abandon::{self, Pause};
 use crate::failure::{ours, theirs};
 use crate::frame::Frame;
 use crate::lower::{Lowering, Rows, Wanted, among, one_partition, position, reference};
 use crate::schema;
-use crate::step::Operator;
+use crate::step::{Operator, StepExec};
 
 impl Lowering<'_> {
     pub(crate) fn join(
@@ -79,7 +80,8 @@ impl Lowering<'_> {
                 .build_exec()
                 .map_err(ours)?
         };
-        Ok(Rows::new(operator, columns))
+        let paused = StepExec::operator(Arc::new(Pause), vec![operator.clone()], operator.schema());
+        Ok(Rows::new(paused, columns))
     }
 
     /// One input of a join. It has a column even if none is wanted, as DataFusion's joins count rows by their columns.
@@ -148,6 +150,7 @@ impl PhysicalExpr for Condition {
     }
 
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue, DataFusionError> {
+        abandon::check().map_err(theirs)?;
         let truths = Frame::new(batch, &self.columns).evaluate(&self.expr).map_err(theirs)?.truths();
         Ok(ColumnarValue::Array(Arc::new(BooleanArray::new(truths, None))))
     }

@@ -4,6 +4,7 @@
 //! arithmetic. DataFusion joins, sorts, repartitions, accounts for memory and spills, on arrays that it only ever
 //! compares as bytes. Whatever computes a value is a [`step::Step`] that calls `exact`.
 
+mod abandon;
 mod compute;
 mod failure;
 mod frame;
@@ -29,6 +30,7 @@ use exact::{Result, Type};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
+pub use crate::abandon::until_abandoned;
 use crate::failure::ours;
 pub use crate::input::{Input, Inputs, Scan};
 use crate::lower::Lowering;

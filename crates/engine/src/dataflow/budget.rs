@@ -7,6 +7,10 @@ use exact::{Code, Error, Result};
 
 use crate::Batch;
 
+/// Results up to this size may use the last part of the budget, so that large ones cannot crowd out a scenario's.
+const SMALL_BYTES: usize = 1 << 20;
+const RESERVED_ONE_IN: usize = 8;
+
 pub(crate) struct Budget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
@@ -47,7 +51,8 @@ impl Held {
         if let Some(budget) = &self.budget {
             let bytes = batch.size_bytes();
             self.bytes += bytes;
-            if budget.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > budget.limit_bytes {
+            let reserved_bytes = if self.bytes > SMALL_BYTES { budget.limit_bytes / RESERVED_ONE_IN } else { 0 };
+            if budget.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > budget.limit_bytes - reserved_bytes {
                 let message = format!("out of memory: intermediate results pass {} MiB", budget.limit_bytes >> 20);
                 return Err(Error::new(Code::OUT_OF_MEMORY, message).with_hint(
                     "Try again when less is running, or join and group large tables on their distribution key.",

@@ -97,7 +97,12 @@ impl Step {
     /// The rows of a stage that runs once, as they come.
     pub async fn stream(&self) -> Result<(Batches, Option<Trace>)> {
         match self.start(&[], None).await? {
-            Started::Fast(answer) => Ok((slices(answer.batch), Some(answer.trace))),
+            Started::Fast(answer) => {
+                // The rows count against the budget for as long as the client takes to read them.
+                let mut held = self.engine.node.transit.hold();
+                held.push(answer.batch.clone())?;
+                Ok((slices(answer.batch).inspect(move |_| _ = &held).boxed(), Some(answer.trace)))
+            }
             started => {
                 let lane = self.general_lane();
                 Ok((lane.stream(lane.turn(self.waits_for_others()).await?, self.batches(started)), None))

@@ -5,6 +5,8 @@ use futures::FutureExt;
 use crate::node::Node;
 use crate::sessions::ENDLESS;
 
+/// So little that the node uses one core, whatever the machine has.
+const ONE_CORE_BYTES: usize = 768 << 20;
 const LITTLE_MEMORY_BYTES: usize = 48 << 20;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -25,6 +27,34 @@ async fn endless_queries_hold_up_no_small_one_and_free_their_turns_when_their_cl
         () = small => {}
     }
     assert_eq!(client.run("SELECT count(*) FROM t WHERE k % 2 = 0").await, "50000");
+}
+
+#[tokio::test]
+async fn a_join_stops_when_it_is_cancelled_whether_or_not_it_makes_rows() {
+    let node = Node::start_with(|options| options.memory_bytes = ONE_CORE_BYTES).await;
+    let mut client = node.client();
+    client.numbers("t", "REPLICATED", 1_000_000, |_| 0).await;
+    client.numbers("few", "REPLICATED", 200, |n| n).await;
+    let joins = [
+        "few a, few b, few c, few d, few e, few f",
+        "t a JOIN t b ON a.n * b.n % 1000003 < a.k + b.k",
+        "t a JOIN t b ON a.k = b.k AND a.n * b.n % 1000003 < a.k + b.k",
+    ];
+    for join in joins {
+        assert_eq!(client.code(&format!("SET statement_timeout = 300; SELECT count(*) FROM {join}")).await, "57014");
+        assert_eq!(client.run("RESET statement_timeout; SELECT sum(k) FROM t").await, "0");
+    }
+}
+
+#[tokio::test]
+async fn a_short_statement_cannot_fill_the_memory_with_long_values() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.numbers("t", "REPLICATED", 10_000, |n| n).await;
+    for value in ["repeat('x', 10000000 + n::int)", "n || repeat('x', 10000000)"] {
+        assert_eq!(client.code(&format!("SELECT max({value}) FROM t")).await, "53200", "{value}");
+    }
+    assert_eq!(client.code("SELECT replace(repeat('x', 1000000), 'x', repeat('y', 1000000))").await, "54000");
 }
 
 #[tokio::test]

@@ -47,7 +47,10 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
             (if *function == TrimLeft { text } else { text.trim_end_matches(|c| unwanted.contains(c)) }).into()
         }
         (Replace, [Text(text), Text(from), _]) if from.is_empty() => text.to_string(),
-        (Replace, [Text(text), Text(from), Text(to)]) => text.replace(&**from, to),
+        (Replace, [Text(text), Text(from), Text(to)]) => {
+            allowed(text.matches(&**from).count() as i64, to.len().saturating_sub(from.len()))?;
+            text.replace(&**from, to)
+        }
         (Translate, [Text(text), Text(from), Text(to)]) => {
             let translate = |c| from.chars().position(|old| old == c).map_or(Some(c), |place| to.chars().nth(place));
             text.chars().filter_map(translate).collect()
