@@ -18,6 +18,9 @@ use crate::{JoinKind, Plan, estimate_rows};
 /// on it by mistake costs far more than to stream it by mistake.
 const SHRINKAGE_TO_BUILD: f64 = 8.0;
 
+/// A semi or anti join goes straight onto the largest input if its right side has this many times fewer rows.
+const FEWER_TO_PROBE_EARLY: f64 = 4.0;
+
 /// Trees, each named by one of its leaves.
 type Trees = BTreeSet<usize>;
 
@@ -185,6 +188,10 @@ impl<'a> Forest<'a> {
             let rank = |(number, item): (usize, &Item)| {
                 let (trees, risky) = &survey[number];
                 let now = match &item.action {
+                    // To probe a large table is dear, so the largest input first meets its inner joins, which may thin it.
+                    Action::Attach { right, .. } if item.filters() => {
+                        small || careful || estimate_rows(right, sources) * FEWER_TO_PROBE_EARLY <= rows
+                    }
                     _ if item.filters() => true,
                     Action::Vary(_) => true,
                     _ if !small || (*risky && !careful) => false,

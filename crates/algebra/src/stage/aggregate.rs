@@ -23,7 +23,7 @@ impl Planner<'_> {
             _ if input.is_whole() || *additive => Ok(local(input)),
             Some(key) if key.split.is_empty() => Ok(local(input)),
             // Only the groups of heavy values lie in several shards, so only they are merged.
-            Some(key) if estimate_rows(original, self.sources) > FEW_ROWS => {
+            Some(key) if input.may_be_copied() && estimate_rows(original, self.sources) > FEW_ROWS => {
                 let (heavy, light) = heavy_and_light(key.column, &key.split)?;
                 let merged = self.phases(input.clone().filter(heavy), keys, aggregates)?.gathered(self);
                 let parts = vec![local(input.filter(light)), merged.in_first_shard(vec![key])];

@@ -9,7 +9,7 @@ use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::aggregate::grouped;
 use super::part::{Key, Part, heavy_and_light, merged, same_value_as};
-use super::{FEW_ROWS, Planner, Wanted};
+use super::{FEW_ROWS, Planner, Wanted, reads_a_stage};
 use crate::estimate::Estimate;
 use crate::{JoinKey, JoinKind, Plan, estimate_rows, join_keys};
 
@@ -115,8 +115,10 @@ impl Planner<'_> {
         }
         match shared {
             Some((a, b)) if a.split.is_empty() && b.split.is_empty() => Ok(join.local(left, right)),
-            Some(keys) => self.with_heavy_values(join, left, right, keys),
-            None => Ok(self.apart(join, left, right)),
+            Some(keys) if left.may_be_copied() && right.may_be_copied() => {
+                self.with_heavy_values(join, left, right, keys)
+            }
+            _ => Ok(self.apart(join, left, right)),
         }
     }
 
@@ -187,6 +189,13 @@ impl Planner<'_> {
 
     /// A join whose matches may be in different shards.
     fn apart(&mut self, join: Join, mut left: Part, mut right: Part) -> Part {
+        // Rows that were gathered are not sent out again to meet fewer.
+        let outweighs = |part: &Part, own, other| {
+            part.is_whole() && reads_a_stage(&part.plan) && self.rows(own) > self.rows(other).max(FEW_ROWS)
+        };
+        if outweighs(&left, join.left, join.right) || outweighs(&right, join.right, join.left) {
+            (left, right) = (self.gather(left, &join.needs()), self.gather(right, &join.needs()));
+        }
         if left.is_whole() && right.is_whole() {
             return join.local(left, right);
         }
@@ -222,7 +231,7 @@ impl Planner<'_> {
     /// A join other than an inner one of a whole left side with a sharded right side. No shard can tell alone that a
     /// left row has no match, so the values that do match are gathered.
     fn whole_left(&mut self, join: Join, left: Part, right: Part) -> Part {
-        if self.rows(join.right) <= FEW_ROWS {
+        if self.rows(join.right) <= FEW_ROWS || !left.may_be_copied() || !right.may_be_copied() {
             let right = self.broadcast(join, right);
             return join.local(left, right);
         }

@@ -85,6 +85,10 @@ pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64
     Ok(Staged { stages: planner.stages, distribution })
 }
 
+fn reads_a_stage(plan: &Plan) -> bool {
+    plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Stage(_), .. }))
+}
+
 fn merge_topmost(plan: &mut Plan) {
     match plan {
         Plan::Aggregate { additive, .. } => *additive = false,
@@ -202,10 +206,18 @@ impl Planner<'_> {
         Plan::Scan { source: Source::Stage(self.stages.len() as u32), columns }
     }
 
-    /// A whole part that every shard may compute for itself. A limit might choose other rows each time.
+    /// A whole part that every shard may compute for itself. A limit might choose other rows each time, and what
+    /// merges gathered rows should do so once, before they are sent out again.
     fn repeatable(&mut self, part: Part, wanted: &Wanted) -> Part {
-        let fickle = |plan: &Plan| matches!(plan, Plan::Limit { .. } | Plan::Aggregate { additive: true, .. });
-        if part.is_whole() && !part.plan.contains(&fickle) { part } else { self.cut(part.narrowed(wanted), |_| None) }
+        let once_only = |plan: &Plan| match plan {
+            Plan::Aggregate { additive, .. } => *additive || reads_a_stage(plan),
+            _ => matches!(plan, Plan::Limit { .. }),
+        };
+        if part.is_whole() && !part.plan.contains(&once_only) {
+            part
+        } else {
+            self.cut(part.narrowed(wanted), |_| None)
+        }
     }
 
     /// All rows of parts that have the same `columns`, and that may define the same ones.

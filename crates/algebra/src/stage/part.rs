@@ -5,6 +5,10 @@ use exact::{Column, Expr, Function, Result, Type, Value};
 use super::Wanted;
 use crate::{Distribution, Fresh, JoinKind, Plan, Source};
 
+/// Some ways around a gather use a part twice. Past this many operators they are not taken, or a plan could double
+/// at every join.
+const COPIED_OPERATORS_MAX: usize = 200;
+
 /// Each row is in the shard that its value in this column hashes to, unless that value is one of the `split`.
 #[derive(Clone, Debug)]
 pub(super) struct Key {
@@ -33,6 +37,12 @@ impl Part {
 
     pub fn is_whole(&self) -> bool {
         self.keys.is_none()
+    }
+
+    pub fn may_be_copied(&self) -> bool {
+        let mut operators = 0;
+        self.plan.walk(&mut |_| operators += 1);
+        operators <= COPIED_OPERATORS_MAX
     }
 
     pub fn keys(&self) -> &[Key] {
