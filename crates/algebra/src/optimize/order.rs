@@ -268,6 +268,19 @@ impl<'a> Forest<'a> {
         if shrunk && !self.optimizer.careful { (light, heavy) } else { (heavy, light) }
     }
 
+    /// Places what an item needs, each on the one tree that it needs in turn, or else on `otherwise`. Tells whether
+    /// that was possible. Placing one can tie the next to a second tree, so each is looked at afresh.
+    fn prepare(&mut self, item: usize, otherwise: usize) -> bool {
+        for other in self.needs[item].items.clone().into_iter().rev() {
+            match Vec::from_iter(self.survey().swap_remove(other).0)[..] {
+                [] => self.place(other, otherwise),
+                [tree] => self.place(other, tree),
+                _ => return false,
+            }
+        }
+        true
+    }
+
     fn join(&mut self, left: usize, right: usize) {
         let pair = Trees::from([left, right]);
         let (mut on, mut hashed) = (vec![], false);
@@ -277,17 +290,11 @@ impl<'a> Forest<'a> {
                 let survey = self.survey();
                 let Some(condition) = self.condition(item) else { continue };
                 let is_key = self.key(condition, left, &survey).is_some();
-                let needs = self.needs[item].items.clone();
-                let separable = needs.iter().all(|other| survey[*other].0.len() <= 1);
-                if survey[item] != (pair.clone(), risk) || !separable || (risk && (hashed || !is_key)) {
-                    continue;
+                let belongs = survey[item] == (pair.clone(), risk) && (!risk || (is_key && !hashed));
+                if belongs && self.prepare(item, right) {
+                    on.push(self.take_condition(item, left));
+                    hashed |= is_key;
                 }
-                for other in needs {
-                    let side = self.survey()[other].0.first().copied().unwrap_or(right);
-                    self.place(other, side);
-                }
-                on.push(self.take_condition(item, left));
-                hashed |= is_key;
             }
         }
         let built = self.trees.remove(&right).expect("the pair are trees");

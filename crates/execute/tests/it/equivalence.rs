@@ -27,12 +27,7 @@ proptest! {
 
     #[test]
     fn optimising_changes_no_rows(seed: u64) {
-        let Case { plan, tables, sources } = case(seed);
-        let better = optimize(plan.clone(), &sources)?;
-        defines_each_column_once(&better);
-        prop_assert_eq!(better.columns(), plan.columns());
-        let rows = |plan: &Plan| interpret(&fill_in(plan.clone()), &tables).map(bag);
-        prop_assert_eq!(rows(&better), rows(&plan), "\n{}\n{}", plan, better);
+        optimises_rightly(seed);
     }
 
     #[test]
@@ -42,7 +37,7 @@ proptest! {
         let plan = if seed.is_multiple_of(3) { plan } else { optimize(plan, &case.sources)? };
         let goal = if store { Goal::Store } else { Goal::Answer };
         let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX })?;
-        staged.stages.iter().for_each(|stage| defines_each_column_once(&stage.plan));
+        staged.stages.iter().for_each(|stage| is_well_formed(&stage.plan));
         prop_assert!(store || staged.distribution == Distribution::Whole);
 
         let shards = run_stages(&staged, &case)?;
@@ -56,7 +51,26 @@ proptest! {
     }
 }
 
-fn defines_each_column_once(plan: &Plan) {
+#[test]
+fn a_join_that_reads_no_left_column_stays_with_those_that_read_it() {
+    optimises_rightly(7_559_527_866_335_597_748);
+}
+
+fn optimises_rightly(seed: u64) {
+    let Case { plan, tables, sources } = case(seed);
+    let better = optimize(plan.clone(), &sources).unwrap();
+    is_well_formed(&better);
+    assert_eq!(better.columns(), plan.columns());
+    let rows = |plan: &Plan| interpret(&fill_in(plan.clone()), &tables).map(bag);
+    assert_eq!(rows(&better), rows(&plan), "\n{plan}\n{better}");
+}
+
+/// Each column is defined once, and read only where it is present: also where no row would show it.
+fn is_well_formed(plan: &Plan) {
+    plan.walk(&mut |node| {
+        let present: Vec<_> = node.inputs().into_iter().flat_map(Plan::columns).collect();
+        assert!(node.reads().iter().all(|column| present.contains(column)), "{plan}");
+    });
     let mut defined = HashSet::new();
     plan.walk(&mut |node| assert!(node.defines().iter().all(|column| defined.insert(column.id)), "{plan}"));
 }
