@@ -10,7 +10,7 @@ use object_store::aws::AmazonS3Builder;
 use tokio::runtime::Handle;
 
 use crate::dataflow::{Budget, OpenTerms};
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, Queue};
 use crate::load::Loads;
 use crate::settings::Settings;
 use crate::tasks::Requests;
@@ -20,6 +20,9 @@ use crate::{Generator, Kind, Session, User};
 const MAX_BYTES_PER_CORE: usize = 3 << 30;
 /// Each core runs a shard of its own, so cores beyond what the memory can feed are left idle.
 const MIN_BYTES_PER_CORE: usize = 768 << 20;
+/// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
+const MAX_SHUFFLES: usize = 2;
+const MAX_WAITING_SHUFFLES: usize = 256;
 
 #[derive(Clone)]
 pub struct Options {
@@ -85,6 +88,7 @@ pub(crate) struct Node {
     pub transit: Arc<Budget>,
     pub open_terms: OpenTerms,
     pub loads: Loads,
+    pub shuffles: Queue,
 }
 
 impl Engine {
@@ -101,6 +105,7 @@ impl Engine {
             transit: Budget::new(share(4)),
             open_terms: OpenTerms::new(share(3)),
             loads: Loads::new(cores, share(2)),
+            shuffles: Queue::new("queries that move rows between shards", MAX_SHUFFLES, MAX_WAITING_SHUFFLES),
             options,
         };
         let engine =

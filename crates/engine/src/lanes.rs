@@ -12,6 +12,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use exact::{Code, Error, Result};
 use futures::StreamExt;
@@ -29,6 +30,10 @@ const READ_AHEAD: usize = 2;
 /// In each lane. A statement has a job for each of the node's shards.
 const MAX_WAITING_JOBS: usize = 4096;
 const MAX_WAITERS: usize = 3;
+/// Streams that a client has yet to read to the end. Each holds batches in every operator of its plan.
+const MAX_STREAMS: usize = 16;
+/// The wait for a stream has a limit, since the clients that hold them all may never read on.
+const MAX_STREAM_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Priority {
@@ -90,6 +95,7 @@ pub(crate) struct Lane {
     jobs: Queue,
     /// Jobs that wait for other jobs. In the same queue they could take every turn, and wait for ever.
     waiters: Queue,
+    streams: Queue,
     /// What the fast executor may hold in one job.
     pub job_bytes: usize,
 }
@@ -105,7 +111,13 @@ impl Lane {
             .build()
             .map_err(Error::internal)?;
         let queue = |max_running| Queue::new("statements", max_running, MAX_WAITING_JOBS);
-        Ok(Lane { runtime: Some(runtime), jobs: queue(max_jobs), waiters: queue(MAX_WAITERS), job_bytes })
+        Ok(Lane {
+            runtime: Some(runtime),
+            jobs: queue(max_jobs),
+            waiters: queue(MAX_WAITERS),
+            streams: queue(MAX_STREAMS.max(max_jobs)),
+            job_bytes,
+        })
     }
 
     fn handle(&self) -> &Handle {
@@ -114,6 +126,14 @@ impl Lane {
 
     pub async fn turn(&self, waits_for_others: bool) -> Result<Turn> {
         if waits_for_others { self.waiters.turn().await } else { self.jobs.turn().await }
+    }
+
+    /// The right to have a stream open to a client.
+    pub async fn stream_turn(&self) -> Result<Turn> {
+        tokio::time::timeout(MAX_STREAM_WAIT, self.streams.turn()).await.map_err(|_| {
+            Error::new(Code::OVERLOADED, "too many results on this node are waiting for their clients to read them")
+                .with_hint("Close the cursors that are not needed, or try another node.")
+        })?
     }
 
     /// Runs a computation that cannot be dropped midway. If the caller stops waiting, the flag that `work` is given is

@@ -70,6 +70,7 @@ impl Engine {
 
     /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
     pub(super) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
+        let _turn = self.node.shuffles.turn().await?;
         let note = encode(&Note { kind: Kind::Table, owner: String::new() });
         let write = self.cluster.begin("a shuffle", note).await.map_err(from_cluster)?;
         let consume = encode(&Consume { write: write.id(), types: step.types(), key });

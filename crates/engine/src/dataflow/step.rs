@@ -105,7 +105,9 @@ impl Step {
             }
             started => {
                 let lane = self.general_lane();
-                Ok((lane.stream(lane.turn(self.waits_for_others()).await?, self.batches(started)), None))
+                let open = lane.stream_turn().await?;
+                let batches = self.batches(started).inspect(move |_| _ = &open).boxed();
+                Ok((lane.stream(lane.turn(self.waits_for_others()).await?, batches), None))
             }
         }
     }

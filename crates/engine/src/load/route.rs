@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use exact::{Value, Vector};
+use exact::{Data, Value, Vector};
 
 use crate::Batch;
 
@@ -76,7 +76,13 @@ impl Router {
         }
     }
 
-    fn buffer(&mut self, shard: usize, batch: Batch) {
+    fn buffer(&mut self, shard: usize, mut batch: Batch) {
+        // Texts would otherwise keep, and be counted for, those of all the rows that they arrived with.
+        for column in &mut batch.columns {
+            if let Data::Text(texts) = &mut column.data {
+                *texts = texts.gc();
+            }
+        }
         let bytes = batch.size_bytes();
         let buffer = &mut self.buffers[shard];
         self.bytes += bytes;
