@@ -76,21 +76,22 @@ impl Integers {
     }
 }
 
-vectorised! {
-    /// The least and the greatest value; zeros if there are none.
-    pub fn range(values: &[i64]) -> (i64, i64) {
-        let first = values.first().copied().unwrap_or(0);
-        values.iter().fold((first, first), |(min, max), &value| (min.min(value), max.max(value)))
-    }
+/// What bounds the sums over some values.
+pub struct Bounds {
+    pub range: (i64, i64),
+    /// The sum of the magnitudes.
+    pub total: u128,
 }
 
 vectorised! {
-    /// The sum of the values' magnitudes. There are fewer than 2^32 of them.
-    pub fn total(values: &[i64]) -> u128 {
-        let halves = |(high, low): (u64, u64), value: &i64| {
-            (high + (value.unsigned_abs() >> 32), low + (value.unsigned_abs() & u64::from(u32::MAX)))
-        };
-        let (high, low) = values.iter().fold((0, 0), halves);
-        (u128::from(high) << 32) + u128::from(low)
+    /// Of fewer than 2^32 values.
+    pub fn bounds(values: &[i64]) -> Bounds {
+        let first = values.first().copied().unwrap_or(0);
+        let (mut min, mut max, mut high, mut low) = (first, first, 0, 0);
+        for &value in values {
+            (min, max) = (min.min(value), max.max(value));
+            (high, low) = (high + (value.unsigned_abs() >> 32), low + (value.unsigned_abs() & u64::from(u32::MAX)));
+        }
+        Bounds { range: (min, max), total: (u128::from(high) << 32) + u128::from(low) }
     }
 }

@@ -5,10 +5,10 @@
 
 use arrow::array::{Array, make_view};
 use arrow::buffer::NullBuffer;
-use exact::{Data, Type, Value, Vector};
+use exact::{Data, Type, Value, Vector, lanes};
 use hashbrown::HashMap;
 
-use crate::integers::{self, Integers};
+use crate::integers::Integers;
 
 /// An array beats a hash table while it has no more than this many slots a row, and this many in all.
 const ARRAY_SLOTS_PER_ROW: usize = 16;
@@ -45,7 +45,7 @@ impl Keys {
     }
 
     fn push_integers(&mut self, values: &[i64]) {
-        let (min, max) = integers::range(values);
+        let (min, max) = lanes::extremes(values);
         if self.unique {
             return;
         }

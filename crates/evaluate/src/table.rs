@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use algebra::Fresh;
 use arrow::buffer::ScalarBuffer;
-use exact::{Column, Expr, Result, Value, Vector};
+use exact::{Column, Expr, Result, Value, Vector, lanes};
 
 use crate::numbering::{Keys, Numbered};
 
@@ -48,7 +48,8 @@ impl Classes {
 }
 
 pub fn compose(codes: &[u32], rows: &[u32]) -> ScalarBuffer<u32> {
-    rows.iter().map(|&row| codes[row as usize]).collect::<Vec<_>>().into()
+    assert!(rows.is_empty() || (lanes::extremes(rows).1 as usize) < codes.len(), "a row is past the end");
+    lanes::take(codes, rows, 0)
 }
 
 impl Table {

@@ -34,6 +34,7 @@ pub use error::{Code, Error, Result};
 pub use expr::{Column, Expr};
 pub use function::Function;
 pub use interval::Interval;
+pub use kernel::lanes;
 pub use members::Members;
 pub use numeric::{Numeric, Rounding};
 pub use types::{Coercion, Type};

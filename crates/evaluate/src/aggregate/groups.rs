@@ -5,7 +5,7 @@
 //! where nobody looks than to take it out of every column.
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Result, Vector};
+use exact::{Result, Vector, lanes};
 
 use crate::context::Context;
 use crate::frame::{Chunk, Frame};
@@ -112,21 +112,23 @@ impl Groups {
             match keys.rows == self.count {
                 true if slots.len() == self.count => table.merge(keys.clone()),
                 true => table.attach(slots.clone(), keys.clone()),
-                false => table.attach(digits(slots, *radix, keys.rows as u32).into(), keys.clone()),
+                false => table.attach(digits(slots, *radix, keys.rows as u32), keys.clone()),
             }
         }
         table
     }
 }
 
-/// `slot / radix % classes`, by multiplying: a reciprocal of 64 bits is exact for numbers of 32.
-fn digits(slots: &[u32], radix: u32, classes: u32) -> Vec<u32> {
-    let divider = |by: u32| {
-        let reciprocal = u128::from(u64::MAX / u64::from(by.max(1))) + 1;
-        move |number: u32| ((reciprocal * u128::from(number)) >> 64) as u32
-    };
-    let (by_radix, by_classes) = (divider(radix), divider(classes));
-    slots.iter().map(|&slot| by_radix(slot)).map(|number| number - by_classes(number) * classes).collect()
+/// `slot / radix % classes`. Floats divide in vectors, and a half keeps the rounding of so small a number from showing.
+fn digits(slots: &[u32], radix: u32, classes: u32) -> ScalarBuffer<u32> {
+    let (radix, classes) = (f64::from(radix), f64::from(classes));
+    let (by_radix, by_classes) = (radix.recip(), classes.recip());
+    lanes::map(slots, move |slot| {
+        let number = ((f64::from(slot) + 0.5) * by_radix).floor();
+        let digit = number - ((number + 0.5) * by_classes).floor() * classes;
+        // Adding 2^52 leaves a whole number in the low bits.
+        (digit + (1_u64 << 52) as f64).to_bits() as u32
+    })
 }
 
 vectorised! {

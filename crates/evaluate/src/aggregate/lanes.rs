@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Vector};
+use exact::{Column, Vector, lanes};
 
 use super::linear::{Linear, Monomial};
 use crate::frame::Chunk;
@@ -151,16 +151,13 @@ impl Lanes {
     /// Those of the first `count` slots that some row reached. Their sums move to the front, in order.
     pub fn used(&mut self, count: usize) -> ScalarBuffer<u32> {
         let lane = self.lanes[self.witness];
-        let witnesses = &self.pairs[lane.word / 2].1[..count];
-        if count_used(witnesses, lane) == count {
+        let reached = lanes::test(&self.pairs[lane.word / 2].1[..count], move |words| lane.unpack(words) != 0);
+        let found = reached.count_set_bits();
+        if found == count {
             return (0..count as u32).collect();
         }
-        let (mut used, mut len) = (vec![0; count], 0);
-        for (slot, words) in witnesses.iter().enumerate() {
-            used[len] = slot as u32;
-            len += usize::from(lane.unpack(words) != 0);
-        }
-        used.truncate(len);
+        let mut used = Vec::with_capacity(found);
+        used.extend(reached.set_indices_u32());
         for (_, sums) in &mut self.pairs {
             used.iter().enumerate().for_each(|(place, &slot)| sums[place] = sums[slot as usize]);
         }
@@ -169,10 +166,10 @@ impl Lanes {
 
     /// The sums of the slots that were found to be used, which are this many.
     pub fn sums(&self, used: usize) -> impl Iterator<Item = (Column, Vector)> {
-        self.lanes.iter().filter_map(move |lane| {
-            let (column, mut values) = (lane.column?, vec![0; used]);
-            let range = unpack_all(&self.pairs[lane.word / 2].1, *lane, &mut values);
-            Some((column, Integers { values: values.into(), nulls: None }.into_vector(column.ty, range)))
+        self.lanes.iter().filter_map(move |&lane| {
+            let column = lane.column?;
+            let values = lanes::map(&self.pairs[lane.word / 2].1[..used], move |words| lane.unpack(words));
+            Some((column, Vector::narrow(values, column.ty, None)))
         })
     }
 }
@@ -199,45 +196,28 @@ impl Scatter<'_> {
         let Scatter { sums, slots, fetches } = self;
         let mut ahead = fetches.map(Chunk::ahead).unwrap_or_default();
         let lines = ahead.lines().div_ceil(slots.len().div_ceil(STRIP_ROWS)) + 1;
-        for (slots, start) in slots.chunks(STRIP_ROWS).zip((0..).step_by(STRIP_ROWS)) {
-            ahead.fetch(lines);
-            for (&slot, [low, high]) in slots.iter().zip(addends(start..start + slots.len())) {
+        let mut add = |slots: &[u32], addends: I| {
+            for (&slot, [low, high]) in slots.iter().zip(addends) {
                 let sum = &mut sums[slot as usize];
                 *sum = [sum[0].wrapping_add(low), sum[1].wrapping_add(high)];
             }
+        };
+        let (strips, rest) = slots.as_chunks::<STRIP_ROWS>();
+        for (strip, start) in strips.iter().zip((0..).step_by(STRIP_ROWS)) {
+            ahead.fetch(lines);
+            add(strip, addends(start..start + STRIP_ROWS));
         }
+        add(rest, addends(slots.len() - rest.len()..slots.len()));
     }
 }
 
 impl Lane {
     #[inline(always)]
-    fn unpack(self, [low, high]: &Words) -> i64 {
-        let word = if self.word.is_multiple_of(2) { *low } else { *high };
+    fn unpack(self, [low, high]: Words) -> i64 {
+        let word = if self.word.is_multiple_of(2) { low } else { high };
         // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
         let rounded = word.wrapping_add(((1_u64 << self.shift) >> 1) as i64);
         rounded << (i64::BITS - self.shift - self.bits) >> (i64::BITS - self.bits)
-    }
-}
-
-vectorised! {
-    fn count_used(sums: &[Words], witness: Lane) -> usize {
-        let mut used = 0;
-        for words in sums {
-            used += usize::from(witness.unpack(words) != 0);
-        }
-        used
-    }
-}
-
-vectorised! {
-    /// Returns bounds on the values.
-    fn unpack_all(sums: &[Words], lane: Lane, values: &mut [i64]) -> (i64, i64) {
-        let (mut min, mut max) = (0, 0);
-        for (value, words) in values.iter_mut().zip(sums) {
-            *value = lane.unpack(words);
-            (min, max) = (min.min(*value), max.max(*value));
-        }
-        (min, max)
     }
 }
 

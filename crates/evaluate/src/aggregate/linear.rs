@@ -9,10 +9,10 @@
 //! wrapping arithmetic, in any order, gives the exact sum.
 
 use arrow::buffer::ScalarBuffer;
-use exact::{Aggregate, Column, Expr, Fold, Function};
+use exact::{Aggregate, Column, Expr, Fold, Function, lanes};
 
 use crate::frame::{Frame, Plain};
-use crate::integers::{self, Integers};
+use crate::integers::{self, Bounds, Integers};
 
 /// Multiplying out a longer expression is no faster than computing it.
 const MONOMIALS_MAX: usize = 8;
@@ -83,7 +83,7 @@ impl Monomial {
     fn times(&self, other: &Monomial) -> Option<Monomial> {
         let factor = match (&self.factor, &other.factor) {
             (Some((dimension, a)), Some((same, b))) if dimension == same => {
-                Some((*dimension, a.iter().zip(b.iter()).map(|(a, b)| a.wrapping_mul(*b)).collect()))
+                Some((*dimension, lanes::map_pairs(a, b, i64::wrapping_mul)))
             }
             (Some(_), Some(_)) => return None,
             (a, b) => a.clone().or(b.clone()),
@@ -141,14 +141,12 @@ fn of_column(column: Column, frame: &Frame) -> Option<Monomial> {
     if let Some(dimension) = frame.dimension_of(column) {
         let vector = frame.dimensions[dimension].1.vector(column);
         let values = without_nulls(&vector)?;
-        let range = integers::range(&values);
+        let range = lanes::extremes(&values);
         return Some(Monomial { factor: Some((dimension, values)), ..Monomial::between(range, frame.rows) });
     }
-    let (range, total) = match frame.plain(column)? {
-        Plain::Stored(stored) => stored.valid.is_none().then(|| (stored.values.range(), stored.values.total()))?,
-        Plain::Memory(vector) => {
-            without_nulls(vector).map(|values| (integers::range(&values), integers::total(&values)))?
-        }
+    let Bounds { range, total } = match frame.plain(column)? {
+        Plain::Stored(stored) => stored.valid.is_none().then(|| stored.values.bounds())?,
+        Plain::Memory(vector) => integers::bounds(&without_nulls(vector)?),
     };
     Some(Monomial { coefficient: Some(column), total, ..Monomial::between(range, frame.rows) })
 }

@@ -9,8 +9,8 @@ use super::{Codes, Digit, Frame, Plain, Step};
 use crate::segment::{Ahead, BLOCK_ROWS};
 use crate::table::compose;
 
-/// A few columns of this many rows stay in the first-level cache.
-const CHUNK_ROWS: usize = 2 * BLOCK_ROWS;
+/// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
+const CHUNK_ROWS: usize = 4 * BLOCK_ROWS;
 
 /// Columns that were made on first use.
 #[derive(Default)]

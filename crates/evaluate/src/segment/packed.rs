@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::integers;
+use crate::integers::{self, Bounds};
 
 pub const BLOCK_ROWS: usize = 1024;
 const LANES: usize = 32;
@@ -79,8 +79,8 @@ impl Packed {
         self.range
     }
 
-    pub fn total(&self) -> u128 {
-        self.directory.total
+    pub fn bounds(&self) -> Bounds {
+        Bounds { range: self.range, total: self.directory.total }
     }
 
     pub fn blocks(&self) -> &[Block] {
@@ -342,9 +342,9 @@ impl Packer {
 
     fn pack_block(&mut self) {
         let values = &mut self.pending;
-        let (min, max) = integers::range(values);
+        let Bounds { range: (min, max), total } = integers::bounds(values);
         self.len += values.len();
-        self.directory.total += integers::total(values);
+        self.directory.total += total;
         values.resize(BLOCK_ROWS, values[values.len() - 1]);
 
         let bits = |distance: u64| u64::BITS - distance.leading_zeros();

@@ -71,15 +71,15 @@ fn blend_into<T: ArrowNativeType>(out: &mut [T], mask: &BooleanBuffer, other: La
 }
 
 vectorised! {
-    pub(crate) fn map<T: Copy, U: ArrowNativeType>(values: &[T], f: impl Fn(T) -> U) -> ScalarBuffer<U> {
+    pub fn map<T: Copy, U: ArrowNativeType>(values: &[T], f: impl Fn(T) -> U) -> ScalarBuffer<U> {
         gather(values.iter().map(|value| f(*value)))
     }
 
-    fn map_pairs<T: Copy, U: ArrowNativeType>(a: &[T], b: &[T], f: impl Fn(T, T) -> U) -> ScalarBuffer<U> {
+    pub fn map_pairs<T: Copy, U: ArrowNativeType>(a: &[T], b: &[T], f: impl Fn(T, T) -> U) -> ScalarBuffer<U> {
         gather(a.iter().zip(b).map(|(a, b)| f(*a, *b)))
     }
 
-    pub(crate) fn test<T: Copy>(values: &[T], f: impl Fn(T) -> bool) -> BooleanBuffer {
+    pub fn test<T: Copy>(values: &[T], f: impl Fn(T) -> bool) -> BooleanBuffer {
         let (chunks, rest) = values.as_chunks::<WORD>();
         let mut words = Vec::with_capacity(chunks.len() + 1);
         for chunk in chunks {
@@ -111,7 +111,7 @@ vectorised! {
     }
 
     /// The least and the greatest; zeros, if there are none.
-    pub(crate) fn extremes<T: Copy + Ord + Default>(values: &[T]) -> (T, T) {
+    pub fn extremes<T: Copy + Ord + Default>(values: &[T]) -> (T, T) {
         let first = values.first().copied().unwrap_or_default();
         let (mut min, mut max) = (first, first);
         for value in values {
@@ -158,7 +158,7 @@ pub(crate) fn uniform(truth: bool, len: usize) -> BooleanBuffer {
 }
 
 /// The values at these rows, and `absent` for a row past the end.
-pub(crate) fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
+pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
     gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))
 }
 

@@ -5,7 +5,7 @@
 
 mod digits;
 mod divide;
-pub(crate) mod lanes;
+pub mod lanes;
 mod number;
 pub(crate) mod text;
 
