@@ -35,6 +35,8 @@ mod receipt;
 mod remote;
 mod repair;
 mod segment;
+#[cfg(test)]
+mod simulation;
 mod snapshot;
 mod start;
 mod steward;

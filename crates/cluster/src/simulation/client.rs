@@ -1,0 +1,208 @@
+//! The load. Every write puts one new number in every shard, and a read gathers the numbers of all shards.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::history::{Ending, Kind, Read};
+use super::world::World;
+use crate::message::{decode, encode};
+use crate::node::Node;
+use crate::{AnyTask, Change, Error, Handler, Pace, Place, Result, Segment, Shard, Snapshot, Staged, Task, WriteId};
+
+/// The first only grows. The second is replaced and dropped.
+pub const NAMES: [&str; 2] = ["table", "capture"];
+const WRITERS: usize = 2;
+const READERS: usize = 2;
+const HOLD_SNAPSHOT_MS_MAX: u64 = 7000;
+
+pub struct Clients {
+    stop: CancellationToken,
+    tasks: JoinSet<()>,
+}
+
+pub fn start(world: &Arc<World>) -> Clients {
+    let mut clients = Clients { stop: CancellationToken::new(), tasks: JoinSet::new() };
+    for client in 0..WRITERS + READERS {
+        let (world, stop) = (world.clone(), clients.stop.clone());
+        clients.tasks.spawn(async move {
+            while !stop.is_cancelled() {
+                let (node, name) = (world.any_node(), NAMES[usize::from(world.draw(0..3) > 0)]);
+                if client < WRITERS {
+                    write(&world, node, name).await;
+                    world.pass_time(0..4000).await;
+                } else {
+                    let hold_ms = if world.draw(0..16) == 0 { world.draw(0..HOLD_SNAPSHOT_MS_MAX) } else { 0 };
+                    read(&world, node, name, Duration::from_millis(hold_ms)).await;
+                    world.pass_time(0..600).await;
+                }
+            }
+        });
+    }
+    clients
+}
+
+impl Clients {
+    pub async fn stop(self) {
+        self.stop.cancel();
+        self.tasks.join_all().await;
+    }
+}
+
+/// When all is calm, every node must give the same answer.
+pub async fn read_everywhere(world: &Arc<World>) {
+    for name in NAMES {
+        let mut answers = BTreeSet::new();
+        for node in world.nodes() {
+            answers.insert(read(world, node, name, Duration::ZERO).await.expect("a calm node answers"));
+        }
+        assert_eq!(answers.len(), 1, "the nodes disagree about {name}: {answers:?}");
+    }
+}
+
+async fn write(world: &Arc<World>, index: usize, name: &'static str) {
+    let Some(node) = world.serving(index) else { return };
+    let kind = match world.draw(0..4) {
+        _ if name == NAMES[0] => Kind::Append,
+        0 => Kind::Drop,
+        _ => Kind::Replace,
+    };
+    let number = world.history.lock().begin(name, kind);
+    let losses = || world.machines.lock().iter().map(|machine| machine.losses).sum::<u64>();
+    let work = async {
+        if kind == Kind::Drop {
+            return node.remove(name, &|_| Ok(())).await.map(drop);
+        }
+        let write = node.begin(name, Bytes::new()).await?;
+        let filling = Arc::new(Work { node: node.clone(), job: Job::Fill(write.id(), number) });
+        let outputs = node.gather(filling, &all_shards(&node), Pace::Long).await?.into_outputs();
+        let staged: Vec<_> = outputs.into_iter().flat_map(|output| output.staged).collect();
+        world.pass_time(0..1000).await;
+        let losses_before = losses();
+        let decide = |_: Option<&Snapshot>| {
+            let machines = world.machines.lock();
+            let copies = |it: &Staged| machines.iter().filter(|machine| machine.disk.contains_key(&it.segment)).count();
+            let has_lost = machines.iter().map(|machine| machine.losses).sum::<u64>() != losses_before;
+            // Only in a mild run is the write sure not to have been failed and collected by now.
+            let may_be_gone = world.is_wild || has_lost || machines[index].faults > 0;
+            assert!(may_be_gone || staged.iter().all(|it| copies(it) >= 3), "a commit on fewer than three copies");
+            Ok(if kind == Kind::Append { Change::Append(Bytes::new()) } else { Change::Replace(Bytes::new()) })
+        };
+        write.commit(staged.clone(), decide).await
+    };
+    let ending = match node.stop.run_until_cancelled(work).await {
+        Some(Ok(())) => Ending::Acknowledged(Instant::now()),
+        None | Some(Err(Error::OutcomeUnknown(_))) => Ending::Unknown,
+        Some(Err(_)) => Ending::Refused,
+    };
+    world.history.lock().end(number, ending);
+}
+
+async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Duration) -> Option<Vec<u64>> {
+    let node = world.serving(index)?;
+    let harm = || {
+        let machine = &world.machines.lock()[index];
+        (machine.faults, machine.is_paused || machine.is_full)
+    };
+    let (began, (faults, was_harmed)) = (Instant::now(), harm());
+    let mut held = Duration::ZERO;
+    let work = async {
+        let Some(snapshot) = node.lookup(name).await? else { return Ok(Vec::new()) };
+        sleep(hold).await;
+        held = hold;
+        let reading = Arc::new(Work { node: node.clone(), job: Job::Read(snapshot.id()) });
+        let outputs = node.gather(reading, &all_shards(&node), Pace::Interactive).await?.into_outputs();
+        let mut shards: Vec<_> = outputs.into_iter().flat_map(|output| output.numbers).collect();
+        shards.sort();
+        assert!(shards.iter().map(|(shard, _)| *shard).eq(all_shards(&node)), "shards were left out or repeated");
+        assert!(shards.iter().all(|(_, numbers)| *numbers == shards[0].1), "a write is half visible");
+        Ok::<_, Error>(shards.swap_remove(0).1)
+    };
+    let answer = node.stop.run_until_cancelled(work).await?;
+    if !world.is_wild && !was_harmed && harm().0 == faults {
+        assert!(answer.is_ok(), "a read was refused with only two nodes away: {answer:?}");
+        assert!(began.elapsed() - held < Duration::from_secs(2), "a read took {:?}", began.elapsed() - held);
+    }
+    let numbers = answer.ok()?;
+    world.history.lock().reads.push(Read { name, began, numbers: numbers.clone() });
+    Some(numbers)
+}
+
+fn all_shards(node: &Node) -> Vec<Shard> {
+    (0..node.view().map.shard_count()).collect()
+}
+
+pub struct Readers(pub Weak<Node>);
+
+#[async_trait]
+impl Handler for Readers {
+    async fn decode(&self, task: Bytes) -> Result<Arc<dyn AnyTask>> {
+        Ok(Arc::new(Work { node: self.0.upgrade().expect("a node that answers is alive"), job: decode(&task)? }))
+    }
+}
+
+struct Work {
+    node: Arc<Node>,
+    job: Job,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Job {
+    Fill(WriteId, u64),
+    Read(Segment),
+}
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Output {
+    staged: Vec<Staged>,
+    numbers: Vec<(Shard, Vec<u64>)>,
+}
+
+#[async_trait]
+impl Task for Work {
+    type Output = Output;
+
+    fn encode(&self) -> Result<Bytes> {
+        Ok(encode(&self.job))
+    }
+
+    async fn run(&self, shard: Shard) -> Result<Output> {
+        let mut output = Output::default();
+        match self.job {
+            Job::Fill(write, number) => {
+                output.staged.push(self.node.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
+            }
+            Job::Read(id) => {
+                let (snapshot, mut numbers) = (self.node.load(self.node.versions.pin(id)).await?, Vec::new());
+                for segment in snapshot.segments().iter().filter(|segment| segment.place() == Place::Shard(shard)) {
+                    numbers.push(decode(&self.node.read(*segment).await?)?);
+                }
+                output.numbers.push((shard, numbers));
+            }
+        }
+        Ok(output)
+    }
+
+    async fn combine(&self, outputs: Vec<Output>) -> Result<Vec<Output>> {
+        let mut combined = Output::default();
+        for output in outputs {
+            combined.staged.extend(output.staged);
+            combined.numbers.extend(output.numbers);
+        }
+        Ok(vec![combined])
+    }
+
+    fn encode_output(&self, output: Output) -> Result<Bytes> {
+        Ok(encode(&output))
+    }
+
+    fn decode_output(&self, output: Bytes) -> Result<Output> {
+        decode(&output)
+    }
+}

@@ -1,0 +1,183 @@
+//! The network, the catalog and the disk that a simulated node is given.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use store::SegmentId;
+use tokio::time::{sleep, timeout};
+
+use super::world::{Machine, World};
+use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
+use crate::disk::{Disk, Receiver};
+use crate::message::{Network, Reply, Request};
+use crate::{Error, Result, Segment};
+
+/// After this long without a packet, a connection is given up.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
+const POLL: Duration = Duration::from_millis(200);
+
+/// Where one node touches the world.
+#[derive(Clone)]
+pub struct Port {
+    pub world: Weak<World>,
+    pub node: usize,
+}
+
+impl Port {
+    fn world(&self) -> Arc<World> {
+        self.world.upgrade().expect("the world outlives the run")
+    }
+
+    async fn on_disk<T>(&self, work: impl FnOnce(&mut Machine) -> T) -> Result<T> {
+        let world = self.world();
+        world.wait_while(|machines| machines[self.node].is_paused).await;
+        Ok(work(&mut world.machines.lock()[self.node]))
+    }
+}
+
+impl World {
+    async fn wait_while(&self, is_blocked: impl Fn(&[Machine]) -> bool) {
+        while is_blocked(&self.machines.lock()) {
+            sleep(POLL).await;
+        }
+    }
+
+    /// Mostly a moment. In a wild run, now and then seconds.
+    async fn delay(&self) {
+        let longest_ms = if self.is_wild && self.draw(0..200) == 0 { 3000 } else { 4 };
+        self.pass_time(0..longest_ms).await;
+    }
+
+    async fn carry(&self, from: usize, to: usize) -> Result<()> {
+        self.delay().await;
+        let is_blocked =
+            |all: &[Machine]| all[from].is_paused || all[to].is_paused || self.cuts.lock().contains(&(from, to));
+        let arrived = timeout(CONNECTION_TIMEOUT, self.wait_while(is_blocked)).await.is_ok();
+        if arrived && !(self.is_wild && self.draw(0..500) == 0) { Ok(()) } else { Err(reset()) }
+    }
+
+    async fn reach_catalog(&self, node: usize) {
+        self.delay().await;
+        self.wait_while(|machines| machines[node].is_paused || machines[node].is_cut_from_catalog).await;
+    }
+}
+
+fn reset() -> Error {
+    Error::Unreachable("the connection was lost".into())
+}
+
+#[async_trait]
+impl Network for Port {
+    async fn call(&self, address: &str, request: Request) -> Result<Reply> {
+        let (world, to): (_, usize) = (self.world(), address.parse().unwrap());
+        world.carry(self.node, to).await?;
+        let peer = world.machines.lock()[to].node.clone();
+        let reply = match peer {
+            Some(peer) => peer.stop.run_until_cancelled(peer.answer(request)).await,
+            None => None,
+        };
+        // A dead process refuses connections, but a dead machine says nothing.
+        if reply.is_none() && to % 2 == 0 {
+            let _ = timeout(CONNECTION_TIMEOUT, world.wait_while(|machines| machines[to].node.is_none())).await;
+        }
+        world.carry(to, self.node).await?;
+        reply.ok_or_else(reset)
+    }
+}
+
+#[async_trait]
+impl Catalog for Port {
+    async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        let (world, node) = (self.world(), self.node);
+        world.wait_while(|machines| machines[node].is_paused).await;
+        // A transaction that was sent twice: one copy comes first, or long after its sender has gone.
+        if world.draw(0..20) == 0 {
+            let (world, copy) = (world.clone(), transaction.clone());
+            let longest_ms = if world.is_wild && world.draw(0..2) == 0 { 20_000 } else { 3 };
+            tokio::spawn(async move {
+                world.pass_time(0..longest_ms).await;
+                world.catalog.lock().run(&copy).unwrap();
+            });
+        }
+        world.reach_catalog(node).await;
+        let outcome = world.catalog.lock().run(transaction);
+        world.reach_catalog(node).await;
+        outcome
+    }
+}
+
+impl Keys for BTreeMap<String, Stored> {
+    fn starting_with(&self, prefix: &str) -> Result<Vec<(String, Stored)>> {
+        let found = self.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
+        Ok(found.map(|(key, stored)| (key.clone(), stored.clone())).collect())
+    }
+
+    fn get(&self, key: &str) -> Result<Option<Stored>> {
+        Ok(BTreeMap::get(self, key).cloned())
+    }
+
+    fn set(&mut self, key: &str, stored: Option<Stored>) -> Result<()> {
+        match stored {
+            Some(stored) => self.insert(key.into(), stored),
+            None => self.remove(key),
+        };
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Disk for Port {
+    async fn holds(&self, segment: Segment) -> Result<bool> {
+        self.on_disk(|machine| machine.disk.contains_key(&segment)).await
+    }
+
+    async fn scrub(&self, segment: Segment) -> Result<bool> {
+        self.holds(segment).await
+    }
+
+    async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
+        self.on_disk(|machine| machine.disk.get(&segment).cloned()).await
+    }
+
+    async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>> {
+        let range = offset as usize..segment.bytes().min(offset + most_bytes) as usize;
+        Ok(self.read(segment).await?.map(|content| content.slice(range)))
+    }
+
+    async fn receive(&self) -> Result<Box<dyn Receiver>> {
+        Ok(Box::new((self.clone(), Vec::new())))
+    }
+
+    async fn list(&self) -> Result<Vec<Segment>> {
+        self.on_disk(|machine| machine.disk.keys().copied().collect()).await
+    }
+
+    async fn remove(&self, segment: Segment) -> Result<()> {
+        self.world().pass_time(0..2).await;
+        self.on_disk(|machine| drop(machine.disk.remove(&segment))).await
+    }
+
+    async fn free_bytes(&self) -> Result<u64> {
+        self.on_disk(|machine| if machine.is_full { 0 } else { u32::MAX.into() }).await
+    }
+}
+
+/// What has not been finished is only in memory, and goes with the process.
+#[async_trait]
+impl Receiver for (Port, Vec<u8>) {
+    async fn append(mut self: Box<Self>, chunk: Bytes) -> Result<Box<dyn Receiver>> {
+        self.1.extend_from_slice(&chunk);
+        Ok(self)
+    }
+
+    async fn finish(self: Box<Self>, segment: Segment) -> Result<()> {
+        let (port, content) = *self;
+        assert_eq!(SegmentId::of(segment.0.owner, segment.0.tag, &content), segment.0);
+        port.world().pass_time(0..10).await;
+        let stored = port.on_disk(|machine| (!machine.is_full).then(|| machine.disk.insert(segment, content.into())));
+        stored.await?.map(drop).ok_or_else(|| Error::DiskFull("the disk is full".into()))
+    }
+}

@@ -1,0 +1,134 @@
+//! Real nodes on a simulated network, catalog and disk, under faults and load, replayable from a seed.
+//!
+//! One thread runs everything on tokio's paused clock, and one generator draws every delay and fault.
+//! Clients append, replace, drop and read throughout, and `history` holds what they saw to the promises.
+//! In a *mild* run two nodes at a time are killed, paused or lose their disks, and no read may be refused
+//! or slow. In a *wild* run the network and the catalog fail too, and reads must only not be wrong. After
+//! either, the disks must come to hold exactly what the catalog names.
+//!
+//! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
+
+mod client;
+mod history;
+mod machines;
+mod world;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use self::world::World;
+use crate::Place;
+use crate::catalog::record::WriteState;
+
+const SEEDS_BY_DEFAULT: &str = "0..100";
+const ROUNDS: usize = 2;
+const HEALS_WITHIN: Duration = Duration::from_secs(120);
+/// Longer than any reader holds a snapshot, so that each meets the faults of one round only.
+const CALM_BETWEEN_ROUNDS: Duration = Duration::from_secs(8);
+
+/// Returns a digest of all that happened, and when.
+fn simulate(seed: u64) -> u64 {
+    println!("seed {seed}");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async {
+        let world = World::found(seed).await;
+        let clients = client::start(&world);
+        for _ in 0..ROUNDS {
+            sleep(CALM_BETWEEN_ROUNDS).await;
+            round(&world).await;
+            timeout(HEALS_WITHIN, healthy(&world)).await.expect("the cluster did not heal");
+        }
+        clients.stop().await;
+        timeout(HEALS_WITHIN, tidy(&world)).await.expect("garbage, surplus or running writes were left");
+        client::read_everywhere(&world).await;
+        world.history.lock().check();
+        world.digest()
+    })
+}
+
+/// Breaks things, waits, and mends them.
+async fn round(world: &Arc<World>) {
+    match world.draw(0..8) {
+        0 => world.add_node(),
+        1 => world.retire_one().await,
+        _ => {}
+    }
+    for victim in world.victims() {
+        world.pass_time(0..3000).await;
+        match world.draw(0..6) {
+            0 => world.pause(victim),
+            1 => world.kill(victim),
+            2 => world.wipe(victim),
+            3 => world.restore_old_disk(victim),
+            4 => world.damage(victim),
+            _ => world.fill_disk(victim),
+        }
+    }
+    for _ in 0..if world.is_wild { world.draw(1..6) } else { 0 } {
+        world.pass_time(0..8000).await;
+        let node = world.any_node();
+        match world.draw(0..7) {
+            0 => world.kill(node),
+            1 => world.pause(node),
+            2 => world.partition(),
+            3 => world.cut_from_catalog(&[node]),
+            4 => world.cut_from_catalog(&world.nodes()),
+            5 => world.nodes().into_iter().for_each(|node| world.kill(node)),
+            _ => world.mend(),
+        }
+    }
+    let longest_ms = if world.draw(0..3) == 0 { 40_000 } else { 10_000 };
+    world.pass_time(0..longest_ms).await;
+    world.mend();
+}
+
+async fn healthy(world: &World) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let Some(node) = world.serving(world.any_node()) else { continue };
+        let is_well = |health: crate::Health| health.under_replicated == 0 && health.nodes_up == health.nodes;
+        if node.health().await.is_ok_and(is_well) && world.nodes().iter().all(|&node| world.serving(node).is_some()) {
+            return;
+        }
+    }
+}
+
+/// Returns when each disk has what it owes and, but for cached whole segments, nothing else.
+async fn tidy(world: &World) {
+    loop {
+        sleep(Duration::from_secs(2)).await;
+        let Some(node) = world.serving(world.any_node()) else { continue };
+        let Ok(view) = node.refresh().await else { continue };
+        let named = node.named(&view).await.segments;
+        let is_tidy = |index: usize| {
+            let Some(id) = view.map.find(&world::address(index)) else { return false };
+            let owed = named.iter().filter(|segment| view.map.holders_of(segment).contains(&id));
+            let (owed, here): (BTreeSet<_>, _) = (owed.copied().collect(), world.segments_on(index));
+            let is_cached = |segment: &crate::Segment| segment.place() == Place::Whole && named.contains(segment);
+            owed.is_subset(&here) && here.difference(&owed).all(is_cached)
+        };
+        let have_ended = view.state.writes.values().all(|write| matches!(write.record.state, WriteState::Failed(_)));
+        if have_ended && view.state.superseded.is_empty() && world.nodes().into_iter().all(is_tidy) {
+            return;
+        }
+    }
+}
+
+#[test]
+fn the_promises_hold_under_faults() {
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| SEEDS_BY_DEFAULT.into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 0..100");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| simulate(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..5 {
+        assert_eq!(simulate(seed), simulate(seed));
+    }
+}

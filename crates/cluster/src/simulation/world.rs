@@ -1,0 +1,235 @@
+//! The simulated machines, and the faults that can be done to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::client::Readers;
+use super::history::History;
+use super::machines::Port;
+use crate::Segment;
+use crate::catalog::Stored;
+use crate::node::{Node, Settings};
+
+pub struct World {
+    pub is_wild: bool,
+    pub machines: Mutex<Vec<Machine>>,
+    pub catalog: Mutex<BTreeMap<String, Stored>>,
+    /// Nothing gets from the first node to the second.
+    pub cuts: Mutex<BTreeSet<(usize, usize)>>,
+    pub history: Mutex<History>,
+    founders: usize,
+    began: Instant,
+    random: Mutex<(StdRng, DefaultHasher)>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub node: Option<Arc<Node>>,
+    pub disk: BTreeMap<Segment, Bytes>,
+    pub is_paused: bool,
+    pub is_full: bool,
+    pub is_cut_from_catalog: bool,
+    /// Counts the faults done to it, so that a client can tell whether its own node was spared.
+    pub faults: u64,
+    /// Counts the times that its disk lost something.
+    pub losses: u64,
+    old_disk: BTreeMap<Segment, Bytes>,
+    is_serving: bool,
+    has_left: bool,
+}
+
+pub fn address(node: usize) -> String {
+    node.to_string()
+}
+
+impl World {
+    pub async fn found(seed: u64) -> Arc<World> {
+        let mut random = StdRng::seed_from_u64(seed);
+        // A few runs have two cells, and so relays.
+        let founders = if random.random_ratio(1, 16) { 26 } else { random.random_range(5..9) };
+        let world = Arc::new(World {
+            is_wild: random.random(),
+            machines: Mutex::default(),
+            catalog: Mutex::default(),
+            cuts: Mutex::default(),
+            history: Mutex::default(),
+            founders,
+            began: Instant::now(),
+            random: Mutex::new((random, DefaultHasher::new())),
+        });
+        (0..founders).for_each(|_| world.add_node());
+        while world.nodes().into_iter().any(|node| world.serving(node).is_none()) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        world
+    }
+
+    /// Every draw goes into the digest with its time, so two runs with one digest did the same things.
+    pub fn draw(&self, range: Range<u64>) -> u64 {
+        let (random, digest) = &mut *self.random.lock();
+        (range.end, self.began.elapsed()).hash(digest);
+        random.random_range(range)
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.random.lock().1.finish()
+    }
+
+    pub async fn pass_time(&self, range_ms: Range<u64>) {
+        sleep(Duration::from_millis(self.draw(range_ms))).await;
+    }
+
+    /// The machines that have not been retired.
+    pub fn nodes(&self) -> Vec<usize> {
+        self.machines.lock().iter().enumerate().filter(|(_, it)| !it.has_left).map(|(node, _)| node).collect()
+    }
+
+    pub fn any_node(&self) -> usize {
+        let nodes = self.nodes();
+        nodes[self.draw(0..nodes.len() as u64) as usize]
+    }
+
+    pub fn serving(&self, node: usize) -> Option<Arc<Node>> {
+        let machine = &self.machines.lock()[node];
+        machine.node.clone().filter(|_| machine.is_serving)
+    }
+
+    pub fn segments_on(&self, node: usize) -> BTreeSet<Segment> {
+        self.machines.lock()[node].disk.keys().copied().collect()
+    }
+
+    /// Two nodes: often two holders of one shard, or the steward and another.
+    pub fn victims(&self) -> Vec<usize> {
+        let mut victims = vec![self.any_node(), self.any_node()];
+        if let Some(node) = self.serving(self.any_node()) {
+            let map = node.view().map;
+            let holders = map.holders(self.draw(0..map.shard_count().into()) as u32);
+            let steward = node.steward_seen().and_then(|seen| seen.address?.parse().ok());
+            match self.draw(0..3) {
+                0 => victims = holders[..2].iter().map(|&holder| map.address(holder).parse().unwrap()).collect(),
+                1 => victims[0] = steward.unwrap_or(victims[0]),
+                _ => {}
+            }
+        }
+        victims
+    }
+
+    pub fn add_node(self: &Arc<Self>) {
+        self.machines.lock().push(Machine::default());
+        let node = self.machines.lock().len() - 1;
+        self.start(node);
+    }
+
+    pub async fn retire_one(&self) {
+        if let Some(node) = self.serving(self.any_node()).filter(|node| node.view().map.node_count() > 5) {
+            drop(node.retire(&address(self.any_node())).await);
+        }
+    }
+
+    fn start(self: &Arc<Self>, index: usize) {
+        let settings = Settings {
+            address: address(index),
+            label: String::new(),
+            incarnation: self.draw(0..u64::MAX),
+            founders: self.founders,
+            shard_count: if self.founders > 8 { 16 } else { 6 },
+            unreachable_timeout: Duration::from_secs(10),
+        };
+        let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
+        let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
+        self.machines.lock()[index].node = Some(node.clone());
+        let world = self.clone();
+        node.clone().spawn(async move {
+            node.join(|_| Ok(())).await.unwrap();
+            node.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
+            world.machines.lock()[index].is_serving = true;
+            node.repair.drained.cancelled().await;
+            // A retired node's disk is thrown away, which must lose nothing.
+            world.kill(index);
+            let machine = &mut world.machines.lock()[index];
+            (machine.has_left, machine.disk) = (true, BTreeMap::new());
+        });
+    }
+
+    fn harm(&self, node: usize, harm: impl FnOnce(&mut Machine)) {
+        let machine = &mut self.machines.lock()[node];
+        machine.faults += 1;
+        harm(machine);
+    }
+
+    pub fn kill(&self, node: usize) {
+        self.harm(node, |machine| {
+            machine.node.take().inspect(|node| node.stop.cancel());
+            (machine.is_serving, machine.is_paused) = (false, false);
+        });
+    }
+
+    /// Holds up all that the node sends, receives and does on its disk. Its clients can still read its cache.
+    pub fn pause(&self, node: usize) {
+        self.harm(node, |machine| machine.is_paused = true);
+    }
+
+    pub fn wipe(&self, node: usize) {
+        self.kill(node);
+        self.lose(node, |machine| machine.disk.clear());
+    }
+
+    pub fn restore_old_disk(&self, node: usize) {
+        self.kill(node);
+        self.lose(node, |machine| machine.disk = machine.old_disk.clone());
+    }
+
+    /// The store turns damage into absence, so this is what flipped bits and cut-off files look like here.
+    pub fn damage(&self, node: usize) {
+        self.lose(node, |machine| machine.disk.retain(|_, _| self.draw(0..2) == 0));
+    }
+
+    fn lose(&self, node: usize, lose: impl FnOnce(&mut Machine)) {
+        self.harm(node, lose);
+        self.machines.lock()[node].losses += 1;
+    }
+
+    pub fn fill_disk(&self, node: usize) {
+        self.harm(node, |machine| machine.is_full = true);
+    }
+
+    /// Splits the nodes in two, in one direction or both.
+    pub fn partition(&self) {
+        let (left, right): (Vec<_>, Vec<_>) = self.nodes().into_iter().partition(|_| self.draw(0..3) == 0);
+        let (both_ways, mut cuts) = (self.draw(0..2) == 0, self.cuts.lock());
+        for (from, to) in left.iter().flat_map(|&from| right.iter().map(move |&to| (from, to))) {
+            cuts.insert((from, to));
+            cuts.extend(both_ways.then_some((to, from)));
+        }
+    }
+
+    pub fn cut_from_catalog(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.harm(node, |machine| machine.is_cut_from_catalog = true));
+    }
+
+    /// Ends every fault, and takes the backups that a later one may put back.
+    pub fn mend(self: &Arc<Self>) {
+        self.cuts.lock().clear();
+        for node in self.nodes() {
+            let is_dead = {
+                let machine = &mut self.machines.lock()[node];
+                (machine.is_paused, machine.is_full, machine.is_cut_from_catalog) = (false, false, false);
+                machine.old_disk = machine.disk.clone();
+                machine.node.is_none()
+            };
+            if is_dead {
+                self.start(node);
+            }
+        }
+    }
+}
