@@ -11,8 +11,8 @@ use tonic::service::Routes;
 use tonic::transport::Channel;
 
 use crate::catalog::record;
-use crate::copies::unreachable;
 use crate::disk::{Disk, blocking};
+use crate::fetch::unreachable;
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::peers::Patience;
 use crate::placement::losses_survived;

@@ -1,24 +1,23 @@
-//! Making copies of a segment, and finding one.
+//! Making the copies of a segment.
 //!
 //! Bytes are always pulled: to place a copy is to ask a node to keep the segment, and tell it who has it.
 //! Staging, repair and caching are thus one path, which ends with a checksum and a sync.
 //!
-//! Copies belong with the holders of the segment's shard, but may lie elsewhere for a while: with a
-//! substitute, because a holder was away, or with a former holder. Nothing records that. A reader that
-//! the holders cannot help asks their cell, and then everyone.
+//! Copies belong with the holders of the segment's shard. If a holder is away or has no room, another node
+//! takes its copy, and repair brings it home later. A commit never has fewer copies for that.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use store::SegmentId;
 use tokio::time::{Instant, sleep};
 
-use crate::disk::Receiver;
+use crate::catalog::Revision;
+use crate::fetch::CHUNK_BYTES;
 use crate::message::{Reply, Request};
 use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
@@ -26,36 +25,8 @@ use crate::placement::NodeId;
 use crate::view::View;
 use crate::{Error, Place, Result, Segment, Staged, WriteId};
 
-/// How much of a segment one message carries.
-const CHUNK_BYTES: u64 = 1 << 20;
-/// How many chunks are asked for ahead.
-const CHUNKS_IN_FLIGHT: usize = 3;
 /// How many segments of one commit get missing copies made at a time.
 const COPYING_MAX: usize = 16;
-
-/// A lock for each segment that is being fetched, so that it is fetched once.
-#[derive(Default)]
-pub(crate) struct Fetches(Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>);
-
-impl Fetches {
-    async fn lock(&self, segment: Segment) -> tokio::sync::OwnedMutexGuard<()> {
-        let lock = {
-            let mut locks = self.0.lock();
-            locks.retain(|_, lock| lock.strong_count() > 0);
-            let lock = locks.get(&segment).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(segment, Arc::downgrade(&lock));
-            lock
-        };
-        lock.lock_owned().await
-    }
-}
-
-/// A copy that is partly here. All sources have the same bytes, so any can go on where another stopped.
-struct Download {
-    segment: Segment,
-    receiver: Option<Box<dyn Receiver>>,
-    offset: u64,
-}
 
 impl Node {
     pub async fn stage_bytes(self: &Arc<Self>, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
@@ -89,7 +60,7 @@ impl Node {
                 expected.entry(*node).or_default().push(*segment);
             }
         }
-        let mut found = self.who_holds(&view, expected, None).await;
+        let mut found = self.who_holds(&view, expected, None, Patience::Ordinary.duration()).await;
         let mut copying = Vec::new();
         for Staged { segment, .. } in staged {
             let copies = found.remove(segment).unwrap_or_default();
@@ -110,11 +81,12 @@ impl Node {
         self: &Arc<Self>,
         view: &View,
         asked: BTreeMap<NodeId, Vec<Segment>>,
-        map: Option<u64>,
+        map: Option<Revision>,
+        patience: Duration,
     ) -> BTreeMap<Segment, Vec<NodeId>> {
         let requests = asked.iter().map(|(&node, segments)| (node, Request::Holds { segments: segments.clone(), map }));
         let mut found = BTreeMap::<_, Vec<_>>::new();
-        for (node, reply) in self.survey(view, requests.collect(), Patience::Ordinary.duration()).await {
+        for (node, reply) in self.survey(view, requests.collect(), patience).await {
             let Reply::Held(held) = reply else { continue };
             for (segment, _) in asked[&node].iter().zip(held).filter(|(_, held)| *held) {
                 let nodes = found.entry(*segment).or_default();
@@ -161,7 +133,7 @@ impl Node {
             if deadline.is_none_or(|at| Instant::now() >= at) {
                 let (have, need) = (copies.len(), map.copies());
                 let unreachable = format!("only {have} of the {need} nodes needed for its copies are reachable");
-                return Err(refusal.unwrap_or(Error::Unreachable(format!("{}: {unreachable}", describe(segment)))));
+                return Err(refusal.unwrap_or(Error::Unreachable(format!("{segment}: {unreachable}"))));
             }
             sleep(RETRY_AFTER).await;
         }
@@ -178,101 +150,4 @@ impl Node {
     async fn store(&self, segment: Segment, content: Bytes) -> Result<()> {
         self.disk.receive().await?.append(content).await?.finish(segment).await
     }
-
-    pub async fn read(self: &Arc<Self>, segment: Segment) -> Result<Bytes> {
-        if let Some(content) = self.disk.read(segment).await? {
-            return Ok(content);
-        }
-        Box::pin(self.bring(segment)).await?;
-        self.disk.read(segment).await?.ok_or_else(|| unreachable(segment))
-    }
-
-    pub async fn read_chunk(&self, segment: Segment, offset: u64) -> Result<Reply> {
-        Ok(self.disk.read_range(segment, offset, CHUNK_BYTES).await?.map_or(Reply::Declined, Reply::Chunk))
-    }
-
-    /// Fetches a segment for a reader. What every node will want enters each cell once, through one node.
-    pub async fn bring(self: &Arc<Self>, segment: Segment) -> Result<()> {
-        let (view, began, mut sources) = (self.view(), Instant::now(), Vec::new());
-        let away = |cell: &u32| *cell != view.map.cell_of(segment.home(view.map.shard_count()));
-        let cell = view.me.filter(|_| segment.place() == Place::Whole).map(|me| view.map.members[&me].cell);
-        if let Some(cell) = cell.filter(away) {
-            let door = self.likeliest_first(&view.map, view.map.cell(cell, segment.0.scatter()))[0];
-            let (door, keep) = (view.map.address(door), Request::Keep { segment, sources: Vec::new(), content: None });
-            if let Ok(Reply::Done) = self.ask(door, keep, Patience::Short.duration()).await {
-                sources.push(door.to_owned());
-            }
-        }
-        self.fetch(segment, sources, self.unreachable_timeout().saturating_sub(began.elapsed())).await
-    }
-
-    /// Gets a synced copy from `hints`, the holders or anyone. Tries at least once, and again for `wait`.
-    pub async fn fetch(self: &Arc<Self>, segment: Segment, hints: Vec<String>, wait: Duration) -> Result<()> {
-        let mut download = Download { segment, receiver: None, offset: 0 };
-        let (deadline, mut patience) = (Instant::now() + wait, Patience::Short.duration());
-        let _fetching = self.fetches.lock(segment).await;
-        while !self.disk.holds(segment).await? {
-            let view = self.view();
-            let map = &view.map;
-            let addresses = |nodes: Vec<NodeId>| {
-                self.likeliest_first(map, nodes).into_iter().map(|node| map.address(node).to_owned()).collect()
-            };
-            let mut holders = map.holders_of(&segment).to_vec();
-            let turn = view.me.unwrap_or_default() as usize % holders.len();
-            holders.rotate_left(turn);
-            if self.pull(&mut download, [hints.clone(), addresses(holders)].concat(), patience).await? {
-                break;
-            }
-            let cell = map.cell_of(segment.home(map.shard_count()));
-            let (near, far): (Vec<_>, _) = map.up().partition(|node| map.members[node].cell == cell);
-            for nodes in [near, far] {
-                let asked = nodes.into_iter().map(|node| (node, vec![segment])).collect();
-                let found = self.who_holds(&view, asked, None).await.remove(&segment).unwrap_or_default();
-                if self.pull(&mut download, addresses(found), patience).await? {
-                    return Ok(());
-                }
-            }
-            // A node that runs alone has no one to wait for.
-            if Instant::now() >= deadline || map.members.len() == 1 {
-                return Err(unreachable(segment));
-            }
-            sleep(patience).await;
-            patience = Patience::Ordinary.duration().min(patience * 2);
-        }
-        Ok(())
-    }
-
-    /// Tells whether these sources were enough to finish the download. Errors are this node's disk's.
-    async fn pull(self: &Arc<Self>, download: &mut Download, sources: Vec<String>, patience: Duration) -> Result<bool> {
-        let segment = download.segment;
-        for source in sources.iter().filter(|source| **source != self.settings.address) {
-            let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
-            let ask = |offset| self.ask(source, Request::Read { segment, offset }, patience);
-            let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
-            let mut receiver = match download.receiver.take() {
-                Some(receiver) => receiver,
-                None => self.disk.receive().await?,
-            };
-            while let Some(Ok(Reply::Chunk(chunk))) = chunks.next().await {
-                download.offset += CHUNK_BYTES;
-                receiver = receiver.append(chunk).await?;
-            }
-            if download.offset >= segment.bytes() {
-                return receiver.finish(segment).await.map(|()| true);
-            }
-            download.receiver = Some(receiver);
-        }
-        Ok(false)
-    }
-}
-
-fn describe(segment: Segment) -> String {
-    match segment.place() {
-        Place::Shard(shard) => format!("segment {:?} of shard {shard}", segment.0),
-        Place::Whole => format!("segment {:?}", segment.0),
-    }
-}
-
-pub(crate) fn unreachable(segment: Segment) -> Error {
-    Error::Unreachable(format!("no intact copy of {} is reachable", describe(segment)))
 }

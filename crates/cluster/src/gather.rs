@@ -41,6 +41,8 @@ use crate::{Error, Pace, Result, Shard, Task};
 /// An order lags when it has taken this many times as long as the median of its siblings, and the floor too.
 const LAG_FACTOR: u32 = 3;
 const LAG_FLOOR: Duration = Duration::from_millis(300);
+/// After so many nodes have failed a shard, only its holders are still asked.
+const TRIED_MAX: usize = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Order {
@@ -179,7 +181,20 @@ impl Gather<'_> {
             }
             for shard in shards {
                 let holders = map.holders(shard);
-                let holder = holders.iter().copied().filter(untried).min_by_key(|&node| self.node.doubt(map, node));
+                // In the end any neighbour will do: it may find the copies that substitutes or former holders keep.
+                let neighbours = if history.desperate && history.tried.len() < TRIED_MAX {
+                    map.cell(cell, shard)
+                } else {
+                    Vec::new()
+                };
+                let neighbour =
+                    neighbours.into_iter().filter(untried).filter(|&node| self.node.doubt(map, node) == 0).take(1);
+                let holder = holders
+                    .iter()
+                    .copied()
+                    .filter(untried)
+                    .chain(neighbour)
+                    .min_by_key(|&node| self.node.doubt(map, node));
                 let role = if history.desperate || holders.len() == 1 { Role::Anyhow } else { Role::IfReady };
                 orders.entry((holder.ok_or_else(|| self.unreachable(shard))?, role)).or_default().push(shard);
             }
@@ -208,18 +223,27 @@ impl Gather<'_> {
             () = silence(patience) => None,
             () = lagging.cancelled() => None,
         };
+        let is_first = history.deadline.is_none();
         let deadline = history.deadline.or(Some(Instant::now() + self.node.unreachable_timeout()));
         let others = History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
-            Some(Miss::Here(error)) => match self.cover(&shards, others).await {
-                Err(Error::Unreachable(_)) if !matches!(error, Error::Unreachable(_)) => Err(error),
-                // Only the first attempt at these shards begins again, with every copy.
-                Err(error) if history.deadline.is_none() => {
-                    self.insist(&shards, History { deadline, ..history }, error).await
+            Some(Miss::Here(error)) => {
+                // A node whose disk has failed is not asked again, and its error says more than that no other was left.
+                let is_broken = !matches!(error, Error::Unreachable(_));
+                let again = if is_broken { others.clone() } else { History { deadline, ..history } };
+                match self.cover(&shards, others).await {
+                    Err(Error::Unreachable(_)) if is_broken => {
+                        match self.cover(&shards, History { desperate: true, ..again }).await {
+                            Err(Error::Unreachable(_)) => Err(error),
+                            outcome => outcome,
+                        }
+                    }
+                    // Only the first attempt at these shards begins again, with every copy.
+                    Err(error) if is_first => self.insist(&shards, again, error).await,
+                    outcome => outcome,
                 }
-                outcome => outcome,
-            },
+            }
             None => {
                 let mut hedge = pin!(async {
                     match self.cover(&shards, others.clone()).await {

@@ -49,6 +49,7 @@ struct Cache {
     /// Changes that are newer than the view.
     notices: BTreeMap<String, (Revision, Option<Binding>)>,
     steward: Option<StewardSeen>,
+has_joined: bool,
 }
 
 #[derive(Clone)]
@@ -149,7 +150,8 @@ impl Node {
         let superseded = old.state.superseded.iter().map(|(_, _, superseded)| superseded.manifest);
         let beat = Beat {
             label: self.settings.label.clone(),
-            seen: old.revision,
+            joining: !self.lease.cache.lock().has_joined,
+seen: old.revision,
             pinned: superseded.filter(|manifest| self.versions.is_pinned(manifest)).collect(),
             writes: self.writes.running(),
         };
@@ -199,7 +201,8 @@ impl Node {
         cache.steward = Some(StewardSeen { address, stamp, first, last: now });
         cache.notices.retain(|_, (revision, _)| *revision > view.revision);
         cache.valid_until = view.is_up().then(|| began + view.map.lease().mul_f64(LEASE_USED));
-        cache.view = view;
+        cache.has_joined |= view.me.is_some();
+cache.view = view;
         Ok(())
     }
 

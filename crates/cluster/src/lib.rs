@@ -8,6 +8,7 @@
 //! | To learn how | Read |
 //! |---|---|
 //! | a write becomes visible all at once | `write`, then `copies` |
+//! | a node gets a segment that it lacks | `fetch` |
 //! | a node answers without asking the catalog | `lease` |
 //! | an answer is gathered, and known to be whole | `gather`, `receipt`, `peers` |
 //! | lost copies return and garbage goes | `repair` |
@@ -22,6 +23,7 @@ mod copies;
 mod credentials;
 mod disk;
 mod error;
+mod fetch;
 mod folder;
 mod gather;
 mod grpc;

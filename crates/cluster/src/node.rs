@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::catalog::{Catalog, Outcome, Transaction};
-use crate::copies::Fetches;
 use crate::disk::Disk;
+use crate::fetch::Fetches;
 use crate::lease::Lease;
 use crate::message::{Network, Reply, Request};
 use crate::peers::Peers;

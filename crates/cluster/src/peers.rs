@@ -26,7 +26,7 @@ pub(crate) const RELAYS_MAX: usize = 3;
 const RECHECK_SUSPECT_EVERY: Duration = Duration::from_millis(500);
 
 /// How long a ping may go unanswered.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Patience {
     /// Someone is waiting, and a wrong guess costs little.
     Short,

@@ -22,7 +22,8 @@ use tokio_util::sync::CancellationToken;
 use crate::catalog::Revision;
 use crate::catalog::record::WriteState;
 use crate::message::decode;
-use crate::node::Node;
+use crate::node::{Node, UNREACHABLE_TIMEOUT};
+use crate::peers::Patience;
 use crate::placement::NodeId;
 use crate::snapshot::Manifest;
 use crate::view::View;
@@ -90,7 +91,10 @@ impl Node {
 
     /// Tells whether nothing is left to do.
     async fn pass(self: &Arc<Self>, view: &View) -> Result<bool> {
-        let Some(me) = view.me else { return Ok(true) };
+        let Some(me) = view.me else {
+// It was retired while it was away.
+self.repair.drained.cancel();
+return Ok(true) };
         let (named, here) = (self.named(view).await, self.disk.list().await?);
         let owed = named.segments.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
         let owed: Vec<_> = owed.copied().collect();
@@ -143,10 +147,12 @@ impl Node {
         for (_, _, superseded) in &view.state.superseded {
             garbage.remove(&superseded.manifest);
             if !superseded.carried && !garbage.is_empty() {
-                if self.fetch(superseded.manifest, Vec::new(), Duration::ZERO).await.is_err() {
+                // It may have been released and collected since this view, so it is not waited for.
+                let Ok(manifest) = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.read(superseded.manifest)).await
+                else {
                     return Ok(false);
-                }
-                let manifest: Manifest = decode(&self.read(superseded.manifest).await?)?;
+                };
+                let manifest: Manifest = decode(&manifest)?;
                 garbage = &garbage - &BTreeSet::from_iter(manifest.segments);
             }
         }
@@ -198,7 +204,7 @@ impl Node {
             holders.for_each(|&holder| asked.entry(holder).or_default().push(*segment));
         }
         asked.retain(|node, _| view.map.members[node].is_up());
-        let found = self.who_holds(view, asked, Some(view.map_stamp)).await;
+        let found = self.who_holds(view, asked, Some(view.map_stamp), Patience::Ordinary.duration()).await;
         let safe = found.iter().filter(|(segment, nodes)| nodes.len() == view.map.holders_of(segment).len());
         let safe: Vec<_> = safe.map(|(segment, _)| *segment).collect();
         self.repair.lent.lock().retain(|_, since| since.elapsed() < LENT_FOR);

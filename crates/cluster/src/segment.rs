@@ -1,5 +1,7 @@
 //! Segments, and where they belong.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use store::SegmentId;
 
@@ -51,6 +53,15 @@ impl Segment {
         match self.place() {
             Place::Shard(shard) => shard,
             Place::Whole => self.0.scatter() % shard_count,
+        }
+    }
+}
+
+impl fmt::Display for Segment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.place() {
+            Place::Shard(shard) => write!(f, "segment {:?} of shard {shard}", self.0),
+            Place::Whole => write!(f, "segment {:?}", self.0),
         }
     }
 }

@@ -39,10 +39,12 @@ fn simulate(seed: u64) -> u64 {
         for _ in 0..ROUNDS {
             sleep(CALM_BETWEEN_ROUNDS).await;
             round(&world).await;
-            timeout(HEALS_WITHIN, healthy(&world)).await.expect("the cluster did not heal");
+            let healed = timeout(HEALS_WITHIN, healthy(&world)).await;
+            assert!(healed.is_ok(), "the cluster did not heal: {}", describe(&world).await);
         }
         clients.stop().await;
-        timeout(HEALS_WITHIN, tidy(&world)).await.expect("garbage, surplus or running writes were left");
+        let tidied = timeout(HEALS_WITHIN, tidy(&world)).await;
+        assert!(tidied.is_ok(), "garbage, surplus or running writes were left: {}", describe(&world).await);
         client::read_everywhere(&world).await;
         world.history.lock().check();
         world.digest()
@@ -115,6 +117,20 @@ async fn tidy(world: &World) {
             return;
         }
     }
+}
+
+async fn describe(world: &World) -> String {
+    let Some(node) = world.nodes().into_iter().find_map(|node| world.serving(node)) else {
+        return "no node serves".into();
+    };
+    let statuses = node.node_statuses().await.into_iter().flatten();
+    let lines = statuses.map(|it| {
+        format!(
+            "\nnode {} is {} with {} shards, and lacks {} copies",
+            it.address, it.state, it.shards, it.missing_copies
+        )
+    });
+    format!("the machines are {:?}{}", world.nodes(), lines.collect::<String>())
 }
 
 #[test]

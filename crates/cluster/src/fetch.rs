@@ -1,0 +1,173 @@
+//! Finding a segment that this node lacks.
+//!
+//! Its holders usually have it. But it may still lie with a substitute or a former holder, and nothing
+//! records that, so a node that the holders cannot help asks their cell, and then everyone.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use store::SegmentId;
+use tokio::time::{Instant, sleep};
+
+use crate::disk::Receiver;
+use crate::message::{Reply, Request};
+use crate::node::{Node, RETRY_AFTER};
+use crate::peers::Patience;
+use crate::placement::NodeId;
+use crate::{Error, Place, Result, Segment};
+
+/// How much of a segment one message carries.
+pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
+/// How many chunks are asked for ahead.
+const CHUNKS_IN_FLIGHT: usize = 3;
+/// With a full disk, a segment up to this size is read into memory. Otherwise the node could not read
+/// the manifests that tell it what to remove.
+const IN_MEMORY_BYTES_MAX: u64 = 64 << 20;
+const ALIGNMENT: usize = 64;
+
+/// A lock for each segment that is being fetched, so that it is fetched once.
+#[derive(Default)]
+pub(crate) struct Fetches(Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>);
+
+impl Fetches {
+    async fn lock(&self, segment: Segment) -> tokio::sync::OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.0.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(&segment).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(segment, Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+}
+
+/// A copy that is partly here. All sources have the same bytes, so any can go on where another stopped.
+struct Download {
+    segment: Segment,
+    offset: u64,
+    /// Without one, the bytes go to `memory`.
+    receiver: Option<Box<dyn Receiver>>,
+    memory: Vec<u8>,
+}
+
+impl Node {
+    pub async fn read(self: &Arc<Self>, segment: Segment) -> Result<Bytes> {
+        if let Some(content) = self.disk.read(segment).await? {
+            return Ok(content);
+        }
+        match Box::pin(self.bring(segment)).await {
+            Ok(()) => self.disk.read(segment).await?.ok_or_else(|| unreachable(segment)),
+            Err(Error::DiskFull(_)) if segment.bytes() <= IN_MEMORY_BYTES_MAX => Box::pin(self.borrow(segment)).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    pub async fn read_chunk(&self, segment: Segment, offset: u64) -> Result<Reply> {
+        Ok(self.disk.read_range(segment, offset, CHUNK_BYTES).await?.map_or(Reply::Declined, Reply::Chunk))
+    }
+
+    /// Fetches a segment for a reader. What every node will want enters each cell once, through one node.
+    pub async fn bring(self: &Arc<Self>, segment: Segment) -> Result<()> {
+        let (view, began, mut sources) = (self.view(), Instant::now(), Vec::new());
+        let away = |cell: &u32| *cell != view.map.cell_of(segment.home(view.map.shard_count()));
+        let cell = view.me.filter(|_| segment.place() == Place::Whole).map(|me| view.map.members[&me].cell);
+        if let Some(cell) = cell.filter(away).filter(|_| !self.unreachable_timeout().is_zero()) {
+            let door = self.likeliest_first(&view.map, view.map.cell(cell, segment.0.scatter()))[0];
+            let (door, keep) = (view.map.address(door), Request::Keep { segment, sources: Vec::new(), content: None });
+            if let Ok(Reply::Done) = self.ask(door, keep, Patience::Short.duration()).await {
+                sources.push(door.to_owned());
+            }
+        }
+        self.fetch(segment, sources, self.unreachable_timeout().saturating_sub(began.elapsed())).await
+    }
+
+    /// Gets a synced copy from `hints`, the holders or anyone. Asks everyone once, and again for `wait`.
+    pub async fn fetch(self: &Arc<Self>, segment: Segment, hints: Vec<String>, wait: Duration) -> Result<()> {
+        let deadline = Instant::now() + wait;
+        let _fetching = self.fetches.lock(segment).await;
+        if self.disk.holds(segment).await? {
+            return Ok(());
+        }
+        let receiver = Some(self.disk.receive().await?);
+        let mut download = Download { segment, offset: 0, receiver, memory: Vec::new() };
+        self.download(&mut download, &hints, deadline).await?;
+        download.receiver.expect("a download keeps its receiver").finish(segment).await
+    }
+
+    /// Reads a segment from other nodes without keeping it.
+    async fn borrow(self: &Arc<Self>, segment: Segment) -> Result<Bytes> {
+        let mut memory = Vec::<u8>::with_capacity(segment.bytes() as usize + ALIGNMENT);
+        let padding = memory.as_ptr().align_offset(ALIGNMENT);
+        memory.resize(padding, 0);
+        let mut download = Download { segment, offset: 0, receiver: None, memory };
+        self.download(&mut download, &[], Instant::now() + self.unreachable_timeout()).await?;
+        let content = Bytes::from(download.memory).slice(padding..);
+        let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
+        is_intact.then_some(content).ok_or_else(|| unreachable(segment))
+    }
+
+    /// The first search is a quick one, among the nodes that are likely to answer.
+    async fn download(self: &Arc<Self>, download: &mut Download, hints: &[String], deadline: Instant) -> Result<()> {
+        let (segment, mut patience) = (download.segment, Patience::Short);
+        loop {
+            let (view, wait) = (self.view(), patience.duration());
+            let map = &view.map;
+            let is_asked = |node: &NodeId| patience != Patience::Short || self.doubt(map, *node) == 0;
+            let addresses = |nodes: Vec<NodeId>| -> Vec<String> {
+                let nodes = self.likeliest_first(map, nodes).into_iter().filter(is_asked);
+                nodes.map(|node| map.address(node).to_owned()).collect()
+            };
+            let mut holders = map.holders_of(&segment).to_vec();
+            let turn = view.me.unwrap_or_default() as usize % holders.len();
+            holders.rotate_left(turn);
+            if self.pull(download, hints, wait).await? || self.pull(download, &addresses(holders), wait).await? {
+                return Ok(());
+            }
+            let cell = map.cell_of(segment.home(map.shard_count()));
+            let (near, far): (Vec<_>, _) = map.up().partition(|node| map.members[node].cell == cell);
+            for nodes in [near, far] {
+                let asked = nodes.into_iter().filter(is_asked).map(|node| (node, vec![segment])).collect();
+                let found = self.who_holds(&view, asked, None, wait).await.remove(&segment).unwrap_or_default();
+                if self.pull(download, &addresses(found), wait).await? {
+                    return Ok(());
+                }
+            }
+            // A node that runs alone has no one to wait for.
+            if (patience != Patience::Short && Instant::now() >= deadline) || map.members.len() == 1 {
+                return Err(unreachable(segment));
+            }
+            patience = Patience::Ordinary;
+            sleep(RETRY_AFTER * (1 + map.members.len() as u32 / 100)).await;
+        }
+    }
+
+    /// Tells whether these sources were enough to finish the download. Errors are this node's disk's.
+    async fn pull(self: &Arc<Self>, download: &mut Download, sources: &[String], patience: Duration) -> Result<bool> {
+        let segment = download.segment;
+        for source in sources {
+            let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
+            let ask = |offset| self.ask(source, Request::Read { segment, offset }, patience);
+            let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
+            while let Some(Ok(Reply::Chunk(chunk))) = chunks.next().await {
+                download.offset += CHUNK_BYTES;
+                match download.receiver.take() {
+                    Some(receiver) => download.receiver = Some(receiver.append(chunk).await?),
+                    None => download.memory.extend_from_slice(&chunk),
+                }
+            }
+            if download.offset >= segment.bytes() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+pub(crate) fn unreachable(segment: Segment) -> Error {
+    Error::Unreachable(format!("no intact copy of {segment} is reachable"))
+}
