@@ -49,7 +49,7 @@ struct Cache {
     /// Changes that are newer than the view.
     notices: BTreeMap<String, (Revision, Option<Binding>)>,
     steward: Option<StewardSeen>,
-has_joined: bool,
+    has_joined: bool,
 }
 
 #[derive(Clone)]
@@ -151,7 +151,7 @@ impl Node {
         let beat = Beat {
             label: self.settings.label.clone(),
             joining: !self.lease.cache.lock().has_joined,
-seen: old.revision,
+            seen: old.revision,
             pinned: superseded.filter(|manifest| self.versions.is_pinned(manifest)).collect(),
             writes: self.writes.running(),
         };
@@ -202,7 +202,7 @@ seen: old.revision,
         cache.notices.retain(|_, (revision, _)| *revision > view.revision);
         cache.valid_until = view.is_up().then(|| began + view.map.lease().mul_f64(LEASE_USED));
         cache.has_joined |= view.me.is_some();
-cache.view = view;
+        cache.view = view;
         Ok(())
     }
 

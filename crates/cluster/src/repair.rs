@@ -92,9 +92,10 @@ impl Node {
     /// Tells whether nothing is left to do.
     async fn pass(self: &Arc<Self>, view: &View) -> Result<bool> {
         let Some(me) = view.me else {
-// It was retired while it was away.
-self.repair.drained.cancel();
-return Ok(true) };
+            // It was retired while it was away.
+            self.repair.drained.cancel();
+            return Ok(true);
+        };
         let (named, here) = (self.named(view).await, self.disk.list().await?);
         let owed = named.segments.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
         let owed: Vec<_> = owed.copied().collect();

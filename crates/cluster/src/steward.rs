@@ -45,8 +45,8 @@ struct Heard {
     since: Instant,
     /// Whether the steward saw it arrive, rather than found it there.
     fresh: bool,
-/// Whether the steward has seen an earlier beat of this node.
-has_changed: bool,
+    /// Whether the steward has seen an earlier beat of this node.
+    has_changed: bool,
 }
 
 impl Node {
@@ -96,9 +96,11 @@ impl Steward<'_> {
             let unchanged = before.get(address).filter(|heard| heard.stamp == stored.stamp);
             let since = unchanged.filter(|_| !was_away).map_or(now, |heard| heard.since);
             let has_changed = before.get(address).is_some_and(|heard| heard.has_changed || unchanged.is_none());
-let fresh = unchanged.is_none() && !before.is_empty();
-            self.beats
-                .insert(address.into(), Heard { beat: decode(&stored.value)?, stamp: stored.stamp, since, fresh, has_changed });
+            let fresh = unchanged.is_none() && !before.is_empty();
+            self.beats.insert(
+                address.into(),
+                Heard { beat: decode(&stored.value)?, stamp: stored.stamp, since, fresh, has_changed },
+            );
         }
         let mut view = self.node.view();
         if view.map_stamp != outcome.stamp(record::MAP) {
@@ -151,8 +153,12 @@ let fresh = unchanged.is_none() && !before.is_empty();
             member.label.clone_from(&heard.beat.label);
         }
         // One beat may be a late copy from a node that has since retired. Two show a living one.
-for (address, heard) in unknown.into_iter().map(|address| (address, &self.beats[address])) {
-if heard.beat.joining && (heard.has_changed || view.map_stamp == 0) { map.admit(address.clone(), heard.beat.label.clone()); moves_shards = true; } }
+        for (address, heard) in unknown.into_iter().map(|address| (address, &self.beats[address])) {
+            if heard.beat.joining && (heard.has_changed || view.map_stamp == 0) {
+                map.admit(address.clone(), heard.beat.label.clone());
+                moves_shards = true;
+            }
+        }
         if moves_shards {
             map.balance();
         }

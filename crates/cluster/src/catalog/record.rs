@@ -33,8 +33,8 @@ pub const RETIRING: &str = "state/retiring/";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Beat {
     pub label: String,
-/// Whether it asks to be let in, which a process that has been a member never does again.
-pub joining: bool,
+    /// Whether it asks to be let in, which a process that has been a member never does again.
+    pub joining: bool,
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,
     /// The superseded manifests that its readers hold.

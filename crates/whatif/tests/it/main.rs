@@ -2,6 +2,7 @@
 
 mod access;
 mod clients;
+mod cluster;
 mod demo;
 mod fuzz;
 mod golden;

@@ -1,0 +1,292 @@
+//! Clusters of real processes, with their real catalog, while nodes fail.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+
+const NODES: usize = 12;
+const ROWS: i64 = 2000;
+/// Only keeps a test that cannot pass from running for ever.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+
+/// A cluster with a table of the numbers up to `ROWS`, and a capture of their sum whose terms stay in their shards.
+fn start(nodes: usize) -> Result<Service> {
+    let service = Service::start(WHATIF, nodes)?;
+    let mut client = service.connect(0)?;
+    client.execute("CREATE TABLE numbers (id bigint, amount bigint) DISTRIBUTED BY (id)")?;
+    let rows: String = (1..=ROWS).map(|number| format!("{number},{number}\n")).collect();
+    ensure!(client.copy("numbers", rows.as_bytes())?.is_ok());
+    client.execute("SET merge_limit_terms = 0")?;
+    client.execute(&capture("total", 1))?;
+    Ok(service)
+}
+
+fn capture(name: &str, factor: i64) -> String {
+    let query = format!("SELECT sum(amount * {factor}) FROM numbers");
+    format!("CREATE OR REPLACE CAPTURE {name} AS {query} ALLOW (UPDATE numbers SET amount)")
+}
+
+fn scenario(name: &str, raise: i64) -> String {
+    format!("WHAT IF (UPDATE numbers SET amount = amount + {raise} * (id % 2)) SELECT * FROM {name}")
+}
+
+/// The factor that a capture was made with, from a scenario that needs every shard. `None` if it does not exist.
+fn factor(client: &mut Connection, name: &str, raise: i64) -> Result<Option<i64>> {
+    let answer = match client.run(&scenario(name, raise))? {
+        Err(failure) if failure.code == "42P01" => return Ok(None),
+        outcome => outcome.map_err(|failure| anyhow::anyhow!("refused: {failure:?}"))?,
+    };
+    let (sum, once) = (answer.scalar().context("no sum")?.parse::<i64>()?, ROWS * (ROWS + 1) / 2 + raise * ROWS / 2);
+    ensure!(sum % once == 0, "{sum} is wrong");
+    Ok(Some(sum / once))
+}
+
+fn factors(service: &Service, nodes: impl IntoIterator<Item = usize>, name: &str) -> Result<Vec<Option<i64>>> {
+    let factors = nodes.into_iter().map(|node| factor(&mut service.connect(node)?, name, node as i64));
+    let mut factors = factors.collect::<Result<Vec<_>>>()?;
+    factors.dedup();
+    Ok(factors)
+}
+
+fn await_answer(service: &Service, node: usize, query: &str, expected: &str) -> Result<()> {
+    let (mut client, began) = (service.connect(node)?, Instant::now());
+    loop {
+        let outcome = client.run(query)?;
+        if outcome.as_ref().is_ok_and(|answer| answer.scalar() == Some(expected)) {
+            return Ok(());
+        }
+        ensure!(began.elapsed() < GIVE_UP_AFTER, "{query} stays {outcome:?}\n{}", service.log_tail());
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+fn await_health(service: &Service, node: usize) -> Result<()> {
+    await_answer(service, node, "SELECT under_replicated FROM whatif.health", "0")
+}
+
+/// The voters, by their place in cluster.json.
+fn voters(service: &Service, node: usize) -> Result<Vec<usize>> {
+    let rows = service.connect(node)?.execute("SELECT sql FROM whatif.nodes WHERE voter")?.rows;
+    let addresses = service.addresses();
+    Ok((0..addresses.len()).filter(|&node| rows.contains(&vec![Some(addresses[node].clone())])).collect())
+}
+
+/// Does something while clients of these nodes ask scenarios, none of which may be refused or wrong.
+fn under_load(service: &mut Service, nodes: &[usize], act: impl FnOnce(&mut Service) -> Result<()>) -> Result<()> {
+    let clients = nodes.iter().map(|&node| service.connect(node)).collect::<Result<Vec<_>>>()?;
+    let is_done = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let ask = |mut client| {
+            scope.spawn(move || {
+                let (mut asked, mut longest) = (0, Duration::ZERO);
+                while !is_done.load(Ordering::Relaxed) {
+                    let began = Instant::now();
+                    ensure!(factor(&mut client, "total", asked)? == Some(1));
+                    (asked, longest) = (asked + 1, longest.max(began.elapsed()));
+                    std::thread::sleep(Duration::from_millis(50));
+                }
+                println!("{asked} scenarios, of which the longest took {longest:?}");
+                Ok(())
+            })
+        };
+        let askers: Vec<_> = clients.into_iter().map(ask).collect();
+        let acted = act(service);
+        is_done.store(true, Ordering::Relaxed);
+        askers.into_iter().try_for_each(|asker| asker.join().unwrap()).and(acted)
+    })
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
+    Ok(())
+}
+
+#[test]
+fn any_two_nodes_may_pause() -> Result<()> {
+    let service = start(NODES)?;
+    for (first, second) in (0..NODES).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let asked = (1..NODES).map(|step| (first + step) % NODES).find(|&node| node != second).unwrap();
+        let mut client = service.connect(asked)?;
+        [first, second].into_iter().try_for_each(|node| service.pause(node))?;
+        assert_eq!(factor(&mut client, "total", first as i64)?, Some(1), "with {first} and {second} paused");
+        [first, second].into_iter().try_for_each(|node| service.resume(node))?;
+    }
+    await_health(&service, 0)
+}
+
+#[test]
+fn two_voters_at_a_time_are_lost_for_good_and_replaced() -> Result<()> {
+    let mut service = start(NODES)?;
+    under_load(&mut service, &[10, 11], |service| {
+        for round in 0..3 {
+            // The founder leads at first. The second pair is paused for good, which looks different from dead.
+            for node in voters(service, 11)?.into_iter().filter(|&node| node < 10).take(2) {
+                if round == 1 { service.pause(node)? } else { service.wipe(node)? }
+            }
+            service.connect(10)?.execute(&capture("later", round + 2))?;
+            assert_eq!(factors(service, [10, 11], "later")?, [Some(round + 2)]);
+            await_health(service, 11)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn every_node_is_wiped_in_turn_two_at_a_time() -> Result<()> {
+    let mut service = start(NODES)?;
+    for pair in (0..NODES).step_by(2).map(|node| [node, node + 1]) {
+        let other = (pair[1] + 1) % NODES;
+        under_load(&mut service, &[other], |service| {
+            pair.into_iter().try_for_each(|node| service.wipe(node))?;
+            pair.into_iter().try_for_each(|node| service.restart(node))?;
+            assert_eq!(factors(service, pair, "total")?, [Some(1)]);
+            await_health(service, other)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_paused_node_never_answers_from_a_capture_that_was_replaced_or_dropped() -> Result<()> {
+    let service = start(5)?;
+    let (mut writer, mut sleeper) = (service.connect(0)?, service.connect(4)?);
+    for (statement, expected) in [(capture("total", 2), Some(2)), ("DROP CAPTURE total".into(), None)] {
+        await_health(&service, 0)?;
+        assert!(factor(&mut sleeper, "total", 0)?.is_some());
+        service.pause(4)?;
+        writer.execute(&statement)?;
+        service.resume(4)?;
+        assert_eq!(factor(&mut sleeper, "total", 0)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_scenario_is_refused_while_all_copies_of_a_shard_are_away() -> Result<()> {
+    let mut service = start(NODES)?;
+    let away: Vec<_> = (0..NODES).filter(|node| !voters(&service, 0).unwrap().contains(node)).collect();
+    away.iter().try_for_each(|&node| service.kill(node))?;
+    let refusal = service.connect(0)?.run(&scenario("total", 1))?.unwrap_err();
+    assert_eq!(refusal.code, "WI002", "{refusal:?}");
+    away.iter().try_for_each(|&node| service.restart(node))?;
+    assert_eq!(factors(&service, away, "total")?, [Some(1)]);
+    Ok(())
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_commit_leaves_the_capture_whole_everywhere_or_nowhere() -> Result<()> {
+    let mut service = start(6)?;
+    let steps = [("staged", false), ("secured", false), ("manifest", false), ("swapped", true), ("announced", true)];
+    for (step, is_committed) in steps {
+        service.restart_with(5, &[("FAILPOINTS", &format!("commit::{step}=return"))])?;
+        let name = format!("at_{step}");
+        assert!(service.connect(5)?.run(&capture(&name, 3)).is_err(), "the node did not crash at {step}");
+        let expected = [is_committed.then_some(3)];
+        assert_eq!(factors(&service, 0..5, &name)?, expected, "after a crash at {step}");
+        service.restart(5)?;
+        let state = format!("SELECT state FROM whatif.captures WHERE name = '{name}'");
+        await_answer(&service, 5, &state, if is_committed { "committed" } else { "failed" })?;
+        assert_eq!(factors(&service, 0..6, &name)?, expected, "after a restart at {step}");
+    }
+    Ok(())
+}
+
+/// Two voters come back with old disks, and the other three with logs that end at different places.
+#[test]
+fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<()> {
+    let mut service = start(7)?;
+    for (round, is_wiped) in [[false, false], [false, true], [true, true]].into_iter().enumerate() {
+        let (voters, factor) = (voters(&service, 6)?, round as i64 + 2);
+        let backups = [0, 1].map(|voter| service.folder().join(format!("backup-{round}-{voter}")));
+        for (&voter, backup) in voters.iter().zip(&backups) {
+            service.pause(voter)?;
+            copy_folder(service.data(voter), backup)?;
+            service.resume(voter)?;
+        }
+        // This one misses the write, so with the two old disks it makes a quorum that has never heard of it.
+        service.pause(voters[4])?;
+        let mut writer = service.connect(voters[2])?;
+        writer.send(&capture("total", factor))?;
+        let mut watcher = service.connect(voters[3])?;
+        watcher.execute("SET unreachable_timeout = '60s'")?;
+        while self::factor(&mut watcher, "total", 0)? != Some(factor) {}
+        (0..7).try_for_each(|node| service.kill(node))?;
+        for ((&voter, backup), is_wiped) in voters.iter().zip(&backups).zip(is_wiped) {
+            service.wipe(voter)?;
+            if !is_wiped {
+                fs::rename(backup, service.data(voter))?;
+            }
+        }
+        [voters[0], voters[1], voters[4]].into_iter().try_for_each(|node| service.restart(node))?;
+        std::thread::sleep(Duration::from_secs(4));
+        let later = (0..7).filter(|node| ![voters[0], voters[1], voters[4]].contains(node));
+        later.into_iter().try_for_each(|node| service.restart(node))?;
+        assert_eq!(factors(&service, 0..7, "total")?, [Some(factor)]);
+        await_health(&service, 6)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
+    let service = start(5)?;
+    for (node, is_cut) in [(1, false), (2, true)] {
+        for file in fs::read_dir(service.data(node).join("store/segments"))? {
+            let (path, mut content) = file.and_then(|file| Ok((file.path(), fs::read(file.path())?)))?;
+            let middle = content.len() / 2;
+            if is_cut {
+                content.truncate(middle)
+            } else {
+                content[middle] ^= 1
+            }
+            fs::write(path, content)?;
+        }
+    }
+    assert_eq!(factors(&service, 0..5, "total")?, [Some(1)]);
+    await_health(&service, 0)?;
+    [3, 4].into_iter().try_for_each(|node| service.pause(node))?;
+    assert_eq!(factors(&service, 0..3, "total")?, [Some(1)]);
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
+    let mut service = start(5)?;
+    service.restart_with(4, &[("FAILPOINTS", "store::write=return")])?;
+    service.connect(4)?;
+    let mut client = service.connect(0)?;
+    client.execute("SET merge_limit_terms = 0")?;
+    client.execute(&capture("later", 2))?;
+    assert_eq!(factors(&service, 0..5, "later")?, [Some(2)]);
+    service.restart(4)?;
+    await_health(&service, 0)
+}
+
+#[test]
+fn a_voter_retires_and_joins_again_and_a_stranger_is_turned_away() -> Result<()> {
+    let mut service = start(6)?;
+    let peer = service.connect(5)?.execute("SELECT min(address) FROM whatif.nodes")?.scalar().unwrap().to_owned();
+    let whatif = |words: &[&str], folder: &Path| Command::new(WHATIF).args(words).arg(folder).output();
+    let retire = ["cluster", "retire", &peer, "--credentials"];
+    let strangers = service.folder().join("strangers");
+    assert!(whatif(&["cluster", "credentials"], &strangers)?.status.success());
+    assert!(!whatif(&retire, &strangers)?.status.success());
+    assert!(!Command::new(WHATIF).args(&retire[..3]).output()?.status.success());
+
+    under_load(&mut service, &[5], |service| {
+        assert!(whatif(&retire, &service.data(0).with_file_name("credentials"))?.status.success());
+        await_answer(service, 5, "SELECT count(*) FROM whatif.nodes", "5")?;
+        await_health(service, 5)?;
+        service.wipe(0)?;
+        service.restart(0)?;
+        await_answer(service, 5, "SELECT count(*) FROM whatif.nodes WHERE shards >= 10", "6")?;
+        await_health(service, 5)
+    })
+}
