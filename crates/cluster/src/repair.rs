@@ -107,13 +107,17 @@ impl Node {
         self.note_whole_shards(view, me, &missing);
 
         let retiring = view.map.members[&me].retiring;
+        // Superseded segments are not moved, so their readers are waited for. Later writes put no copies here.
+        let is_read =
+            here.iter().any(|segment| segment.write().0 <= view.map_stamp && !named.segments.contains(segment));
         let surplus =
             here.into_iter().filter(|segment| named.segments.contains(segment) && owed.binary_search(segment).is_err());
         let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Whole).collect();
         let shed = self.shed(view, &surplus).await?;
         let finished = collected && missing.is_empty() && shed;
         let votes = self.catalog.voting().is_some_and(|voting| voting.votes_here);
-        if retiring && finished && !votes && !view.map.holds_shards(me) && self.writes.running().is_empty() {
+        if retiring && finished && !is_read && !votes && !view.map.holds_shards(me) && self.writes.running().is_empty()
+        {
             self.repair.drained.cancel();
         }
         Ok(finished && !retiring)

@@ -12,32 +12,29 @@ mod leader;
 mod log;
 mod process;
 mod resume;
+mod roster;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::leader::Leader;
-use self::log::LogEnd;
 use self::process::{Process, Start};
+use self::roster::{Member, Question, Report, Roster, Seat, Standing};
 use crate::address::Address;
 use crate::catalog::Voting;
 use crate::catalog::etcd::Clients;
-use crate::disk::{blocking, replace_file};
-use crate::grpc::{Links, VOTER_METHOD};
-use crate::message::{decode, encode};
+use crate::disk::blocking;
+use crate::grpc::Links;
 use crate::placement::Map;
 use crate::{Error, Peering, Result};
 
 pub(crate) const FOLDER: &str = "voter";
-const ROSTER_FILE: &str = "roster";
 /// How long a node or its etcd may take to say how it is.
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
 const BUSY_ROUND_EVERY: Duration = Duration::from_millis(100);
@@ -45,55 +42,6 @@ const CALM_ROUND_EVERY: Duration = Duration::from_secs(1);
 const ROSTER_CHECK_EVERY: Duration = Duration::from_secs(60);
 /// An etcd that exits so many times without ever finding a leader has a damaged folder.
 const FAILED_STARTS_MAX: u32 = 3;
-
-/// etcd's number for a seat. A node that is added again gets a new one.
-type Member = u64;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Roster {
-    /// The seats are at least as new as this index of the log.
-    as_of: u64,
-    seats: Vec<Seat>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Seat {
-    member: Member,
-    address: String,
-    learner: bool,
-}
-
-impl Roster {
-    fn voters(&self) -> impl Iterator<Item = &Seat> {
-        self.seats.iter().filter(|seat| !seat.learner)
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-enum Standing {
-    /// Has no log that it could use.
-    #[default]
-    Idle,
-    Resting(Member, LogEnd),
-    Running {
-        member: Option<Member>,
-        has_leader: bool,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Question {
-    /// `is_new` if the node that asks has never heard of a cluster.
-    Report { from: String, is_new: bool },
-    /// Start as the learner that this roster has at your address.
-    Enlist(Roster),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    standing: Standing,
-    roster: Roster,
-}
 
 /// This node's part in the catalog, if any, and what it knows of the others'.
 pub(crate) struct Voter {
@@ -123,10 +71,7 @@ impl Voter {
     pub fn open(data: &Path, peering: &Peering, links: Arc<Links>, has_history: bool) -> Result<Arc<Voter>> {
         let folder = data.join(FOLDER);
         process::prepare(&folder, links.tls.as_ref())?;
-        // A roster that is missing or damaged is asked for again.
-        let roster = std::fs::read(folder.join(ROSTER_FILE)).ok().and_then(|bytes| decode(&bytes).ok());
-        let roster = roster.filter(|(first, second): &(Roster, Roster)| encode(first) == encode(second));
-        let (standing, roster) = (stopped(&folder), roster.unwrap_or_default().0);
+        let (standing, roster) = (stopped(&folder), Roster::read(&folder));
         Ok(Arc::new(Voter {
             peering: peering.clone(),
             address: peering.address.parse()?,
@@ -156,6 +101,8 @@ impl Voter {
         let mut known = self.known.lock();
         known.map = Some(map.clone());
         known.callers.clear();
+        // Seats change when nodes do, and a roster that is never in doubt could come to list only the dead.
+        self.doubt_roster();
     }
 
     /// Has the roster checked soon, because a voter on it did not answer.
@@ -220,8 +167,7 @@ impl Voter {
             return Ok(!self.voting().votes_here);
         }
         let (roster, reports) = self.survey().await?;
-        let has_leader = |report: &Report| matches!(report.standing, Standing::Running { has_leader: true, .. });
-        let is_led = reports.values().any(has_leader);
+        let is_led = reports.values().any(Report::has_leader);
         *leaderless_since = leaderless_since.or(Some(Instant::now())).filter(|_| !is_led);
 
         let mut process = self.process.lock().await;
@@ -308,51 +254,6 @@ impl Voter {
         let called = timeout(within, async { call(self.clients.get(&url).await?).await }).await;
         let failed = |cause: String| Error::Unreachable(format!("this node's voter: {cause}"));
         called.map_err(|error| failed(error.to_string()))?.map_err(|error| failed(error.to_string()))
-    }
-
-    /// Takes a roster if it is the newest yet.
-    async fn adopt(&self, roster: Roster) -> Result<()> {
-        // Written twice, so that damage shows.
-        let content = {
-            let known = &mut self.known.lock().roster;
-            if roster.as_of < known.as_of || std::mem::replace(known, roster).seats == known.seats {
-                return Ok(());
-            }
-            encode(&(&*known, &*known))
-        };
-        let path = self.folder.join(ROSTER_FILE);
-        blocking(move || Ok(replace_file(&path, &content)?)).await
-    }
-
-    /// Asks the seeds and everyone on the newest roster that turns up.
-    async fn survey(&self) -> Result<(Roster, BTreeMap<String, Report>)> {
-        let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
-        loop {
-            let roster = self.known.lock().roster.clone();
-            let addresses = roster.seats.iter().map(|seat| &seat.address).chain(&self.peering.seeds);
-            let unasked: Vec<_> = addresses.filter(|address| asked.insert(address.to_string())).cloned().collect();
-            if unasked.is_empty() {
-                return Ok((roster, reports));
-            }
-            reports.extend(self.reports(unasked).await);
-            let newest = reports.values().map(|report| &report.roster).max_by_key(|roster| roster.as_of);
-            if let Some(newer) = newest.filter(|newest| newest.as_of > roster.as_of) {
-                self.adopt(newer.clone()).await?;
-            }
-        }
-    }
-
-    async fn reports(&self, addresses: Vec<String>) -> BTreeMap<String, Report> {
-        let is_new = self.is_new();
-        let reports = addresses.into_iter().map(async |address| {
-            let report = self.ask(&address, Question::Report { from: self.peering.address.clone(), is_new }).await?;
-            Some((address, report))
-        });
-        join_all(reports).await.into_iter().flatten().collect()
-    }
-
-    async fn ask(&self, address: &str, question: Question) -> Option<Report> {
-        timeout(REPORT_WITHIN, self.links.invoke(address, VOTER_METHOD, question)).await.ok()?.ok()
     }
 
     fn is_new(&self) -> bool {

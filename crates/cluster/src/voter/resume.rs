@@ -48,7 +48,8 @@ pub(super) fn may_resume(
 mod tests {
     use proptest::prelude::*;
 
-    use super::super::{LogEnd, Seat};
+    use super::super::Seat;
+    use super::super::log::LogEnd;
     use super::*;
 
     fn roster() -> Roster {
