@@ -43,14 +43,17 @@ struct Node {
 pub struct Service {
     nodes: Vec<Node>,
     folder: TempDir,
+    _ports: Vec<UdpSocket>,
 }
 
 impl Service {
     /// Starts `whatif node` if `nodes` is 1, or else `whatif cluster up`, and waits until it serves.
     pub fn start(binary: impl AsRef<Path>, nodes: usize) -> Result<Service> {
         let binary = std::path::absolute(binary)?;
-        let mut service = Service { nodes: Vec::new(), folder: tempfile::Builder::new().prefix("whatif-").tempdir()? };
-        let (data, port) = (service.folder().join("data"), free_ports(nodes * PORTS_A_NODE)?);
+        let (port, _ports) = reserve_ports(nodes * PORTS_A_NODE)?;
+        let mut service =
+            Service { nodes: Vec::new(), _ports, folder: tempfile::Builder::new().prefix("whatif-").tempdir()? };
+        let data = service.folder().join("data");
         if nodes == 1 {
             let sql = format!("127.0.0.1:{port}");
             let command = [&binary.to_string_lossy(), "node", "--data", &data.to_string_lossy(), "--sql", &sql];
@@ -209,9 +212,16 @@ impl Drop for Service {
 
 /// The first of `count` ports in a row that are free now.
 pub fn free_ports(count: usize) -> Result<u16> {
+    Ok(reserve_ports(count)?.0)
+}
+
+/// The same, kept from other tests even while no node listens on them: each holds the UDP ports of its numbers.
+fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
     let count = u16::try_from(count)?;
+    let reserve =
+        |port| UdpSocket::bind(("127.0.0.1", port)).ok().filter(|_| TcpListener::bind(("127.0.0.1", port)).is_ok());
     std::iter::repeat_with(|| rand::random_range(PORTS.start..PORTS.end - count))
         .take(MAX_PORT_DRAWS)
-        .find(|&first| (first..first + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()))
+        .find_map(|first| Some((first, (first..first + count).map(reserve).collect::<Option<_>>()?)))
         .with_context(|| format!("found no {count} free ports in a row"))
 }

@@ -70,7 +70,7 @@ impl Node {
         let count = async {
             let named = self.named(&view).await;
             let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
-            let owed: Vec<_> = named.segments.into_iter().filter(is_owed).collect();
+            let owed: Vec<_> = named.segments().filter(is_owed).collect();
             audit.missing_copies = owed.len() as u64 + named.unread;
             for segment in owed {
                 audit.missing_copies -= u64::from(self.disk.holds(segment).await?);
@@ -94,7 +94,7 @@ impl Node {
         let audits = self.ask_all(&view, Request::Audit { state: view.state.stamp, map: view.map_stamp });
         let (mut audits, named) = tokio::join!(biased; audits, timeout(AUDIT_FOR, self.named(&view)));
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
-        for node in named.iter().flat_map(|named| &named.segments).flat_map(|segment| view.map.holders_of(segment)) {
+        for node in named.iter().flat_map(|named| named.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
             *owed.entry(*node).or_default() += 1;
         }
         for node in (0..view.map.shard_count()).flat_map(|shard| view.map.holders(shard)) {

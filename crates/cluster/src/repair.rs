@@ -16,6 +16,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock};
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -27,7 +28,7 @@ use crate::peers::Patience;
 use crate::placement::NodeId;
 use crate::snapshot::Manifest;
 use crate::view::View;
-use crate::{Place, Result, Segment, Shard};
+use crate::{Place, Result, Segment, Shard, Snapshot};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
 const PASS_EVERY: Duration = Duration::from_secs(30);
@@ -69,11 +70,19 @@ impl Repair {
     }
 }
 
-/// The segments that the names stand for, manifests included.
+/// What the names stand for.
 pub(crate) struct Named {
-    pub segments: BTreeSet<Segment>,
+    manifests: Vec<Segment>,
+    snapshots: Vec<Snapshot>,
     /// How many manifests could not be read.
     pub unread: u64,
+}
+
+impl Named {
+    /// Manifests included. These are the whole cluster's, so a node should keep only those that concern it.
+    pub fn segments(&self) -> impl Iterator<Item = Segment> {
+        self.snapshots.iter().flat_map(Snapshot::segments).chain(&self.manifests).copied()
+    }
 }
 
 impl Node {
@@ -97,21 +106,21 @@ impl Node {
             return Ok(true);
         };
         let (named, here) = (self.named(view).await, self.disk.list().await?);
-        let owed = named.segments.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
+        let (unread, named) = (named.unread, concerning(view, me, &named, &here));
+        let owed = named.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
         let owed: Vec<_> = owed.copied().collect();
         let absent: Vec<_> = owed.iter().filter(|segment| here.binary_search(segment).is_err()).copied().collect();
         self.note_whole_shards(view, me, &absent);
         // Collecting comes first, as it may free the room that fetching needs.
-        let collected = named.unread == 0 && self.collect(view, &named, &here).await?;
+        let collected = unread == 0 && self.collect(view, &named, &here).await?;
         let missing = self.restore(view, &owed).await?;
         self.note_whole_shards(view, me, &missing);
 
         let retiring = view.map.members[&me].retiring;
-        // Superseded segments are not moved, so their readers are waited for. Later writes put no copies here.
-        let is_read =
-            here.iter().any(|segment| segment.write().0 <= view.map_stamp && !named.segments.contains(segment));
+        // What is superseded or not yet committed is not moved, but waited for. Later writes put no copies here.
+        let is_read = here.iter().any(|segment| segment.write().0 <= view.map_stamp && !named.contains(segment));
         let surplus =
-            here.into_iter().filter(|segment| named.segments.contains(segment) && owed.binary_search(segment).is_err());
+            here.into_iter().filter(|segment| named.contains(segment) && owed.binary_search(segment).is_err());
         let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Whole).collect();
         let shed = self.shed(view, &surplus).await?;
         let finished = collected && missing.is_empty() && shed;
@@ -124,11 +133,15 @@ impl Node {
     }
 
     pub async fn named(self: &Arc<Self>, view: &View) -> Named {
-        let mut named = Named { segments: view.state.versions().map(|version| version.id).collect(), unread: 0 };
+        let mut named = Named {
+            manifests: view.state.versions().map(|version| version.id).collect(),
+            snapshots: Vec::new(),
+            unread: 0,
+        };
         let versions: Vec<_> = view.state.versions().cloned().collect();
         for snapshot in join_all(versions.into_iter().map(|version| self.load(version))).await {
             match snapshot {
-                Ok(snapshot) => named.segments.extend(snapshot.segments()),
+                Ok(snapshot) => named.snapshots.push(snapshot),
                 Err(_) => named.unread += 1,
             }
         }
@@ -142,13 +155,13 @@ impl Node {
         self.repair.begun.cancel();
     }
 
-    /// Removes what nothing names, and tells whether every segment here could be judged.
-    async fn collect(self: &Arc<Self>, view: &View, named: &Named, here: &[Segment]) -> Result<bool> {
+    /// Removes what nothing names, unless a manifest cannot be read.
+    async fn collect(self: &Arc<Self>, view: &View, named: &BTreeSet<Segment>, here: &[Segment]) -> Result<bool> {
         let running = view.state.writes.values().filter(|write| write.record.state == WriteState::Running);
         let running: BTreeSet<_> = running.map(|write| write.id).collect();
         let is_open = |segment: &&Segment| segment.write().0 > view.revision || running.contains(&segment.write());
         let mut garbage: BTreeSet<_> = here.iter().filter(|segment| !is_open(segment)).copied().collect();
-        garbage.retain(|segment| !named.segments.contains(segment));
+        garbage.retain(|segment| !named.contains(segment));
         for (_, _, superseded) in &view.state.superseded {
             garbage.remove(&superseded.manifest);
             if !superseded.carried && !garbage.is_empty() {
@@ -158,19 +171,23 @@ impl Node {
                     return Ok(false);
                 };
                 let manifest: Manifest = decode(&manifest)?;
-                garbage = &garbage - &BTreeSet::from_iter(manifest.segments);
+                for segment in &manifest.segments {
+                    garbage.remove(segment);
+                }
             }
         }
         for segment in garbage {
             self.disk.remove(segment).await?;
         }
-        Ok(!here.iter().any(|segment| is_open(&segment)))
+        Ok(true)
     }
 
     /// Fetches what is missing or damaged of these segments, and returns what still is.
     async fn restore(self: &Arc<Self>, view: &View, owed: &[Segment]) -> Result<Vec<Segment>> {
         let mut missing = Vec::new();
         for &segment in owed {
+            // There may be thousands, and scenarios share this thread.
+            consume_budget().await;
             if !self.disk.holds(segment).await? {
                 missing.push(segment);
             }
@@ -257,4 +274,22 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// The named segments of the shards that a node holds or has anything of.
+fn concerning(view: &View, me: NodeId, named: &Named, here: &[Segment]) -> BTreeSet<Segment> {
+    let shard_count = view.map.shard_count();
+    let mut concerns: Vec<_> = (0..shard_count).map(|shard| view.map.holders(shard).contains(&me)).collect();
+    for segment in here {
+        if let Place::Shard(shard) = segment.place()
+            && shard < shard_count
+        {
+            concerns[shard as usize] = true;
+        }
+    }
+    let is_of_concern = |segment: &Segment| match segment.place() {
+        Place::Shard(shard) => concerns[shard as usize],
+        Place::Whole => true,
+    };
+    named.segments().filter(is_of_concern).collect()
 }

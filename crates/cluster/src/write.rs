@@ -135,6 +135,10 @@ impl Write {
         step("commit::swapped");
         self.node.announce(&self.name_key(), &outcome).await;
         step("commit::announced");
+        // The segments survive two more losses from now on, and so should the catalog that names them.
+        if timeout(self.timeout, self.node.catalog.at_strength()).await.is_err() {
+            tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
+        }
         self.tidy(&Transaction::default().set(&self.key, None)).await;
         Ok(())
     }

@@ -128,6 +128,15 @@ impl Catalog for Etcd {
         }
     }
 
+    async fn at_strength(&self) {
+        while let Members::Voters(voter) = &self.members
+            && !voter.is_at_strength().await
+        {
+            voter.doubt_roster();
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+
     fn follow(&self, map: &Arc<Map>) {
         if let Members::Voters(voter) = &self.members {
             voter.follow(map);

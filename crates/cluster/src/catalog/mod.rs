@@ -34,6 +34,9 @@ pub(crate) trait Catalog: Send + Sync {
         None
     }
 
+    /// Returns when the catalog has all its voters, or as many as the nodes that are up can give it.
+    async fn at_strength(&self) {}
+
     /// Tells the catalog which nodes could be voters.
     fn follow(&self, _map: &Arc<Map>) {}
 }

@@ -33,8 +33,7 @@ impl Leader {
         let roster = voter.read_roster().await?;
         let reports = voter.reports(roster.seats.iter().map(|seat| seat.address.clone()).collect()).await;
         let standing = |seat: &Seat| reports.get(&seat.address).map(|report| report.standing);
-        let works =
-            |seat: &Seat| standing(seat) == Some(Standing::Running { member: Some(seat.member), has_leader: true });
+        let works = |seat: &Seat| standing(seat).is_some_and(|standing| seat.is_filled_by(standing));
         let troubled = roster.seats.iter().filter(|seat| seat.learner || !works(seat));
         let since = |seat: &Seat| self.troubled.get(&seat.member).copied().unwrap_or_else(Instant::now);
         self.troubled = troubled.map(|seat| (seat.member, since(seat))).collect();

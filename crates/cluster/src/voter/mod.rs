@@ -93,7 +93,7 @@ impl Voter {
 
     pub fn voting(&self) -> Voting {
         let known = self.known.lock();
-        let votes = |seat: &Seat| known.standing == Standing::Running { member: Some(seat.member), has_leader: true };
+        let votes = |seat: &Seat| seat.is_filled_by(known.standing);
         Voting { voters: known.roster.voters().count(), votes_here: known.roster.voters().any(votes) }
     }
 

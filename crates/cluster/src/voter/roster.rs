@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -13,6 +15,7 @@ use crate::Result;
 use crate::disk::{blocking, replace_file};
 use crate::grpc::VOTER_METHOD;
 use crate::message::{decode, encode};
+use crate::placement::voters_wanted;
 
 const ROSTER_FILE: &str = "roster";
 const FIRST_NODES_ASKED: usize = 8;
@@ -32,6 +35,12 @@ pub(super) struct Seat {
     pub(super) member: Member,
     pub(super) address: String,
     pub(super) learner: bool,
+}
+
+impl Seat {
+    pub(super) fn is_filled_by(&self, standing: Standing) -> bool {
+        standing == Standing::Running { member: Some(self.member), has_leader: true }
+    }
 }
 
 impl Roster {
@@ -79,6 +88,28 @@ impl Report {
 }
 
 impl Voter {
+    /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
+    pub async fn is_at_strength(&self) -> bool {
+        let (roster, map) = {
+            let known = self.known.lock();
+            (known.roster.clone(), known.map.clone())
+        };
+        let wanted = map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()));
+        let votes = roster.voters().map(async |seat| {
+            let question = Question::Report { from: self.peering.address.clone(), is_new: false };
+            self.ask(&seat.address, question).await.is_some_and(|report| seat.is_filled_by(report.standing))
+        });
+
+        let mut votes: FuturesUnordered<_> = votes.collect();
+        let mut missing = wanted;
+        while missing > 0
+            && let Some(votes) = votes.next().await
+        {
+            missing -= usize::from(votes);
+        }
+        missing == 0
+    }
+
     /// Takes a roster if it is the newest yet.
     pub(super) async fn adopt(&self, roster: Roster) -> Result<()> {
         // Written twice, so that damage shows.
