@@ -3,7 +3,7 @@
 //! It relies only on what the interface spells out: `whatif node`, `whatif cluster up` and `cluster.json`.
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};

@@ -14,7 +14,7 @@
 //! ```
 //!
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
-//! one tree of futures, so dropping its root cancels the work on every node.
+//! one tree of futures, so dropping its root cancels the work on every node (see also `linger`).
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -29,14 +29,15 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use crate::linger::GatherId;
 use crate::message::{Reply, Request};
-use crate::node::{Node, RETRY_AFTER};
+use crate::node::{Node, RETRY_AFTER, UNREACHABLE_TIMEOUT};
 use crate::peers::{DIRECT_NODES_MAX, Patience};
 use crate::placement::{Cell, NodeId};
 use crate::receipt::{Complete, Part, Receipt};
 use crate::task::{AnyTask, typed};
 use crate::view::View;
-use crate::{Error, Pace, Result, Shard, Task};
+use crate::{Error, Handler, Pace, Result, Shard, Task};
 
 /// An order lags when it has taken this many times as long as the median of its siblings, and the floor too.
 const LAG_FACTOR: u32 = 3;
@@ -50,7 +51,16 @@ pub(crate) struct Order {
     shards: Vec<Shard>,
     pace: Pace,
     role: Role,
-    pub timeout: Duration,
+    timeout: Duration,
+    /// Set on long orders that go through a relay.
+    lingers: Option<GatherId>,
+}
+
+/// A [`Part`] on its way between nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ran {
+    receipts: Vec<Receipt>,
+    pub outputs: Vec<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +82,7 @@ struct Gather<'a> {
     pace: Pace,
     /// The coordinator's cell. A relay has none, and so uses no further relays.
     home: Option<Cell>,
+    lingers: Option<GatherId>,
 }
 
 /// What has happened to some shards so far.
@@ -100,7 +111,10 @@ impl Node {
     ) -> Result<Complete<T::Output>> {
         let view = self.view();
         let home = view.me.map(|me| view.map.members[&me].cell);
-        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, home };
+        let uses_relays = pace == Pace::Long && view.map.members.values().any(|member| Some(member.cell) != home);
+        let leash = uses_relays.then(|| self.leash());
+        let lingers = leash.as_ref().map(|leash| leash.id);
+        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, home, lingers };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
@@ -108,17 +122,22 @@ impl Node {
     pub async fn take_order(self: &Arc<Self>, order: Order) -> Result<Reply> {
         let ready = order.role != Role::IfReady || self.repair.has_all_of(&order.shards);
         let Some(handler) = self.handler.get().filter(|_| ready) else { return Ok(Reply::Declined) };
-        let task = handler.decode(order.task.clone()).await?;
-        let encoded = OnceLock::from(Ok(order.task));
-        let gather = Gather { node: self, view: self.view(), task, encoded, pace: order.pace, home: None };
-        let part = if order.role == Role::Relay {
-            gather.all(&order.shards).await?
-        } else {
-            gather.run_here(&order.shards).await?
-        };
+        let lingers = order.lingers.filter(|_| order.role != Role::Relay).map(|id| (id, order.shards.clone()));
+        let work = UNREACHABLE_TIMEOUT.scope(order.timeout, self.clone().carry_out(handler.clone(), order));
+        Ok(Reply::Ran(match lingers {
+            Some(key) => self.linger(key, work.boxed()).await?,
+            None => work.await?,
+        }))
+    }
+
+    async fn carry_out(self: Arc<Self>, handler: Arc<dyn Handler>, order: Order) -> Result<Ran> {
+        let Order { task, shards, pace, role, lingers, .. } = order;
+        let (encoded, task) = (OnceLock::from(Ok(task.clone())), handler.decode(task).await?);
+        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, home: None, lingers };
+        let part = if role == Role::Relay { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
-        Ok(Reply::Ran { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()? })
+        Ok(Ran { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()? })
     }
 }
 
@@ -294,17 +313,24 @@ impl Gather<'_> {
             Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
             _ => Miss::Anywhere(error),
         };
-        if Some(node) == self.view.me {
+        let lingers = self.lingers.filter(|_| role == Role::Relay || self.home.is_none());
+        if Some(node) == self.view.me && lingers.is_none() {
             if role == Role::IfReady && !self.node.repair.has_all_of(shards) {
                 return Err(Miss::Here(Reply::Declined.into_error(address)));
             }
             return self.run_here(shards).await.map_err(blame);
         }
         let task = self.encoded.get_or_init(|| self.task.encode_any()).clone().map_err(Miss::Anywhere)?;
-        let order =
-            Order { task, shards: shards.to_vec(), pace: self.pace, role, timeout: self.node.unreachable_timeout() };
+        let order = Order {
+            task,
+            shards: shards.to_vec(),
+            pace: self.pace,
+            role,
+            timeout: self.node.unreachable_timeout(),
+            lingers,
+        };
         match self.node.call(address, Request::Run(order)).await.map_err(Miss::Here)? {
-            Reply::Ran { receipts, outputs } => {
+            Reply::Ran(Ran { receipts, outputs }) => {
                 let outputs = outputs.into_iter().map(|output| self.task.decode_any_output(output));
                 Ok(Part { receipts, outputs: outputs.collect::<Result<_>>().map_err(Miss::Anywhere)? })
             }
@@ -314,6 +340,7 @@ impl Gather<'_> {
     }
 
     async fn run_here(&self, shards: &[Shard]) -> Result<Part> {
+        fail::fail_point!("gather::task");
         let outputs = self.task.run_any(shards).await?;
         let node = self.view.me.unwrap_or_default();
         Ok(Part { receipts: shards.iter().map(|&shard| Receipt { shard, node }).collect(), outputs })

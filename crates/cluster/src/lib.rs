@@ -29,6 +29,7 @@ mod gather;
 mod grpc;
 mod health;
 mod lease;
+mod linger;
 mod message;
 mod node;
 mod peers;

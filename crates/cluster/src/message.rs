@@ -8,10 +8,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Revision;
-use crate::gather::Order;
+use crate::gather::{Order, Ran};
 use crate::health::{Audit, Health};
 use crate::lease::Notice;
-use crate::receipt::Receipt;
+use crate::linger::GatherId;
 use crate::{Error, Result, Segment};
 
 #[async_trait]
@@ -34,6 +34,8 @@ pub(crate) enum Request {
     },
     /// Run a task, and answer with `Ran` or `Declined`.
     Run(Order),
+    /// A gather is over, so its work need not linger.
+    Forget(GatherId),
     /// Have a synced copy of a segment, which is `content` or can be had from `sources`.
     Keep {
         segment: Segment,
@@ -68,7 +70,7 @@ pub(crate) enum Reply {
     Failed(Error),
     Declined,
     Relayed(Vec<Option<Reply>>),
-    Ran { receipts: Vec<Receipt>, outputs: Vec<Bytes> },
+    Ran(Ran),
     Chunk(Bytes),
     Held(Vec<bool>),
     Audit(Audit),

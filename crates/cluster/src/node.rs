@@ -15,6 +15,7 @@ use crate::catalog::{Catalog, Outcome, Transaction};
 use crate::disk::Disk;
 use crate::fetch::Fetches;
 use crate::lease::Lease;
+use crate::linger::Lingering;
 use crate::message::{Network, Reply, Request};
 use crate::peers::Peers;
 use crate::repair::Repair;
@@ -55,6 +56,7 @@ pub(crate) struct Node {
     pub peers: Peers,
     pub fetches: Fetches,
     pub repair: Repair,
+    pub lingering: Lingering,
 }
 
 impl Node {
@@ -78,6 +80,7 @@ impl Node {
             peers: Peers::default(),
             fetches: Fetches::default(),
             repair: Repair::default(),
+            lingering: Lingering::default(),
         })
     }
 
@@ -127,7 +130,11 @@ impl Node {
             Request::Holds { segments, map } => Reply::Held(self.confirm(&segments, map).await?),
             Request::Relay { requests, patience } => Reply::Relayed(self.ask_each(requests, patience).await),
             _ if self.view().me.is_none() => Reply::Declined,
-            Request::Run(order) => UNREACHABLE_TIMEOUT.scope(order.timeout, self.take_order(order)).await?,
+            Request::Run(order) => self.take_order(order).await?,
+            Request::Forget(gather) => {
+                self.forget(gather);
+                Reply::Done
+            }
             Request::Keep { segment, sources, content } => {
                 self.keep(segment, sources, content).await.map(|()| Reply::Done)?
             }

@@ -134,7 +134,7 @@ async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Durati
     Some(numbers)
 }
 
-fn all_shards(node: &Node) -> Vec<Shard> {
+pub fn all_shards(node: &Node) -> Vec<Shard> {
     (0..node.view().map.shard_count()).collect()
 }
 
@@ -147,19 +147,21 @@ impl Handler for Readers {
     }
 }
 
-struct Work {
-    node: Arc<Node>,
-    job: Job,
+pub struct Work {
+    pub node: Arc<Node>,
+    pub job: Job,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
-enum Job {
+pub enum Job {
     Fill(WriteId, u64),
     Read(Segment),
+    /// Takes so many seconds for each shard.
+    Toil(Vec<u64>),
 }
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
-struct Output {
+pub struct Output {
     staged: Vec<Staged>,
     numbers: Vec<(Shard, Vec<u64>)>,
 }
@@ -178,6 +180,7 @@ impl Task for Work {
             Job::Fill(write, number) => {
                 output.staged.push(self.node.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
+            Job::Toil(ref seconds) => super::toil::toil(&self.node, shard, seconds[shard as usize]).await,
             Job::Read(id) => {
                 let (snapshot, mut numbers) = (self.node.load(self.node.versions.pin(id)).await?, Vec::new());
                 for segment in snapshot.segments().iter().filter(|segment| segment.place() == Place::Shard(shard)) {

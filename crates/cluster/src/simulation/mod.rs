@@ -11,6 +11,7 @@
 mod client;
 mod history;
 mod machines;
+mod toil;
 mod world;
 
 use std::collections::BTreeSet;

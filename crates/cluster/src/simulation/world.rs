@@ -57,8 +57,13 @@ impl World {
         let mut random = StdRng::seed_from_u64(seed);
         // A few runs have two cells, and so relays.
         let founders = if random.random_ratio(1, 16) { 26 } else { random.random_range(5..9) };
+        let is_wild = random.random();
+        World::found_with(random, founders, is_wild).await
+    }
+
+    pub async fn found_with(random: StdRng, founders: usize, is_wild: bool) -> Arc<World> {
         let world = Arc::new(World {
-            is_wild: random.random(),
+            is_wild,
             machines: Mutex::default(),
             catalog: Mutex::default(),
             cuts: Mutex::default(),

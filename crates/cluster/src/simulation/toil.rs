@@ -1,0 +1,80 @@
+//! What a long gather costs when nodes die or its caller leaves, in a cluster of two cells.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tokio::time::{sleep, timeout};
+
+use super::client::{Job, Work, all_shards};
+use super::world::World;
+use crate::node::Node;
+use crate::{Pace, Shard};
+
+thread_local! {
+    /// Each run of a shard, with its node, and a handle that the run holds while it lasts.
+    static RUNS: RefCell<Vec<(Shard, String, Arc<()>)>> = RefCell::default();
+}
+
+pub async fn toil(node: &Node, shard: Shard, seconds: u64) {
+    let running = Arc::new(());
+    RUNS.with_borrow_mut(|runs| runs.push((shard, node.settings.address.clone(), running.clone())));
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+fn still_running() -> usize {
+    RUNS.with_borrow(|runs| runs.iter().filter(|(.., running)| Arc::strong_count(running) > 1).count())
+}
+
+/// Half of the shards are done after a second, and the others after a minute.
+async fn start() -> (Arc<World>, Arc<Work>) {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 26, false).await;
+    sleep(Duration::from_secs(5)).await;
+    let node = world.serving(0).unwrap();
+    let job = Job::Toil(all_shards(&node).into_iter().map(|shard| if shard % 4 < 2 { 1 } else { 60 }).collect());
+    (world, Arc::new(Work { node, job }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_dies_costs_only_its_own_shards() {
+    let (world, work) = start().await;
+    let (node, view, shards) = (&work.node, work.node.view(), all_shards(&work.node));
+    let home = view.map.members[&view.me.unwrap()].cell;
+    let other = view.map.members.values().find(|member| member.cell != home).unwrap().cell;
+    let relay = view.map.address(node.relays(&view, other)[0]);
+    let kill = async {
+        sleep(Duration::from_secs(10)).await;
+        world.kill(relay.parse().unwrap());
+    };
+    let (gathered, ()) = tokio::join!(node.gather(work.clone(), &shards, Pace::Long), kill);
+    assert!(gathered.is_ok());
+    let mut elsewhere: Vec<_> = RUNS.take().into_iter().filter(|run| run.1 != relay).map(|run| run.0).collect();
+    elsewhere.sort_unstable();
+    assert_eq!(elsewhere, shards);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_gather_stops_its_work_on_every_node() {
+    let (_world, work) = start().await;
+    let shards = all_shards(&work.node);
+    for pace in [Pace::Interactive, Pace::Long] {
+        let mut gather = Box::pin(work.node.gather(work.clone(), &shards, pace));
+        assert!(timeout(Duration::from_secs(10), &mut gather).await.is_err());
+        assert!(still_running() > 0);
+        drop(gather);
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(still_running(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_whose_coordinator_has_died_stops() {
+    let (world, work) = start().await;
+    let node = work.node.clone();
+    work.node.clone().spawn(async move { drop(node.gather(work, &all_shards(&node), Pace::Long).await) });
+    sleep(Duration::from_secs(5)).await;
+    world.kill(0);
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(still_running(), 0);
+}

@@ -1,0 +1,134 @@
+//! Nodes in one process, over real sockets, on an etcd of the user's own.
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cluster::{AnyTask, Cluster, Config, Error, Handler, PEER_PORTS, Pace, Peering, Result, Shard, Task};
+use futures::future::try_join_all;
+use tempfile::TempDir;
+use tokio::sync::Semaphore;
+
+use crate::sum::{Sums, append, sum};
+
+const NODES: usize = 3;
+
+struct Together {
+    nodes: Vec<Cluster>,
+    etcd: Child,
+    folder: TempDir,
+}
+
+impl Drop for Together {
+    fn drop(&mut self) {
+        self.etcd.kill().and_then(|()| self.etcd.wait()).unwrap();
+    }
+}
+
+async fn start(handler: impl Fn(&Cluster) -> Arc<dyn Handler>) -> Together {
+    let listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
+    let listeners = listeners.filter(|listener| listener.local_addr().unwrap().port() < u16::MAX - PEER_PORTS);
+    let listeners: Vec<_> = listeners.take(NODES + 2).collect();
+    let mut addresses: Vec<_> = listeners.into_iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+    let [clients, raft] = [(); 2].map(|()| format!("http://{}", addresses.pop().unwrap()));
+    let folder = tempfile::tempdir().unwrap();
+    let mut etcd = Command::new("etcd");
+    etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients, "--listen-peer-urls", &raft]);
+    let etcd = etcd.current_dir(folder.path()).stderr(Stdio::null()).spawn().unwrap();
+    let mut together = Together { nodes: Vec::new(), etcd, folder };
+    let open = |address: String| {
+        let (data, etcd) = (together.folder.path().join(&address), vec![clients.clone()]);
+        let peering = Peering { address, seeds: Vec::new(), founders: NODES, credentials: None, etcd };
+        Cluster::open(Config { peering: Some(peering), ..Config::alone(data) })
+    };
+    together.nodes = try_join_all(addresses.into_iter().map(open)).await.unwrap();
+    together.nodes.iter().for_each(|node| node.serve(handler(node)));
+    together
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_from_all_nodes_at_once_are_all_kept() {
+    let together = start(|node| Arc::new(Sums(node.clone()))).await;
+    let appends = (1..=12).map(|number| append(&together.nodes[number as usize % NODES], "numbers", number));
+    try_join_all(appends).await.unwrap();
+    for node in &together.nodes {
+        assert_eq!(sum(node, "numbers").await, Ok(78));
+    }
+    assert_eq!(together.nodes[0].health().await.unwrap().under_replicated, 0);
+}
+
+/// Does what its one byte says.
+#[derive(Clone)]
+struct Trick {
+    kind: u8,
+    /// A shard that hangs holds a permit.
+    hanging: Arc<Semaphore>,
+}
+
+const BULK: u8 = 0;
+const FAIL: u8 = 1;
+const HANG: u8 = 2;
+const BULK_BYTES: usize = 25 << 20;
+
+#[async_trait]
+impl Handler for Trick {
+    async fn decode(&self, task: Bytes) -> Result<Arc<dyn AnyTask>> {
+        Ok(Arc::new(Trick { kind: task[0], ..self.clone() }))
+    }
+}
+
+#[async_trait]
+impl Task for Trick {
+    type Output = Bytes;
+
+    fn encode(&self) -> Result<Bytes> {
+        Ok(vec![self.kind].into())
+    }
+
+    async fn run(&self, shard: Shard) -> Result<Bytes> {
+        match self.kind {
+            BULK => Ok(vec![shard as u8; BULK_BYTES].into()),
+            FAIL => Err(Error::Task { reason: "no".into(), detail: vec![shard as u8].into() }),
+            _ => {
+                let _permit = self.hanging.acquire().await;
+                std::future::pending().await
+            }
+        }
+    }
+
+    fn encode_output(&self, output: Bytes) -> Result<Bytes> {
+        Ok(output)
+    }
+
+    fn decode_output(&self, output: Bytes) -> Result<Bytes> {
+        Ok(output)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_results_errors_and_cancellation_cross_the_network() {
+    let shards: Vec<Shard> = (0..12).collect();
+    let hanging = Arc::new(Semaphore::new(shards.len()));
+    let trick = |kind| Arc::new(Trick { kind, hanging: hanging.clone() });
+    let together = start(|_| trick(BULK)).await;
+    let node = &together.nodes[0];
+
+    let outputs = node.gather(trick(BULK), &shards, Pace::Long).await.unwrap().into_outputs();
+    assert_eq!(outputs.iter().map(Bytes::len).sum::<usize>(), shards.len() * BULK_BYTES);
+    for &shard in &shards {
+        let failure = node.gather(trick(FAIL), &[shard], Pace::Interactive).await.err();
+        assert_eq!(failure, Some(Error::Task { reason: "no".into(), detail: vec![shard as u8].into() }));
+    }
+    let all_hang = async {
+        while hanging.available_permits() > 0 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        _ = node.gather(trick(HANG), &shards, Pace::Long) => panic!("it hangs"),
+        () = all_hang => {}
+    }
+    drop(hanging.acquire_many(shards.len() as u32).await.unwrap());
+}
