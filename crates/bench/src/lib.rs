@@ -10,6 +10,7 @@ pub mod random;
 mod service;
 pub mod sql;
 pub mod tpch;
+pub mod why_not;
 
 pub use connection::{Connection, Login};
 pub use outcome::{Agreement, Answer, Failure, Outcome};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bench::load::{self, Pattern, Summary, Target};
-use bench::{Login, Service, fuzz, tpch};
+use bench::{Login, Service, fuzz, tpch, why_not};
 use clap::{Args, Parser};
 use larkspur::Generator;
 
@@ -14,6 +14,8 @@ use larkspur::Generator;
 enum Command {
     /// Holds random queries and scenarios to PostgreSQL.
     Fuzz(FuzzFlags),
+    /// Holds the explanations of random missing rows to brute force on PostgreSQL.
+    WhyNot(WhyNotFlags),
     /// Captures TPC-H's queries, holds their scenarios to PostgreSQL, and times each step.
     Tpch(TpchFlags),
     /// Fills a running service with Larkspur's tables and captures.
@@ -54,6 +56,23 @@ struct FuzzFlags {
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
     /// Where each finding is written, as SEED.sql and SEED.slt.
+    #[arg(long, default_value = "target/findings")]
+    findings: PathBuf,
+}
+
+#[derive(Args)]
+struct WhyNotFlags {
+    #[command(flatten)]
+    service: ServiceFlags,
+    /// The first case's seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Each case has a capture and up to thirty-two questions.
+    #[arg(long, default_value_t = 1000)]
+    cases: u64,
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Where each difference is written, as why-not-SEED.sql.
     #[arg(long, default_value = "target/findings")]
     findings: PathBuf,
 }
@@ -152,6 +171,7 @@ const DATA_SEED: u64 = 1;
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Fuzz(flags) => run_fuzzer(flags),
+        Command::WhyNot(flags) => run_why_not(flags),
         Command::Tpch(flags) => run_tpch(flags),
         Command::Setup(flags) => set_up(flags),
         Command::Load(flags) => run_load(flags),
@@ -176,6 +196,21 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
     })?;
     println!("{report}");
     ensure!(report.differences() == 0, "whatif differs from PostgreSQL");
+    Ok(())
+}
+
+fn run_why_not(flags: WhyNotFlags) -> Result<()> {
+    let WhyNotFlags { service: ServiceFlags { binary, nodes }, seed, cases, threads, findings } = flags;
+    let tally =
+        why_not::run(&why_not::Options { binary, nodes, threads, seeds: seed..seed + cases }, |seed, script| {
+            let path = findings.join(format!("why-not-{seed}.sql"));
+            std::fs::create_dir_all(&findings)?;
+            println!("{} {}", path.display(), script.lines().next().unwrap_or_default());
+            Ok(std::fs::write(path, script)?)
+        })?;
+    println!("{:>8} {:>8}", "plain", "WHAT IF");
+    tally.iter().for_each(|(verdict, [plain, what_if])| println!("{plain:>8} {what_if:>8}  {verdict:?}"));
+    ensure!(!tally.contains_key(&why_not::Verdict::Difference), "whatif differs from brute force");
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 
 mod case;
 mod judge;
-mod plans;
+pub(crate) mod plans;
 mod reference;
 mod script;
 mod shrink;

@@ -4,6 +4,7 @@ mod access;
 mod clients;
 mod cluster;
 mod demo;
+mod dialect;
 mod fuzz;
 mod golden;
 mod hostile;
@@ -14,6 +15,7 @@ mod protocol;
 mod raw;
 mod shuffle;
 mod tpch;
+mod why_not;
 mod writes;
 
 const WHATIF: &str = env!("CARGO_BIN_EXE_whatif");

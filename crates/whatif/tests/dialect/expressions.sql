@@ -1,0 +1,27 @@
+SELECT id, k IS DISTINCT FROM 1 AND id > 2, k IS NOT DISTINCT FROM NULL OR id = 1 FROM a
+SELECT ok IS TRUE, ok IS NOT TRUE, ok IS FALSE, ok IS NOT FALSE, ok IS UNKNOWN, ok IS NOT UNKNOWN, NOT ok = false FROM c
+SELECT k ISNULL, k NOTNULL, (k, z) IS NULL, (k, z) IS NOT NULL FROM c
+SELECT -2 ^ 2.0, -id % 3, - -id, 2 * -id, -x::int, +id, 1 - -1, 2+-3, id*-1, id<-1, id>=-1, id=-1, id<>-1, id/-1, id%-2 FROM a
+SELECT id BETWEEN 2 AND 4, x NOT BETWEEN 0 AND 2, d BETWEEN '2024-01-01' AND '2024-02-29' AND k = 1 FROM a
+SELECT id BETWEEN SYMMETRIC 4 AND 2, x NOT BETWEEN SYMMETRIC 2 AND k FROM a
+SELECT id IN (1, 2.0, 3.5), k NOT IN (1, NULL), x IN (0, 1.5, '2.250'), s IN ('one', 'it''s'), k IN (id, 2, 1 + 4), id IN (3000000000, 1) FROM a
+SELECT d IN ('2024-01-31', TIMESTAMP '2024-02-29 00:00'), '1' IN (id, k), NULL IN (1, 2), x IN (1, 2, -4) FROM a
+SELECT y IN (1.5, 7), k IN ('1', '2'), t NOT IN ('x', 'z') FROM b
+SELECT id = ANY (ARRAY[1, 2]), k <> ALL (ARRAY[1, NULL]), id > ALL ('{1,2}'), s = ANY ('{one, "it''s", NULL}'), id = ANY ('{}'), id = SOME ('{1,5}'::int[]), k = ANY (NULL) FROM a
+SELECT (id, k) = (1, 1), (id, k) <> (1, 1), (id, k) < (3, 3), (k, id) >= (1, 2), (id, k) IN ((1, 1), (4, 4)), (id, k) IS DISTINCT FROM (4, NULL) FROM a
+SELECT s LIKE 'o%', s NOT ILIKE 'O%', s LIKE 'it#''s' ESCAPE '#', s ~~ 't_o', s COLLATE "C" < 'p', s || 'x' LIKE '%e' || 'x' FROM a
+SELECT d + INTERVAL '1' MONTH, d - INTERVAL '90' DAY, d + INTERVAL '1 year 2 hours' * 2, d + 1, d - '2024-01-01', date(d + INTERVAL '1 hour') FROM a
+SELECT d + INTERVAL '1' YEAR < DATE '2025-02-01', d::timestamp AT TIME ZONE 'UTC', date_trunc('month', d)::date FROM a
+SELECT x::numeric, x::numeric(3,1), id::numeric / 3, CAST(x AS integer), '1.005'::numeric(4,2), x = '1.504', x + '0.001', 1e2, .5, 5., 1.5e-3 FROM a
+SELECT E'a\tb', $$it's$$, U&'\0041', 'a' < 'B'
+SELECT CASE WHEN id = 1 THEN '1.5' ELSE x END, CASE WHEN id = 1 THEN NULL END, coalesce(NULL, k, '7'), greatest(x, k, NULL) FROM a
+SELECT CASE WHEN z <> 0 THEN 10 / z END, CASE WHEN false THEN 1 / 0 ELSE 1 END FROM c
+SELECT count(*), count(k), count(DISTINCT k), avg(id), avg(DISTINCT k), sum(x) FILTER (WHERE k = 1), count(*) FILTER (WHERE false), min(s), max(d) FROM a
+SELECT bool_and(ok), bool_or(ok), every(z > 0), count(NULL), count(1), sum(ALL z) FROM c
+SELECT count(DISTINCT y), sum(DISTINCT y), avg(DISTINCT y / 3), count(DISTINCT y / 3) FROM b
+SELECT y, count(*) FROM b GROUP BY y ORDER BY y
+SELECT DISTINCT y FROM b
+SELECT count(*), sum(k), avg(k) FROM nothing
+SELECT 1 FROM nothing HAVING true
+SELECT k FROM a GROUP BY k HAVING sum(x) > 1 ORDER BY max(id)
+SELECT 'all', 7 AS seven, count(*) FROM a GROUP BY 1, seven
