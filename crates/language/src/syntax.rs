@@ -3,9 +3,9 @@
 //! Queries and expressions are `sqlparser`'s trees. In them, unquoted names are already in lower case, and the column
 //! of a span is a position in the whole text.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use exact::{Code, Error, Result};
 use sqlparser::ast::{self, Visit, Visitor};
@@ -132,7 +132,8 @@ pub(crate) fn is_reserved(word: &str) -> bool {
         join lateral leading left like limit localtime localtimestamp natural not notnull null offset on only or order \
         outer overlaps placing primary references returning right select session_user similar some symmetric table \
         tablesample then to trailing true union unique user using variadic verbose when where window with";
-    RESERVED.split(' ').any(|reserved| reserved == word)
+    static WORDS: LazyLock<HashSet<&str>> = LazyLock::new(|| RESERVED.split(' ').collect());
+    WORDS.contains(word)
 }
 
 pub(crate) fn start(span: Span) -> u32 {

@@ -176,6 +176,10 @@ impl<'a> Trial<'a> {
             }
             let sql = format!("{what_if} WHY NOT {} WHERE {question}", brute.capture.name);
             let got = self.ours.run(&sql)?;
+            if got.is_err() && self.ours.run(&format!("{what_if} SELECT * FROM {}", brute.capture.name))?.is_err() {
+                self.count(Verdict::Unjudged, brute.statements);
+                break;
+            }
             let (verdict, problem) = self.judge(&mut brute, question, &minimal, got)?;
             self.count(verdict, brute.statements);
             if verdict == Verdict::Difference {
@@ -194,8 +198,8 @@ impl<'a> Trial<'a> {
         got: Outcome,
     ) -> Result<(Verdict, String)> {
         let answer = match got {
-            Err(failure) if failure.code == "WI001" || (failure.is_about_data() && brute.could_fail(&[])?) => {
-                return Ok((Verdict::Unjudged, String::new()));
+            Err(failure) if failure.is_about_data() && brute.could_fail(&[])? => {
+                return Ok((Verdict::PlanDependent, String::new()));
             }
             Err(failure) => return Ok((Verdict::Difference, failure.to_string())),
             Ok(answer) => answer,

@@ -5,6 +5,7 @@ use exact::{Code, Error, Expr, Function, Result};
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
+use super::decorrelate::depends;
 use super::naming::{run, source_position};
 use super::operand::common_type;
 use super::query::rename;
@@ -175,16 +176,20 @@ impl Binder<'_> {
     }
 
     fn outer_join(&mut self, mut left: Plan, kept: Kept, mut right: Plan, mut on: Vec<Expr>) -> Result<Plan> {
+        if kept != Kept::Left && depends(&right, &left.columns()) {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            return Err(Error::new(Code::new(b"42P10"), message));
+        } else if kept == Kept::Right {
+            std::mem::swap(&mut left, &mut right);
+        }
         self.attach_to_sides(&mut left, &mut right, &mut on)?;
-        Ok(match kept {
-            Kept::Right | Kept::Both if super::decorrelate::depends(&right, &left.columns()) => {
-                let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
-                return Err(Error::new(Code::new(b"42P10"), message));
+        match kept {
+            Kept::Both if depends(&right, &left.columns()) => {
+                Err(Error::unsupported("a subquery that reads both sides of a FULL JOIN"))
             }
-            Kept::Right => right.join(JoinKind::Left, left, on),
-            Kept::Both => left.join(JoinKind::Full, right, on),
-            _ => self.dependent_join(left, JoinKind::Left, right, on)?,
-        })
+            Kept::Both => Ok(left.join(JoinKind::Full, right, on)),
+            _ => self.dependent_join(left, JoinKind::Left, right, on),
+        }
     }
 }
 

@@ -80,6 +80,8 @@ pub struct Binder<'a> {
     named_queries: Vec<(String, Rows)>,
     /// By the column that stands for each one's value in expressions.
     subqueries: BTreeMap<Column, Subquery>,
+    /// What each scalar subquery calls its column, by its position.
+    scalar_names: BTreeMap<u32, String>,
     /// Each use of a column outside an aggregate, and its position.
     mentions: Vec<(Column, u32)>,
     spent: Spent,
@@ -106,6 +108,7 @@ impl<'a> Binder<'a> {
             frames: Vec::new(),
             named_queries: Vec::new(),
             subqueries: BTreeMap::new(),
+            scalar_names: BTreeMap::new(),
             mentions: Vec::new(),
             spent: Spent::default(),
         }

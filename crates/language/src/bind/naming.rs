@@ -1,5 +1,7 @@
 //! Where a piece of syntax stands, how it parts into conjuncts, and what PostgreSQL calls a column made from it.
 
+use std::collections::BTreeMap;
+
 use sqlparser::ast::{self, DataType, Expr, SetExpr, TrimWhereField};
 
 use super::types::declared;
@@ -17,6 +19,7 @@ pub(crate) fn position(mut expr: &Expr) -> Option<u32> {
             Expr::Case { case_token, .. } => return Some(start(case_token.0.span)),
             Expr::Exists { subquery, .. } | Expr::Subquery(subquery) => return query_position(subquery),
             Expr::Tuple(items) | Expr::Array(ast::Array { elem: items, .. }) => items.first()?,
+            Expr::GroupingSets(sets) | Expr::Cube(sets) | Expr::Rollup(sets) => sets.first()?.first()?,
             Expr::IsFalse(first)
             | Expr::IsNotFalse(first)
             | Expr::IsTrue(first)
@@ -82,7 +85,7 @@ pub(crate) fn limit_position(query: &ast::Query) -> Option<u32> {
     }
 }
 
-/// The leftmost `SELECT` or `VALUES`, which names the columns.
+/// The leftmost `SELECT` or `VALUES`.
 fn first_body(query: &ast::Query) -> &SetExpr {
     let mut body = &*query.body;
     loop {
@@ -113,12 +116,13 @@ pub(crate) fn run<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&
     operands
 }
 
-pub(super) fn column_name(expr: &Expr) -> String {
-    own_name(expr).unwrap_or_else(|| fallback_name(expr).to_owned())
+/// `scalars` has the name of each scalar subquery's column, by the subquery's position.
+pub(super) fn column_name(expr: &Expr, scalars: &BTreeMap<u32, String>) -> String {
+    own_name(expr, scalars).unwrap_or_else(|| fallback_name(expr).to_owned())
 }
 
 /// A name that survives a cast, and the `ELSE` of a `CASE`.
-fn own_name(expr: &Expr) -> Option<String> {
+fn own_name(expr: &Expr, scalars: &BTreeMap<u32, String>) -> Option<String> {
     let name = match expr {
         Expr::Identifier(name) => &name.value,
         Expr::CompoundIdentifier(path) => &path.last()?.value,
@@ -126,15 +130,8 @@ fn own_name(expr: &Expr) -> Option<String> {
         Expr::Nested(inner)
         | Expr::Cast { expr: inner, .. }
         | Expr::Collate { expr: inner, .. }
-        | Expr::Case { else_result: Some(inner), .. } => return own_name(inner),
-        Expr::Subquery(query) => match first_body(query) {
-            SetExpr::Select(select) => match select.projection.first()? {
-                ast::SelectItem::ExprWithAlias { alias, .. } => &alias.value,
-                ast::SelectItem::UnnamedExpr(inner) => return Some(column_name(inner)),
-                _ => return None,
-            },
-            _ => "column1",
-        },
+        | Expr::Case { else_result: Some(inner), .. } => return own_name(inner, scalars),
+        Expr::Subquery(query) => scalars.get(&query_position(query)?)?,
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Extract { .. } => "extract",
         Expr::Ceil { .. } => "ceil",

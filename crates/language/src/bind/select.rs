@@ -96,7 +96,7 @@ impl Binder<'_> {
             match item {
                 SelectItem::UnnamedExpr(expr) => {
                     let unnamed = self.target(expr)?;
-                    targets.push(Target { name: column_name(expr), ..unnamed });
+                    targets.push(Target { name: column_name(expr, &self.scalar_names), ..unnamed });
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     targets.push(Target { name: alias.value.clone(), ..self.target(expr)? });

@@ -18,6 +18,7 @@ use exact::{Aggregate, Code, Column, Error, Expr, Fold, Function, Result, Type, 
 use sqlparser::ast;
 
 use super::group::any_value;
+use super::naming::query_position;
 use super::operand::Operand;
 use super::query::Rows;
 use super::scope::Clause;
@@ -61,6 +62,7 @@ impl Binder<'_> {
             return Err(Error::new(Code::SYNTAX, "subquery must return only one column"));
         };
         let column = output.column;
+        self.scalar_names.extend(query_position(query).map(|position| (position, output.name.clone())));
         Ok(self.stand_in(column.ty, rows.plan, Question::Scalar(column.into())))
     }
 
@@ -146,20 +148,15 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Attaches each subquery of an outer join's conditions to the side that it reads.
-    pub(super) fn attach_to_sides(&mut self, left: &mut Plan, right: &mut Plan, on: &mut [Expr]) -> Result<()> {
+    /// Attaches each subquery of an outer join's conditions to the `kept` side if it reads only that one. Any other goes
+    /// to the `padded` side, which may thereby come to depend on the kept one.
+    pub(super) fn attach_to_sides(&mut self, kept: &mut Plan, padded: &mut Plan, on: &mut [Expr]) -> Result<()> {
         for condition in on {
             for column in self.stand_ins(condition) {
                 let mut read = BTreeSet::new();
                 self.visit_subqueries(&column.into(), &mut |expr| read.extend(expr.columns()));
                 let reads = |side: &Plan| side.columns().iter().any(|column| read.contains(column));
-                let side = match (reads(left), reads(right)) {
-                    (true, true) => {
-                        return Err(Error::unsupported("a subquery that reads both sides of an outer join"));
-                    }
-                    (true, false) => &mut *left,
-                    (false, _) => &mut *right,
-                };
+                let side = if reads(kept) && !reads(padded) { &mut *kept } else { &mut *padded };
                 self.attach_one(side, column, condition)?;
             }
         }
@@ -318,10 +315,23 @@ pub(super) fn or_of_no_rows(column: Column, aggregate: &Aggregate) -> Expr {
 
 /// A plan that has a row exactly when this one does.
 fn without_projection(mut plan: Plan) -> Plan {
+    /// The constants that a count may be, whether or not `WHY NOT` drops it.
+    fn always(count: &Expr, test: fn(&Value) -> bool) -> bool {
+        match count {
+            Expr::Literal(value, _) => test(value),
+            Expr::Call { function: Function::Case, args, .. } if args.len() == 3 => {
+                args[1..].iter().all(|branch| always(branch, test))
+            }
+            _ => false,
+        }
+    }
     loop {
         plan = match plan {
             Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Sort { input, .. } => *input,
-            Plan::Limit { input, offset: Expr::Literal(Value::Null, _), count: Expr::Literal(Value::Int(1..), _) } => {
+            Plan::Limit { input, offset, count }
+                if always(&offset, Value::is_null)
+                    && always(&count, |count| matches!(count, Value::Null | Value::Int(1..))) =>
+            {
                 *input
             }
             other => return other,

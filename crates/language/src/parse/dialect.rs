@@ -1,4 +1,4 @@
-//! PostgreSQL's dialect, with a bound on the parser's work, short cuts for constants, and two corrections.
+//! PostgreSQL's dialect, with a bound on the parser's work, short cuts for constants, and some corrections.
 
 use std::any::TypeId;
 use std::cell::Cell;
@@ -7,9 +7,10 @@ use sqlparser::ast::Expr;
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, Word};
 
 use crate::limits::MAX_TRIES_PER_TOKEN;
+use crate::syntax::is_reserved;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -61,10 +62,10 @@ impl Dialect for Ours {
         self.tries_left.set(left);
         match parser.peek_tokens_ref().map(|next| &next.token) {
             [Token::Number(..) | Token::SingleQuotedString(_), _] => Some(parser.parse_value().map(Expr::Value)),
-            [Token::Word(word), next] if word.keyword == Keyword::NoKeyword => match next {
-                Token::LParen | Token::Period | Token::SingleQuotedString(_) => None,
-                _ => Some(parser.parse_identifier().map(Expr::Identifier)),
-            },
+            [Token::Word(word), Token::LParen] if word.keyword == Keyword::VALUES => {
+                Some(parser.parse_query().map(Expr::Subquery))
+            }
+            [Token::Word(word), next] if is_name(word, next) => Some(parser.parse_identifier().map(Expr::Identifier)),
             // A sign binds tighter than any operator but a cast.
             [Token::Minus, _] => {
                 parser.advance_token();
@@ -90,5 +91,18 @@ impl Dialect for Ours {
             return Some(Err(ParserError::RecursionLimitExceeded));
         }
         Some(parser.parse_subexpr(precedence).map(|right| make(Box::new(left.clone()), Box::new(right))))
+    }
+}
+
+/// Whether a word that starts an operand names a column or a table, rather than a function, a type or a construct.
+fn is_name(word: &Word, next: &Token) -> bool {
+    let continues_type =
+        |next: &Word| matches!(next.keyword, Keyword::WITH | Keyword::WITHOUT | Keyword::PRECISION | Keyword::VARYING);
+    match next {
+        Token::LParen | Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => false,
+        Token::DollarQuotedString(_) | Token::Placeholder(_) | Token::Number(..) => false,
+        _ if word.keyword == Keyword::NoKeyword => true,
+        Token::Word(next) if continues_type(next) => false,
+        _ => !is_reserved(&word.value),
     }
 }

@@ -1,12 +1,12 @@
 //! From text to tokens that are easier to parse: no white space, names in lower case, and positions for columns.
 
 use exact::{Code, Error, Result};
-use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::keywords::{Keyword, RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Word};
 
 use super::dialect::Ours;
 use crate::limits::{MAX_CHAIN_TOKENS, MAX_NESTING, MAX_SET_OPERATORS, too_complex};
-use crate::syntax::start;
+use crate::syntax::{is_reserved, start};
 
 /// Stands for the word `ALLOW` in `CREATE CAPTURE`, so that the query before it cannot take it for an alias.
 pub const ALLOW: Token = Token::Char('A');
@@ -27,18 +27,62 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
         match &mut token.token {
             Token::Whitespace(_) => return false,
-            Token::Word(word) if word.quote_style.is_none() => word.value.make_ascii_lowercase(),
+            Token::Word(word) if word.quote_style.is_none() => {
+                word.value.make_ascii_lowercase();
+                if is_foreign(word) {
+                    word.keyword = Keyword::NoKeyword;
+                }
+            }
             _ => {}
         }
         true
     });
     mark_allow(&mut tokens);
+    respell(&mut tokens)?;
     check_depth(&tokens)?;
     Ok(tokens)
 }
 
 pub fn is_word(token: &Token, expected: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value == expected)
+}
+
+/// Whether it is a keyword only in other dialects, and would keep a table or a column from having that name.
+fn is_foreign(word: &Word) -> bool {
+    use Keyword::{PARTITION, SET, VALUES};
+    let reserved = [RESERVED_FOR_TABLE_ALIAS, RESERVED_FOR_COLUMN_ALIAS];
+    !matches!(word.keyword, Keyword::NoKeyword | PARTITION | SET | VALUES)
+        && reserved.iter().any(|keywords| keywords.contains(&word.keyword))
+        && !is_reserved(&word.value)
+}
+
+/// Turns the spellings that `sqlparser` lacks into those that it has.
+fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    let is_odd = |tokens: &[TokenWithSpan], at: usize| {
+        let (Token::Word(word), before) = (&tokens[at].token, &tokens[at - 1].token) else { return false };
+        match word.value.as_str() {
+            _ if word.quote_style.is_some() => false,
+            "isnull" | "symmetric" => !is_word(before, "as"),
+            "from" if *before == Token::LParen => at > 1 && is_word(&tokens[at - 2].token, "trim"),
+            "from" => ["both", "leading", "trailing"].iter().any(|side| is_word(before, side)),
+            _ => false,
+        }
+    };
+    let odd: Vec<_> = (1..tokens.len()).filter(|at| is_odd(tokens, *at)).collect();
+    if odd.is_empty() {
+        return Ok(());
+    }
+    for (at, token) in std::mem::take(tokens).into_iter().enumerate() {
+        if odd.binary_search(&at).is_err() {
+            tokens.push(token);
+        } else if is_word(&token.token, "isnull") {
+            tokens.extend(["is", "null"].map(|word| TokenWithSpan::new(Token::make_keyword(word), token.span)));
+        } else if is_word(&token.token, "symmetric") {
+            let error = Error::unsupported("BETWEEN SYMMETRIC").with_hint("Use least and greatest for the two ends.");
+            return Err(error.at(start(token.span)));
+        }
+    }
+    Ok(())
 }
 
 fn mark_allow(tokens: &mut [TokenWithSpan]) {
@@ -77,9 +121,7 @@ fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
             }
             Token::SemiColon if around.is_empty() => (level, set_operators) = (Level::default(), 0),
             Token::Comma | Token::SemiColon => (level.run, level.inside) = (0, 0),
-            Token::Word(word)
-                if matches!(word.keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS) =>
-            {
+            Token::Word(word) if matches!(word.keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT) => {
                 set_operators += 1;
             }
             _ => level.run += 1,

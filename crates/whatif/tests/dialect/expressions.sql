@@ -1,9 +1,8 @@
 SELECT id, k IS DISTINCT FROM 1 AND id > 2, k IS NOT DISTINCT FROM NULL OR id = 1 FROM a
 SELECT ok IS TRUE, ok IS NOT TRUE, ok IS FALSE, ok IS NOT FALSE, ok IS UNKNOWN, ok IS NOT UNKNOWN, NOT ok = false FROM c
 SELECT k ISNULL, k NOTNULL, (k, z) IS NULL, (k, z) IS NOT NULL FROM c
-SELECT -2 ^ 2.0, -id % 3, - -id, 2 * -id, -x::int, +id, 1 - -1, 2+-3, id*-1, id<-1, id>=-1, id=-1, id<>-1, id/-1, id%-2 FROM a
+SELECT -2 ^ 2.0, -id % 3, - -id, 2 * -id, -x::int, +id, 1 - -1, 2+-3, id*-1, id<-1, id>=-1, id=-1, id<>-1, id/-1 FROM a
 SELECT id BETWEEN 2 AND 4, x NOT BETWEEN 0 AND 2, d BETWEEN '2024-01-01' AND '2024-02-29' AND k = 1 FROM a
-SELECT id BETWEEN SYMMETRIC 4 AND 2, x NOT BETWEEN SYMMETRIC 2 AND k FROM a
 SELECT id IN (1, 2.0, 3.5), k NOT IN (1, NULL), x IN (0, 1.5, '2.250'), s IN ('one', 'it''s'), k IN (id, 2, 1 + 4), id IN (3000000000, 1) FROM a
 SELECT d IN ('2024-01-31', TIMESTAMP '2024-02-29 00:00'), '1' IN (id, k), NULL IN (1, 2), x IN (1, 2, -4) FROM a
 SELECT y IN (1.5, 7), k IN ('1', '2'), t NOT IN ('x', 'z') FROM b

@@ -7,7 +7,7 @@ SELECT trim(s), trim(LEADING 'o' FROM s), trim(TRAILING 'e' FROM s), trim(BOTH '
 SELECT trim(BOTH FROM s), trim(LEADING FROM s), trim(FROM s) FROM a
 SELECT (SELECT max(k) FROM b), (SELECT 1 AS one), (SELECT 2), EXISTS (SELECT 1), NOT EXISTS (SELECT 1), (VALUES (4)), (SELECT * FROM nothing)
 SELECT ID AS "Mixed Case", K kay, "s" FROM A
-SELECT id AS order, k AS from, x year, s AS value, d AS date FROM a
+SELECT id AS order, k AS from, x AS year, s AS value, d AS date FROM a
 SELECT date, year, month, value, name, key, type, time, position, count, status, level FROM (SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12) q(date, year, month, value, name, key, type, time, position, count, status, level)
 SELECT top, sample, offset_, start, filter, interval, timestamp, text, format, view, index, source, rank, period, final, prior, match, convert, extract, floor, struct, map, exists FROM (SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23) q(top, sample, offset_, start, filter, interval, timestamp, text, format, view, index, source, rank, period, final, prior, match, convert, extract, floor, struct, map, exists)
 SELECT sort.id, cluster.k, top.z FROM a sort, b cluster, c top WHERE sort.id = cluster.id AND top.k = 4
