@@ -1,0 +1,107 @@
+"""Holds whatif to its promises. See docs/promises.md."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import nullcontext
+from pathlib import Path
+
+from .clients import Clients
+from .judge import judge, oracle
+from .lab import episodes
+from .lab.cluster import Cluster
+from .lab.stage import Stage
+from .record import Recorder
+
+INSIDE_NAMESPACES = "PROMISES_INSIDE_NAMESPACES"
+
+
+def run(options):
+    """Start a cluster here, break it under load, and judge the record. Needs root."""
+    if INSIDE_NAMESPACES in os.environ:
+        return break_a_cluster(options)
+    # Processes, mounts and firewall rules all end with these namespaces, however the run ends.
+    # The shell is their init, which reaps the voters of killed nodes.
+    unshare = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    init = ["bash", "-c", '"$@"; exit $?', "init"]
+    with tempfile.TemporaryDirectory() as scratch:
+        command = [*unshare, *init, sys.executable, "-m", "promises", *sys.argv[1:]]
+        if subprocess.call(command, env={**os.environ, INSIDE_NAMESPACES: scratch}):
+            raise SystemExit("The run itself failed, so there is no verdict.")
+    return judge_record(options)
+
+
+def break_a_cluster(options):
+    scratch = Path(os.environ[INSIDE_NAMESPACES])
+    subprocess.run(["mount", "-t", "tmpfs", "scratch", scratch], check=True)
+    recorder = Recorder(options.record)
+    for log in options.record.glob("*.log"):
+        log.unlink()
+    cluster = Cluster(options.binary.resolve(), options.nodes, scratch, options.record)
+    clients = Clients([node.address for node in cluster.nodes], recorder, options.seed)
+    deck = [episodes.BY_NAME[name] for name in options.episodes or []] or episodes.DECK
+    Stage(cluster, clients, recorder).play(options.seed, options.seconds, deck, options.ruin)
+    for node in cluster.nodes:
+        for log in node.disk.folder.glob("*/*.log"):
+            shutil.copy(log, options.record / f"node-{node.index}-{log.name}")
+    return 0
+
+
+def record(options):
+    """Put load on a cluster that someone else breaks, and record it.
+
+    PGUSER, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT say how to connect. The faults have to be over
+    when the time is up, for then all is read back through every node that is left.
+    """
+    clients = Clients(options.addresses, Recorder(options.record), options.seed)
+    clients.set_up()
+    clients.start()
+    print("The load is running.", flush=True)
+    time.sleep(options.seconds)
+    clients.finish(clients.reachable_nodes())
+    return 0
+
+
+def judge_record(options):
+    """Hold a record to the promises."""
+    with nullcontext(options.oracle) if options.oracle else oracle.private_server() as dsn:
+        verdict = judge(options.record, dsn)
+    report = verdict.report()
+    (options.record / "verdict.txt").write_text(report + "\n")
+    print(report)
+    return 1 if verdict.broken else 0
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python -m promises", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def command(name, action):
+        summary = action.__doc__.splitlines()[0]
+        flags = commands.add_parser(name, help=summary, description=action.__doc__)
+        flags.set_defaults(action=action)
+        flags.add_argument("--record", type=Path, default="target/promises", help="its folder")
+        return flags
+
+    running, recording = command("run", run), command("record", record)
+    judging = command("judge", judge_record)
+    for flags in (running, recording):
+        flags.add_argument("--seed", type=int, default=1)
+        flags.add_argument("--seconds", type=float, default=300)
+    for flags in (running, judging):
+        flags.add_argument("--oracle", help="a PostgreSQL with the C locale [default: start one]")
+    running.add_argument("--binary", type=Path, default="target/release/whatif")
+    running.add_argument("--nodes", type=int, default=7)
+    running.add_argument("--episodes", nargs="+", choices=episodes.BY_NAME, help="only these")
+    running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
+    recording.add_argument("--addresses", type=lambda text: text.split(","), required=True)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    arguments = parse_arguments()
+    sys.exit(arguments.action(arguments))

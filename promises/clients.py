@@ -1,0 +1,196 @@
+"""The load: an analyst on every node, and writers that pick a node for each statement."""
+
+import itertools
+import random
+import threading
+import time
+
+from . import workload
+from .record import UNSENT, now
+from .session import DEFAULT_TIMEOUT_S, Session
+
+LOADERS, CAPTURERS = 2, 3
+KEPT_TABLES, KEPT_CAPTURES = 4, 6
+SETTLING_S = 60
+
+# Writers replace and drop these names under each other's feet. Other names are written once.
+CONTESTED = [f"contested_{n}" for n in range(3)]
+
+# A short timeout makes writes give up in the middle of faults that the default would outlast.
+WRITE_TIMEOUTS_S = [2, DEFAULT_TIMEOUT_S]
+
+
+class Clients:
+    def __init__(self, addresses, recorder, seed):
+        self._addresses, self._recorder, self._seed = addresses, recorder, seed
+        self._nodes = range(len(addresses))
+        self._lock, self._stop = threading.Lock(), threading.Event()
+        self._threads, self._sessions = [], []
+        self._serial = itertools.count(1)
+        self._own, self._rng = Session(addresses, recorder), random.Random(f"{seed}/audit")
+        self._tables, self._loads = [], 0
+        # Each capture that is worth asking about, and the table that it probably reads.
+        self._captures = {}
+        self._droppable = []
+        self._loaded, self._last_load_start = threading.Condition(), 0
+
+    def start(self):
+        self._stop.clear()
+        roles = [(self._analyse, node) for node in self._nodes]
+        roles += [(self._load, n) for n in range(LOADERS)]
+        roles += [(self._capture, n) for n in range(CAPTURERS)]
+        for role, index in [*roles, (self._watch, 0)]:
+            self._sessions.append(Session(self._addresses, self._recorder))
+            rng = random.Random(f"{self._seed}/{role.__name__}/{index}")
+            arguments = (role, self._sessions[-1], index, rng)
+            self._threads.append(threading.Thread(target=self._repeat, args=arguments, daemon=True))
+            self._threads[-1].start()
+
+    def stop(self):
+        self._stop.set()
+        for thread in self._threads:
+            thread.join()
+
+    def coordinators(self):
+        """The nodes that are making a capture or taking a load at this instant."""
+        calls = [session.current for session in self._sessions]
+        return [call.node for call in calls if call and call.kind in ("create capture", "load")]
+
+    def await_load(self, timeout_s):
+        """Returns the instant that a load which is sent from now on has been acknowledged."""
+        since = now()
+        with self._loaded:
+            self._loaded.wait_for(lambda: self._last_load_start > since, timeout_s)
+
+    def audit(self, nodes, final=False):
+        """Reads back all that should be there, through each of the nodes."""
+        for node in nodes:
+            calls = [workload.scan(table) for table in list(self._tables)]
+            calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
+            for call in [*calls, workload.list_captures()]:
+                call.facts["final"] = final
+                if self._own.send(call, node).outcome in ("WI002", UNSENT):
+                    break
+
+    def finish(self, nodes):
+        """Ends the load, lets interrupted captures end, and reads everything back."""
+        self.stop()
+        self._await_captures(nodes)
+        self.audit(nodes, final=True)
+
+    def reachable_nodes(self):
+        return [n for n in self._nodes if self._own.send(workload.health(), n).outcome != UNSENT]
+
+    def _await_captures(self, nodes):
+        deadline = now() + SETTLING_S
+        while now() < deadline:
+            listing = self._own.send(workload.list_captures(), self._rng.choice(nodes))
+            if listing.ok and "running" not in listing.column("state"):
+                return
+            time.sleep(1)
+
+    def set_up(self):
+        """The first table and the first captures are never dropped, so they meet every fault."""
+
+        def insist(call):
+            if not self._own.send(call, 0).ok:
+                raise SystemExit(f"Could not set up: {call.sql[:60]}: {call.message}")
+
+        for name, columns in workload.DIMENSIONS.items():
+            insist(workload.drop_table(name))
+            insist(workload.create_table(name, columns, "REPLICATED"))
+            insist(workload.load(name, 0, workload.dimension_rows(name, self._rng)))
+        table = self._name("sales")
+        insist(workload.create_table(table, workload.SALES, "BY (sale_id)"))
+        insist(workload.load(table, 0, workload.sales_rows(0, 1000, self._rng)))
+        self._tables, self._loads = [table], 1
+        for name in [*CONTESTED, self._name("kept"), self._name("kept")]:
+            insist(workload.create_capture(name, next(self._serial), table, True, self._rng))
+            self._captures[name] = table
+
+    def _name(self, stem):
+        """Names carry the seed, so that a run with another seed can follow on the same cluster."""
+        return f"{stem}_{self._seed}_{next(self._serial)}"
+
+    def _repeat(self, role, session, index, rng):
+        """A role does one thing, and returns the mean pause before the next."""
+        while not self._stop.wait(rng.uniform(0, 2) * role(session, index, rng)):
+            pass
+
+    def _write(self, session, call, rng):
+        return session.send(call, rng.choice(self._nodes), rng.choice(WRITE_TIMEOUTS_S))
+
+    def _analyse(self, session, node, rng):
+        draw = rng.random()
+        name = rng.choice(CONTESTED if rng.random() < 0.5 else list(self._captures))
+        table = self._captures.get(name, self._tables[0])
+        if draw < 0.08:
+            session.send(workload.why_not(name, table, rng), node)
+        elif draw < 0.2:
+            session.send(workload.scan(rng.choice(self._tables[-2:])), node)
+        else:
+            session.send(workload.what_if(name, table, rng), node)
+        return 0.3
+
+    def _load(self, session, _index, rng):
+        with self._lock:
+            table, number = self._tables[-1], self._loads
+            self._loads += 1
+        if number >= workload.LOADS_PER_TABLE:
+            self._begin_table(session, table, rng)
+            return 0.3
+        few = rng.random() < 0.4
+        rows = workload.sales_rows(number, rng.randrange(2, 8) if few else 120, rng)
+        call = self._write(session, workload.load(table, number, rows, by_insert=few), rng)
+        if call.ok:
+            with self._loaded:
+                self._last_load_start = call.start
+                self._loaded.notify_all()
+            session.send(workload.scan(table), rng.choice(self._nodes))
+        return 0.6
+
+    def _begin_table(self, session, full, rng):
+        name = self._name("sales")
+        placement = "REPLICATED" if rng.random() < 0.15 else "BY (sale_id)"
+        if not self._write(session, workload.create_table(name, workload.SALES, placement), rng).ok:
+            return
+        with self._lock:
+            if self._tables[-1] != full:
+                unwanted = name
+            else:
+                self._tables, self._loads = [*self._tables, name], 0
+                unwanted = self._tables.pop(1) if len(self._tables) > KEPT_TABLES else None
+        if unwanted:
+            self._write(session, workload.drop_table(unwanted), rng)
+            session.send(workload.scan(unwanted), rng.choice(self._nodes))
+
+    def _capture(self, session, _index, rng):
+        table, draw = rng.choice(self._tables[-2:]), rng.random()
+        with self._lock:
+            surplus = self._droppable.pop(0) if len(self._droppable) > KEPT_CAPTURES else None
+        if surplus:
+            call = workload.drop_capture(surplus)
+            del self._captures[surplus]
+        elif draw < 0.1:
+            call = workload.drop_capture(rng.choice(CONTESTED))
+        else:
+            replace = draw < 0.6
+            name = rng.choice(CONTESTED) if replace else self._name("once")
+            call = workload.create_capture(name, next(self._serial), table, replace, rng)
+        self._write(session, call, rng)
+        if call.outcome == UNSENT:
+            return 0.2
+        if call.kind == "create capture" and (call.ok or call.in_doubt):
+            self._captures[call.name] = table
+            if call.name not in CONTESTED and call.ok:
+                self._droppable.append(call.name)
+        if call.in_doubt:
+            session.send(workload.list_captures(), rng.choice(self._nodes))
+        # The instant after a write is when another node is likeliest to answer the old way.
+        session.send(workload.what_if(call.name, table, rng), rng.choice(self._nodes))
+        return 1.2
+
+    def _watch(self, session, _index, rng):
+        session.send(workload.list_captures(), rng.choice(self._nodes), WRITE_TIMEOUTS_S[0])
+        session.send(workload.health(), rng.choice(self._nodes), WRITE_TIMEOUTS_S[0])
+        return 0.5

@@ -1,0 +1,20 @@
+"""Holds a record to the promises. It needs the record and a PostgreSQL, and no cluster."""
+
+from collections import Counter
+
+from .. import record
+from . import answers, listings, service
+from .history import History
+from .verdict import Verdict
+
+
+def judge(folder, oracle_dsn):
+    calls, events = record.read(folder)
+    history, verdict = History(calls), Verdict(events)
+    verdict.figures["faults"] = Counter(event.what for event in events if event.kind == "fault")
+    for call in calls:
+        verdict.figures[call.kind][call.outcome] += 1
+    answers.check(history, oracle_dsn, verdict)
+    listings.check(history, verdict)
+    service.check(calls, events, verdict)
+    return verdict

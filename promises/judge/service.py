@@ -1,0 +1,90 @@
+"""Refusals and waits are held to what the service owed at the time."""
+
+import bisect
+
+from ..record import ANSWERING, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
+from .verdict import AVAILABLE, HONEST_ERRORS, RECOVERS, TIMELY
+
+READS = {"what if", "why not", "scan"}
+VIEWS = {"list", "health"}
+EXTRA_WAIT_S = 2
+
+# These are answers of a kind, and the history says whether they are the right ones.
+ANSWERS = {OK, "42P01", "WI001"}
+REFUSALS = {"WI002", UNSENT, LOST, SILENT}
+CONFLICT = "40001"
+
+
+def check(calls, events, verdict):
+    phases = [event for event in events if event.kind == "phase"]
+    starts = [phase.time for phase in phases]
+    waits = {duty: [] for duty in DUTIES}
+    for call in calls:
+        first, last = bisect.bisect(starts, call.start) - 1, bisect.bisect(starts, call.end)
+        during = phases[first:last] if first >= 0 else []
+        spared = bool(during) and all(call.node not in phase.nodes for phase in during)
+        duty = min((phase.duty for phase in during), key=DUTIES.index) if spared else SAFE
+        _check_error(call, spared, verdict)
+        _check_refusal(call, duty, calls, verdict)
+        if call.kind == "what if" and call.ok:
+            waits[duty].append(call)
+    _check_waits(waits, verdict)
+    for event in events:
+        if event.kind == "breach" or (event.kind == "phase" and event.duty == CALM):
+            verdict.hold(RECOVERS, event.kind != "breach", None, event.what)
+
+
+def _check_error(call, spared, verdict):
+    if call.outcome in ANSWERS:
+        return
+    allowed = REFUSALS if call.kind in READS | VIEWS else REFUSALS | {"40003", CONFLICT}
+    kept = call.outcome in allowed or call.outcome.startswith("53")
+    verdict.hold(HONEST_ERRORS, kept, call, "no such error is documented for this")
+    if call.outcome == "WI002":
+        complaint = f"refused before the timeout of {call.timeout_s} s"
+        verdict.hold(HONEST_ERRORS, call.wait_s >= call.timeout_s, call, complaint)
+    if call.outcome == SILENT and spared:
+        verdict.hold(HONEST_ERRORS, False, call, "neither answered nor refused")
+
+
+def _check_refusal(call, duty, calls, verdict):
+    answered = call.outcome in ANSWERS
+    if call.facts.get("final"):
+        verdict.hold(AVAILABLE, answered, call, "refused after all faults had ended")
+    elif call.kind in READS and duty != SAFE:
+        verdict.hold(AVAILABLE, answered, call, "a read was refused")
+    elif duty == CALM:
+        kept = answered or (call.outcome == CONFLICT and _had_a_rival(call, calls))
+        verdict.hold(AVAILABLE, kept, call, "refused while nothing was broken")
+
+
+def _had_a_rival(write, calls):
+    return any(
+        other is not write
+        and other.name == write.name
+        and other.kind not in READS
+        and other.start < write.end
+        and write.start < other.end
+        for other in calls
+    )
+
+
+def _check_waits(waits, verdict):
+    titles = {
+        CALM: "all up",
+        PROMPT: "one or two down",
+        ANSWERING: "one or two ailing",
+        SAFE: "any other time",
+    }
+    for duty, calls in waits.items():
+        ms = sorted(round(call.wait_s * 1000) for call in calls)
+        if ms:
+            verdict.figures[f"scenarios' waits, {titles[duty]}"].update(
+                count=len(ms),
+                median_ms=ms[len(ms) // 2],
+                p99_ms=ms[len(ms) * 99 // 100],
+                worst_ms=ms[-1],
+            )
+    bound_s = max((call.wait_s for call in waits[CALM]), default=0) + EXTRA_WAIT_S
+    for call in waits[PROMPT]:
+        verdict.hold(TIMELY, call.wait_s <= bound_s, call, f"waited more than {bound_s:.2f} s")

@@ -1,0 +1,130 @@
+"""The nodes' processes, and what can be found out about them from outside."""
+
+import glob
+import json
+import os
+import signal
+import ssl
+import subprocess
+import time
+import urllib.request
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+
+from ..session import connect, patience
+from .disk import Disk, run
+from .network import FIRST_GROUP, Network
+
+PORT = 24_000
+
+
+class Node:
+    def __init__(self, index, listing, disk, logs):
+        self.index, self.disk, self.group = index, disk, FIRST_GROUP + index
+        self.address, self._command = listing["sql"], listing["command"]
+        self.peer_port = int(listing["peer"].rsplit(":", 1)[1])
+        self._log, self._process = logs / f"node-{index}.log", None
+        self._clock = disk.folder.with_suffix(".clock")
+        self.set_clock(0)
+
+    def start(self, failpoints=""):
+        environment = {
+            **os.environ,
+            "FAILPOINTS": failpoints,
+            "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+            "FAKETIME_TIMESTAMP_FILE": str(self._clock),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",
+        }
+        with self._log.open("ab") as log:
+            self._process = subprocess.Popen(
+                self._command,
+                env=environment,
+                stdout=log,
+                stderr=log,
+                group=self.group,
+                start_new_session=True,
+            )
+
+    @property
+    def running(self):
+        return self._process.poll() is None
+
+    def signal(self, number):
+        with suppress(ProcessLookupError):
+            os.killpg(self._process.pid, number)
+
+    def signal_voter(self, number):
+        """Signals what the node has started, and spares the node itself."""
+        for children in Path(f"/proc/{self._process.pid}/task").glob("*/children"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for child in children.read_text().split():
+                    os.kill(int(child), number)
+
+    def kill(self):
+        """Returns when the whole process group is gone, and has let go of the disk."""
+        self.signal(signal.SIGKILL)
+        self._process.wait()
+        with suppress(ProcessLookupError):
+            while True:
+                os.killpg(self._process.pid, signal.SIGKILL)
+                time.sleep(0.01)
+
+    def set_clock(self, offset_s):
+        draft = self._clock.with_suffix(".draft")
+        draft.write_text(f"{offset_s:+d}\n")
+        draft.replace(self._clock)
+
+    def ask(self, sql):
+        """The rows, or None if the node does not give them at once. This is not recorded."""
+        with suppress(psycopg.Error), connect(self.address) as connection, patience(connection, 3):
+            return connection.execute(sql).fetchall()
+
+
+class Cluster:
+    def __init__(self, binary, size, scratch, logs):
+        self.network = Network()
+        data = scratch / "cluster"
+        disks = [Disk(data / f"node-{n}", scratch / f"disk-{n}.image") for n in range(size)]
+        run(binary, "cluster", "up", "--nodes", size, "--data", data, "--port", PORT)
+        listings = json.loads((data / "cluster.json").read_text())["nodes"]
+        # Nodes have to be our own children, to be given their groups and clocks.
+        run(binary, "cluster", "down", "--data", data)
+        self.nodes = [Node(n, listings[n], disks[n], logs) for n in range(size)]
+        self.network.attach(self.nodes)
+        self._tls = ssl.create_default_context(cafile=data / "credentials/ca.pem")
+        self._tls.load_cert_chain(data / "credentials/node.pem", data / "credentials/node.key")
+        self._tls.check_hostname = False
+        for node in self.nodes:
+            node.disk.back_up()
+            node.start()
+
+    def others(self, *nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+    def is_whole(self, nodes):
+        """Whether these nodes all serve, count just each other as up, and say that nothing lacks."""
+        sql = "SELECT under_replicated, nodes_up FROM whatif.health"
+        return all(node.ask(sql) == [(0, len(nodes))] for node in nodes)
+
+    def voters(self):
+        """The nodes that run a voter of the catalog, the leader first. etcd's metrics tell."""
+        found = []
+        for node in self.nodes:
+            url = f"https://127.0.0.1:{node.peer_port + 1}/metrics"
+            with suppress(OSError), urllib.request.urlopen(url, None, 1, context=self._tls) as page:
+                found.insert(0 if b"\netcd_server_is_leader 1" in page.read() else len(found), node)
+        return found
+
+    def holders_of_one_shard(self, rng):
+        """Three nodes whose disks, and no others, hold a file of the same name."""
+        holders = defaultdict(list)
+        for node in self.nodes:
+            for path in node.disk.files():
+                holders[os.path.relpath(path, node.disk.folder)].append(node)
+        trios = [nodes for _, nodes in sorted(holders.items()) if len(nodes) == 3]
+        return rng.sample(rng.choice(trios or [self.nodes]), 3)

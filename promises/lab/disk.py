@@ -1,0 +1,116 @@
+"""A node's disk: a real ext4 file system of its own, on a loop device."""
+
+import errno
+import fcntl
+import os
+import struct
+import subprocess
+from contextlib import suppress
+
+SIZE_BYTES = 2 << 30
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+
+# Turn off the courtesies with which ext4 saves programs that forget to sync.
+MOUNT_OPTIONS = "loop,discard,data=writeback,noauto_da_alloc,commit=600"
+
+# A log is mostly reserved space, so damage goes where a large file has content.
+DAMAGED_PREFIX_BYTES = 1 << 20
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+
+
+class Disk:
+    def __init__(self, folder, image):
+        self.folder, self._image, self._backup = folder, image, image.with_suffix(".old")
+        self._filler = folder / "filler"
+        folder.mkdir(parents=True)
+        self._format()
+
+    def _format(self):
+        with self._image.open("wb") as image:
+            image.truncate(SIZE_BYTES)
+        run("mkfs.ext4", "-qF", "-m0", "-Jsize=16", "-Elazy_journal_init=1", self._image)
+        self._mount()
+        (self.folder / "lost+found").rmdir()
+        run("sync", "--file-system", self.folder)
+
+    def _mount(self):
+        run("mount", "-o", MOUNT_OPTIONS, self._image, self.folder)
+
+    def cut_power(self):
+        """Stops the file system dead: what has not reached the device never will."""
+        folder = os.open(self.folder, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(folder)
+
+    def restore_power(self):
+        run("umount", self.folder)
+        self._mount()
+
+    def replace_with_empty(self):
+        run("umount", self.folder)
+        self._image.unlink()
+        self._format()
+
+    def back_up(self):
+        run("fsfreeze", "--freeze", self.folder)
+        run("cp", "--sparse=always", self._image, self._backup)
+        run("fsfreeze", "--unfreeze", self.folder)
+
+    def replace_with_backup(self):
+        run("umount", self.folder)
+        self._image.unlink()
+        run("cp", "--sparse=always", self._backup, self._image)
+        self._mount()
+
+    def fill(self):
+        with self._filler.open("wb") as filler:
+            size, step = 0, SIZE_BYTES
+            while step >= 1024:
+                try:
+                    os.posix_fallocate(filler.fileno(), size, step)
+                    size += step
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+                    step //= 2
+
+    def free(self):
+        self._filler.unlink()
+
+    def files(self):
+        return sorted(
+            os.path.join(folder, name)
+            for folder, _, names in os.walk(self.folder)
+            for name in names
+        )
+
+    def damage(self, cut_off, rng):
+        """Spoils a third of all files and keeps their times. Returns what `mend` needs."""
+        spoiled = {}
+        for path in self.files():
+            with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                before, content = os.fstat(file.fileno()), file.read(DAMAGED_PREFIX_BYTES)
+                used = len(content.rstrip(b"\0"))
+                if used == 0 or rng.random() > 1 / 3:
+                    continue
+                at = rng.randrange(used)
+                if cut_off:
+                    file.truncate(at)
+                else:
+                    os.pwrite(file.fileno(), bytes([content[at] ^ 1 << rng.randrange(8)]), at)
+                os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
+                if before.st_size == len(content):
+                    spoiled[path] = content, os.pread(file.fileno(), len(content), 0)
+        return spoiled
+
+    @staticmethod
+    def mend(spoiled):
+        """Undoes the damage that nothing has come across, lest it add to later faults' losses."""
+        for path, (content, damaged) in spoiled.items():
+            with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                if file.read() == damaged:
+                    os.pwrite(file.fileno(), content, 0)
+                    os.fsync(file.fileno())

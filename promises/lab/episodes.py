@@ -1,0 +1,163 @@
+"""Stories made of faults. Each begins on a whole cluster, and says what the service owes in it."""
+
+import time
+from contextlib import ExitStack
+
+from ..record import ANSWERING, PROMPT, SAFE
+from . import faults
+from .faults import AILMENTS, OUTAGES
+
+PASSING = [faults.kill, faults.pause, faults.power_loss, faults.isolation]
+
+
+def hold(rng):
+    """Mostly a few seconds, and at times longer than a statement's timeout."""
+    time.sleep(rng.uniform(11, 14) if rng.random() < 0.15 else rng.uniform(1, 6))
+
+
+def _strike(stage, rng, chosen):
+    victims = stage.aim(len(chosen), rng)
+    stage.phase(PROMPT if all(fault in OUTAGES for fault in chosen) else ANSWERING, victims)
+    with ExitStack() as stack:
+        for fault, victim in zip(chosen, victims):
+            stack.enter_context(stage.inflict(fault, victim, rng))
+        hold(rng)
+
+
+def one_fault(stage, rng):
+    _strike(stage, rng, [rng.choice(OUTAGES + AILMENTS)])
+
+
+def two_faults(stage, rng):
+    _strike(stage, rng, rng.choices(OUTAGES + AILMENTS, k=2))
+
+
+def two_down(stage, rng):
+    _strike(stage, rng, rng.choices(OUTAGES, k=2))
+
+
+def loss_during_repair(stage, rng):
+    """A second copy of a shard goes while the first is being made again."""
+    first, second, _ = stage.cluster.holders_of_one_shard(rng)
+    stage.phase(PROMPT, [first, second])
+    with stage.inflict(faults.empty_disk, first, rng):
+        hold(rng)
+    time.sleep(rng.uniform(0, 1.5))
+    with stage.inflict(rng.choice([faults.empty_disk, faults.old_disk]), second, rng):
+        hold(rng)
+
+
+def two_for_good_then_two_more(stage, rng):
+    """If the health view's 0 is true, the nodes that are left can stand two more losses."""
+    gone = stage.aim(2, rng)
+    stage.phase(PROMPT, gone)
+    with ExitStack() as stack:
+        for node in gone:
+            stack.enter_context(stage.inflict(faults.empty_disk, node, rng))
+        left = stage.cluster.others(*gone)
+        if stage.await_whole(left) and len(left) >= 5:
+            more = rng.sample(left, 2)
+            stage.phase(PROMPT, gone + more)
+            for node in more:
+                stack.enter_context(stage.inflict(faults.empty_disk, node, rng))
+            hold(rng)
+
+
+def split(stage, rng):
+    """The network falls into two sides, at times with the leader on the smaller."""
+    cluster = stage.cluster
+    side = stage.aim(3, rng)
+    rest = cluster.others(*side)
+    stage.phase(SAFE, side)
+    stage.note("split", side)
+    with cluster.network.cut(side, rest), cluster.network.cut(rest, side):
+        hold(rng)
+
+
+def bad_network(stage, rng):
+    nodes, network = stage.cluster.nodes, stage.cluster.network
+    stage.phase(SAFE, [])
+    stage.note("delay and loss everywhere", nodes)
+    with network.delay(nodes, nodes), network.lose(nodes, nodes, rng.choice([2, 10])):
+        hold(rng)
+
+
+def many_down(stage, rng):
+    victims = stage.aim(rng.randrange(3, 6), rng)
+    stage.phase(SAFE, victims)
+    with ExitStack() as stack:
+        for victim in victims:
+            stack.enter_context(stage.inflict(rng.choice(PASSING), victim, rng))
+        hold(rng)
+
+
+def blackout(stage, rng):
+    stage.phase(SAFE, stage.cluster.nodes)
+    stage.note("blackout", stage.cluster.nodes)
+    with faults.blackout(stage.cluster, rng):
+        pass
+
+
+def blackout_that_ruins_two_disks(stage, rng):
+    """Nothing gets the time to repair, so a commit has to have been on three disks already."""
+    victims = stage.cluster.holders_of_one_shard(rng)[:2]
+    stage.phase(SAFE, stage.cluster.nodes)
+    stage.await_commit()
+    stage.note("blackout", stage.cluster.nodes)
+    with faults.blackout(stage.cluster, rng):
+        for node in victims:
+            stage.swap_disk(node, rng)
+
+
+def forgetful_voter(stage, rng):
+    """Two voters lag while three commit. One of the three forgets, and meets only the laggards.
+
+    These three are a majority that knows nothing of the last commits. Only one disk is lost, so
+    the service has to wait for the other two voters, and then lack nothing.
+    """
+    voters = stage.cluster.voters()
+    if len(voters) < 5:
+        return stage.breach(f"the cluster calls itself whole with {len(voters)} voters")
+    forgetful, *witnesses = rng.sample(voters[:3], 3)
+    forgetful.disk.back_up()
+    stage.phase(SAFE, stage.cluster.nodes)
+    with ExitStack() as absent:
+        with ExitStack() as lagging:
+            for node in voters[3:]:
+                lagging.enter_context(stage.inflict(rng.choice(PASSING), node, rng))
+            stage.await_commit()
+            for node in witnesses:
+                absent.enter_context(stage.inflict(faults.kill, node, rng))
+            forgetful.kill()
+            stage.swap_disk(forgetful, rng)
+        forgetful.start()
+        time.sleep(12)
+
+
+def ruin(stage, rng):
+    """Three or four disks are lost at once. Data may be gone for good, so this comes last."""
+    victims = stage.aim(rng.randrange(3, 5), rng)
+    stage.phase(SAFE, stage.cluster.nodes)
+    for node in victims:
+        node.kill()
+    for node in victims:
+        stage.swap_disk(node, rng)
+        node.start()
+    time.sleep(15)
+
+
+# A run deals from this deck, shuffled, and shuffles again when it is through.
+DECK = [
+    *[one_fault] * 5,
+    *[two_faults] * 12,
+    *[two_down] * 5,
+    *[loss_during_repair] * 2,
+    *[blackout_that_ruins_two_disks] * 2,
+    two_for_good_then_two_more,
+    split,
+    bad_network,
+    many_down,
+    blackout,
+    forgetful_voter,
+]
+BY_NAME = {episode.__name__: episode for episode in DECK}

@@ -1,0 +1,114 @@
+"""Plays episodes on a cluster under load, and writes down what it did."""
+
+import itertools
+import random
+import time
+
+from ..record import CALM, SAFE, now
+from . import episodes
+
+RECOVERY_S = 120
+FIRST_CALM_S, CALM_S = 5, 1
+
+
+class Stage:
+    def __init__(self, cluster, clients, recorder):
+        self.cluster, self._clients, self._recorder = cluster, clients, recorder
+        self._episode, self._victims = "start", []
+
+    def play(self, seed, seconds, deck, end_in_ruin):
+        """Deals episodes until the time is up, or the cluster does not recover from one."""
+        everyone = [node.index for node in self.cluster.nodes]
+        if not self.await_whole(self.cluster.nodes):
+            return
+        self.phase(CALM, [])
+        self._clients.set_up()
+        self._clients.start()
+        time.sleep(FIRST_CALM_S)
+        shuffler, deadline, whole = random.Random(seed), now() + seconds, True
+        deals = (card for _ in itertools.count() for card in shuffler.sample(deck, len(deck)))
+        for number, episode in enumerate(deals):
+            if not whole or now() > deadline:
+                break
+            rng = random.Random(f"{seed}/episode/{number}")
+            self._episode = f"{number} {episode.__name__}"
+            episode(self, rng)
+            whole = self._recover(rng)
+        self._clients.finish(everyone if whole else everyone[:1])
+        if whole and end_in_ruin:
+            self._episode = "ruin"
+            self._clients.start()
+            episodes.ruin(self, shuffler)
+            self._clients.stop()
+
+    def _recover(self, rng):
+        if not self.await_whole(self.cluster.nodes):
+            self.phase(SAFE, self.cluster.nodes)
+            return False
+        self.phase(CALM, [])
+        self._clients.audit([rng.choice(self.cluster.nodes).index])
+        # So an old disk is anything from seconds to minutes old.
+        rng.choice(self.cluster.nodes).disk.back_up()
+        time.sleep(CALM_S)
+        return True
+
+    def await_whole(self, nodes):
+        """Only restarts what has exited, as any supervisor would. The rest is up to the cluster."""
+        deadline = now() + RECOVERY_S
+        while now() < deadline:
+            for node in nodes:
+                if not node.running:
+                    if node not in self._victims:
+                        self.breach(f"node {node.index} exited, though nothing was done to it")
+                    self._recorder.event("restart", "it had exited", [node.index])
+                    node.kill()
+                    node.start()
+            if self.cluster.is_whole(nodes):
+                return True
+            time.sleep(0.3)
+        health = {node.index: node.ask("SELECT * FROM whatif.health") for node in nodes}
+        self.breach(f"not whole again after {RECOVERY_S} s; whatif.health: {health}")
+        return False
+
+    def aim(self, count, rng):
+        """Victims: the leader, a write's coordinator, the holders of one shard, or just any."""
+        target = rng.choice(["leader", "coordinator", "shard", "any"])
+        first = []
+        if target == "leader":
+            first = self.cluster.voters()[: rng.choice([1, count])]
+        elif target == "shard":
+            first = self.cluster.holders_of_one_shard(rng)
+        elif target == "coordinator":
+            deadline = now() + 3
+            while not first and now() < deadline:
+                time.sleep(0.005)
+                first = [self.cluster.nodes[n] for n in self._clients.coordinators()[:1]]
+        self._episode += f", aimed at {target}"
+        rest = self.cluster.others(*first)
+        return (first + rng.sample(rest, len(rest)))[:count]
+
+    def await_commit(self):
+        self._clients.await_load(timeout_s=30)
+
+    def phase(self, duty, victims):
+        self._victims = victims
+        self._recorder.event("phase", self._episode, [node.index for node in victims], duty)
+
+    def inflict(self, fault, node, rng):
+        self.note(fault.__name__.replace("_", " "), [node])
+        return fault(self.cluster, node, rng)
+
+    def swap_disk(self, node, rng):
+        """Gives a node that is down an empty disk or an old one."""
+        if rng.random() < 0.5:
+            self.note("empty disk", [node])
+            node.disk.replace_with_empty()
+        else:
+            self.note("old disk", [node])
+            node.disk.replace_with_backup()
+
+    def note(self, fault, nodes):
+        self._recorder.event("fault", fault, [node.index for node in nodes])
+
+    def breach(self, what):
+        self._recorder.event("breach", f"episode {self._episode}: {what}")

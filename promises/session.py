@@ -1,0 +1,125 @@
+"""A client's connections, which turn whatever happens to a statement into a line of the record."""
+
+import os
+import socket
+import threading
+from contextlib import contextmanager, suppress
+
+import psycopg
+
+from .record import LOST, SILENT, UNSENT, now
+
+DEFAULT_TIMEOUT_S = 10
+PATIENCE_S = 60
+NUMBER_OIDS = {20, 21, 23, 1700}
+
+# A machine that lost power closes no connection, so TCP has to notice.
+KEEPALIVE = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 8000}
+
+
+def connect(address):
+    """The user, the password and TLS come from libpq's own variables, such as PGPASSWORD."""
+    host, port = address.rsplit(":", 1)
+    return psycopg.connect(
+        host=host,
+        port=port,
+        user=os.environ.get("PGUSER", "whatif"),
+        dbname="whatif",
+        autocommit=True,
+        prepare_threshold=None,
+        connect_timeout=5,
+        **KEEPALIVE,
+    )
+
+
+def as_sent(cursor):
+    """A result's column names, which of them are exact numbers, and its rows as text."""
+    result, columns = cursor.pgresult, cursor.description or []
+    rows = [
+        [result.get_value(row, column) for column in range(len(columns))]
+        for row in range(result.ntuples)
+    ]
+    return (
+        [column.name for column in columns],
+        [column.type_code in NUMBER_OIDS for column in columns],
+        [[None if value is None else value.decode() for value in row] for row in rows],
+    )
+
+
+@contextmanager
+def patience(connection, seconds):
+    """Hangs up on a node that takes longer. Yields an event that tells whether it did."""
+    gave_up = threading.Event()
+    with socket.socket(fileno=os.dup(connection.fileno())) as line:
+
+        def hang_up():
+            gave_up.set()
+            with suppress(OSError):
+                line.shutdown(socket.SHUT_RDWR)
+
+        timer = threading.Timer(seconds, hang_up)
+        timer.start()
+        try:
+            yield gave_up
+        finally:
+            timer.cancel()
+            timer.join()
+
+
+class Session:
+    """One client. It keeps a connection to each node that it has used."""
+
+    def __init__(self, addresses, recorder):
+        self._addresses, self._recorder = addresses, recorder
+        self._connections = {}
+        self.current = None
+
+    def send(self, call, node, timeout_s=DEFAULT_TIMEOUT_S):
+        call.node, call.timeout_s, call.start = node, timeout_s, now()
+        call.outcome, call.message = self._outcome(call)
+        call.end, self.current = now(), None
+        if call.outcome in (UNSENT, LOST, SILENT) and node in self._connections:
+            self._connections.pop(node).close()
+        self._recorder.call(call)
+        return call
+
+    def _outcome(self, call):
+        try:
+            connection = self._prepare(call)
+        except psycopg.Error as error:
+            return UNSENT, str(error)
+        with patience(connection, PATIENCE_S) as gave_up:
+            try:
+                self._execute(connection, call)
+            except psycopg.Error as error:
+                return error.sqlstate or (SILENT if gave_up.is_set() else LOST), str(error)
+        return call.outcome, ""
+
+    def _prepare(self, call):
+        """A connection with the call's settings. One that a restart has ended is made anew."""
+        settings = {"unreachable_timeout": f"'{call.timeout_s}s'", **call.facts.get("settings", {})}
+
+        def configured(connection):
+            with patience(connection, PATIENCE_S):
+                connection.execute("; ".join(f"SET {k} = {v}" for k, v in settings.items()))
+            return connection
+
+        if call.node in self._connections:
+            with suppress(psycopg.OperationalError):
+                return configured(self._connections[call.node])
+            self._connections.pop(call.node).close()
+        connection = self._connections[call.node] = connect(self._addresses[call.node])
+        connection.add_notice_handler(self._count_notice)
+        return configured(connection)
+
+    def _execute(self, connection, call):
+        call.start, self.current = now(), call
+        if call.sql.startswith("COPY"):
+            with connection.cursor().copy(call.sql) as copy:
+                copy.write(call.facts["csv"])
+        else:
+            call.columns, call.numeric, call.rows = as_sent(connection.execute(call.sql))
+
+    def _count_notice(self, _notice):
+        if self.current:
+            self.current.notices += 1
