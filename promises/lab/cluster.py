@@ -7,9 +7,9 @@ import signal
 import ssl
 import subprocess
 import time
-import urllib.request
 from collections import defaultdict
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import psycopg
@@ -79,6 +79,19 @@ class Node:
         draft.write_text(f"{offset_s:+d}\n")
         draft.replace(self._clock)
 
+    def voter_metrics(self):
+        """etcd's own page of metrics, asked for with the voter's credentials. Empty if none."""
+        folder = self.disk.folder / "voter"
+        try:
+            tls = ssl.create_default_context(cafile=folder / "ca.pem")
+            tls.load_cert_chain(folder / "voter.pem", folder / "voter.key")
+            etcd = HTTPSConnection("127.0.0.1", self.peer_port + 1, timeout=2, context=tls)
+            with closing(etcd):
+                etcd.request("GET", "/metrics")
+                return etcd.getresponse().read().decode()
+        except OSError:
+            return ""
+
     def ask(self, sql):
         """The rows, or None if the node does not give them at once. This is not recorded."""
         with suppress(psycopg.Error), connect(self.address) as connection, patience(connection, 3):
@@ -96,9 +109,6 @@ class Cluster:
         run(binary, "cluster", "down", "--data", data)
         self.nodes = [Node(n, listings[n], disks[n], logs) for n in range(size)]
         self.network.attach(self.nodes)
-        self._tls = ssl.create_default_context(cafile=data / "credentials/ca.pem")
-        self._tls.load_cert_chain(data / "credentials/node.pem", data / "credentials/node.key")
-        self._tls.check_hostname = False
         for node in self.nodes:
             node.disk.back_up()
             node.start()
@@ -112,13 +122,10 @@ class Cluster:
         return all(node.ask(sql) == [(0, len(nodes))] for node in nodes)
 
     def voters(self):
-        """The nodes that run a voter of the catalog, the leader first. etcd's metrics tell."""
-        found = []
-        for node in self.nodes:
-            url = f"https://127.0.0.1:{node.peer_port + 1}/metrics"
-            with suppress(OSError), urllib.request.urlopen(url, None, 1, context=self._tls) as page:
-                found.insert(0 if b"\netcd_server_is_leader 1" in page.read() else len(found), node)
-        return found
+        """The nodes that run a voter of the catalog, the leader first."""
+        metrics = {node: node.voter_metrics() for node in self.nodes}
+        voters = [node for node in self.nodes if "\netcd_server_is_learner 0" in metrics[node]]
+        return sorted(voters, key=lambda node: "\netcd_server_is_leader 1" not in metrics[node])
 
     def holders_of_one_shard(self, rng):
         """Three nodes whose disks, and no others, hold a file of the same name."""
