@@ -2,9 +2,10 @@
 
 WHATIF := target/release/whatif
 PYTHON := target/python
-REQUIREMENTS := crates/whatif/tests/clients/requirements.txt
+REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build demo test lint build-tools test-tools
+.PHONY: build demo test promises lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -15,6 +16,13 @@ demo: build
 
 test: build-tools test-tools
 	cargo test --release --locked --workspace --no-fail-fast
+	$(MAKE) promises
+
+# Breaks a cluster under load, and holds it to its promises. See docs/promises.md for longer runs.
+promises: build test-tools
+	@scripts/install faults
+	$(AS_ROOT) $(PYTHON)/bin/python -B -m promises run --seed 1 --seconds 60 \
+	  --episodes two_faults two_down blackout_that_ruins_two_disks forgetful_voter
 
 lint: build-tools
 	cargo fmt --all --check
@@ -30,5 +38,5 @@ test-tools: $(PYTHON)/requirements.txt
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)
 	@scripts/install venv
 	python3 -m venv $(PYTHON)
-	$(PYTHON)/bin/pip install --quiet --requirement $<
-	cp $< $@
+	$(PYTHON)/bin/pip install --quiet $(addprefix --requirement ,$^)
+	cat $^ > $@
