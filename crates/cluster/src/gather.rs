@@ -37,7 +37,7 @@ use crate::placement::{Cell, NodeId};
 use crate::receipt::{Complete, Part, Receipt};
 use crate::task::{AnyTask, typed};
 use crate::view::View;
-use crate::{Error, Handler, Pace, Result, Shard, Task};
+use crate::{Error, Handler, Pace, Result, Shard, StatementId, Task};
 
 /// An order lags when it has taken this many times as long as the median of its siblings, and the floor too.
 const LAG_FACTOR: u32 = 3;
@@ -54,6 +54,7 @@ pub(crate) struct Order {
     timeout: Duration,
     /// Set on long orders that go through a relay.
     lingers: Option<GatherId>,
+    statement: Option<StatementId>,
 }
 
 /// A [`Part`] on its way between nodes.
@@ -120,12 +121,25 @@ impl Node {
     }
 
     pub async fn take_order(self: &Arc<Self>, order: Order) -> Result<Reply> {
+        let span = tracing::error_span!("statement", id = order.statement.map(tracing::field::display));
+        let (began, shards) = (Instant::now(), order.shards.len());
+        let reply = StatementId::attach(order.statement, span.clone(), self.obey(order)).await;
+        let elapsed_us = began.elapsed().as_micros() as u64;
+        match &reply {
+            // A task's own errors are the client's to hear, and may quote its data.
+            Ok(_) | Err(Error::Task { .. }) => tracing::debug!(parent: span, shards, elapsed_us, "ran an order"),
+            Err(error) => tracing::warn!(parent: span, shards, elapsed_us, %error, "an order failed"),
+        }
+        reply
+    }
+
+    async fn obey(self: &Arc<Self>, order: Order) -> Result<Reply> {
         let ready = order.role != Role::IfReady || self.repair.has_all_of(&order.shards);
         let Some(handler) = self.handler.get().filter(|_| ready) else { return Ok(Reply::Declined) };
         let lingers = order.lingers.filter(|_| order.role != Role::Relay).map(|id| (id, order.shards.clone()));
         let work = UNREACHABLE_TIMEOUT.scope(order.timeout, self.clone().carry_out(handler.clone(), order));
         Ok(Reply::Ran(match lingers {
-            Some(key) => self.linger(key, work.boxed()).await?,
+            Some(key) => self.linger(key, StatementId::inherit(work).boxed()).await?,
             None => work.await?,
         }))
     }
@@ -328,6 +342,7 @@ impl Gather<'_> {
             role,
             timeout: self.node.unreachable_timeout(),
             lingers,
+            statement: StatementId::current(),
         };
         match self.node.call(address, Request::Run(order)).await.map_err(Miss::Here)? {
             Reply::Ran(Ran { receipts, outputs }) => {

@@ -198,6 +198,7 @@ pub(crate) fn spawn_on<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Spawned<T> {
     let abandoned = RaiseOnDrop(Arc::default());
+    let work = cluster::StatementId::inherit(work);
     let task = AbortOnDropHandle::new(runtime.spawn(execute::until_abandoned(abandoned.0.clone(), work)));
     Spawned { task, _abandoned: abandoned }
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use cluster::StatementId;
 use exact::{Code, Error, Result};
 use language::{Command, Statement};
 use tracing::Span;
@@ -14,6 +15,7 @@ const LOGGED_BYTES_MAX: usize = 4096;
 
 /// A statement that is running. If it is dropped before it ends, its client has left.
 pub struct Entry {
+    id: StatementId,
     span: Span,
     kind: &'static str,
     text: String,
@@ -33,15 +35,16 @@ impl Entry {
     }
 
     fn new(user: &str, client: SocketAddr, kind: &'static str, text: String) -> Entry {
-        let id = rand::random::<u64>();
+        let id = StatementId(rand::random());
         // The highest level, so that whatever is logged on the statement's behalf carries its id.
-        let span = tracing::error_span!("statement", id = %format_args!("{id:016x}"), user, %client);
+        let span = tracing::error_span!("statement", %id, user, %client);
         metrics::gauge!("whatif_statements_running").increment(1);
-        Entry { span, kind, text, started: Instant::now(), rows: 0, outcome: Code::new(b"08006") }
+        Entry { id, span, kind, text, started: Instant::now(), rows: 0, outcome: Code::new(b"08006") }
     }
 
-    pub fn span(&self) -> Span {
-        self.span.clone()
+    /// The work, with the statement's id on all that it logs, on any node.
+    pub fn cover<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        StatementId::attach(Some(self.id), self.span.clone(), work)
     }
 
     /// Takes the count of rows that were sent or loaded, or the error.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use engine::Engine;
 use exact::{Code, Error, Result};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -18,6 +19,8 @@ use crate::{Access, http};
 
 /// How long to wait after `accept` fails, which it does when files run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// A client whose machine has died says nothing. Probes find that out, and so free its place and its work.
+const KEEPALIVE: Duration = Duration::from_secs(15);
 
 pub struct Options {
     pub access: Access,
@@ -101,6 +104,7 @@ impl Server {
         let socket = self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (stream, client) = listener.accept().await?;
         stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
         Ok((socket, stream, client))
     }
 

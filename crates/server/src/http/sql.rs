@@ -16,7 +16,6 @@ use futures::TryStreamExt;
 use language::{Argument, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tracing::Instrument;
 
 use super::Refusal;
 use crate::Server;
@@ -75,7 +74,7 @@ pub async fn run(
     for statement in &conversation.parse(&request.sql)? {
         let entry = conversation.record(statement);
         let answering = answer(&mut conversation, statement, &arguments, &notices, &mut bytes);
-        let answer = answering.instrument(entry.span()).await;
+        let answer = entry.cover(answering).await;
         entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));
         results.push(answer?);
     }

@@ -12,7 +12,6 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use tracing::Instrument;
 
 use super::cancel::Registration;
 use super::extended::{Portal, PreparedStatements};
@@ -217,7 +216,7 @@ impl Connection {
                 Outcome::CopyOut(copy) => self.copy_out(copy).await.map(Started::copied),
             }
         };
-        match started.instrument(entry.span()).await {
+        match entry.cover(started).await {
             Ok(Started::Rows(cursor)) => Ok(Some(Running { cursor, entry })),
             Ok(Started::Done(tag, rows)) => {
                 entry.end(Ok(rows));
@@ -231,7 +230,7 @@ impl Connection {
     /// Sends at most `limit` rows, and gives the statement back if it may have more.
     pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
         let Running { mut cursor, entry } = running;
-        match cursor.send(&mut self.socket, formats, limit).instrument(entry.span()).await {
+        match entry.cover(cursor.send(&mut self.socket, formats, limit)).await {
             Ok(Some(tag)) => {
                 entry.end(Ok(cursor.sent));
                 self.socket.send(CommandComplete::new(tag));

@@ -27,7 +27,13 @@ pub fn client(service: &Service, program: impl AsRef<Path>) -> Command {
     let address = service.addresses().remove(0);
     let (host, port) = address.rsplit_once(':').unwrap();
     let mut command = Command::new(program.as_ref());
-    command.envs([("PGHOST", host), ("PGPORT", port), ("PGUSER", "whatif"), ("PYTHONDONTWRITEBYTECODE", "1")]);
+    command.envs([
+        ("PGHOST", host),
+        ("PGPORT", port),
+        ("PGUSER", "whatif"),
+        ("PGDATABASE", "whatif"),
+        ("PYTHONDONTWRITEBYTECODE", "1"),
+    ]);
     command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients"));
     command
 }

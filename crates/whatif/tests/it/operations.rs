@@ -63,3 +63,18 @@ fn a_drain_lets_running_statements_finish_and_sends_idle_clients_away() {
     service.restart(0).unwrap();
     assert_eq!(service.connect(0).unwrap().execute("SELECT count(*) FROM t").unwrap().scalar(), Some("1"));
 }
+
+#[test]
+fn other_nodes_log_a_statement_under_the_same_id() {
+    let mut service = Service::start(WHATIF, 3).unwrap();
+    for node in 0..3 {
+        service.restart_with(node, &[("WHATIF_LOG", "audit=info,cluster::gather=debug")]).unwrap();
+        service.connect(node).unwrap();
+    }
+    let (mut connection, sql) = (service.connect(0).unwrap(), "SELECT sum(i) FROM n");
+    prepare_endless(&mut connection);
+    connection.execute(sql).unwrap();
+    let lines: Vec<Value> = service.log().lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+    let id = &lines.iter().find(|line| line["sql"] == sql).unwrap()["span"]["id"];
+    assert!(lines.iter().any(|line| line["message"] == "ran an order" && line["span"]["id"] == *id));
+}
