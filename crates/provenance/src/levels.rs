@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::classes::{Classes, Line, acting_in, parameters_in, settable};
 use crate::estimate::Knowledge;
-use crate::shelf::{Keeper, Shelf, terms_in};
+use crate::lift::lift;
+use crate::shelf::{Grouping, Keeper, Order, Shelf, terms_in};
 use crate::split::Cut;
 use crate::vary::{hold, introduce};
 
@@ -65,8 +66,8 @@ pub struct Polynomials {
 }
 
 impl Subject<'_> {
-    /// The plan with all that scenarios can do to it, as if it were a level finer than any.
-    fn whole(&self) -> Result<Level> {
+    /// The plan with all that scenarios can do to it, as if it were a level finer than any. See [`lift`] for `is_empty`.
+    fn whole(&self, is_empty: &mut dyn FnMut(Plan) -> bool) -> Result<Level> {
         // The optimiser drops tests for NULL that the data rules out, but a scenario may bring NULLs.
         let mut tables = self.tables.clone();
         for class in &self.declaration.classes {
@@ -76,14 +77,30 @@ impl Subject<'_> {
             }
         }
         let plan = prune(optimize(self.plan.clone(), &tables)?);
-        let residual = prune(introduce(plan, self.declaration)?);
+        let residual = prune(lift(prune(introduce(plan, self.declaration)?), self.tables, is_empty)?);
         let live = acting_in(&residual, self.declaration);
         Ok(Level { live, held: Classes::new(), residual, finer: None, on_spine: true })
     }
 
+    /// The same, once the keeper has run the plans that it depends on.
+    async fn checked_whole(&self, keeper: &mut impl Keeper) -> Result<Level> {
+        let (mut questions, mut answers) = (vec![], vec![]);
+        self.whole(&mut |plan| {
+            questions.push(plan);
+            false
+        })?;
+        for plan in questions {
+            let plan = optimize(plan, self.tables)?;
+            let facts = keeper.keep(Order { id: 0, plan, grouping: Grouping::default(), whole: false }).await?;
+            answers.push(facts.rows == 0);
+        }
+        let mut answers = answers.into_iter();
+        self.whole(&mut |_| answers.next().expect("the questions are the same"))
+    }
+
     /// Estimates for each class alone, and lastly for all together.
     pub fn estimate(&self) -> Result<Vec<Size>> {
-        let whole = self.whole()?;
+        let whole = self.whole(&mut |_| true)?;
         let alone = whole.live.difference(self.always).map(|line| Some(*line));
         let estimate = |line: Option<Line>| {
             let live = line.map_or(whole.live.clone(), |line| self.always.iter().copied().chain([line]).collect());
@@ -147,7 +164,7 @@ impl Polynomials {
     /// Reads the tables for the finest level, and computes the others from it.
     pub async fn capture(subject: Subject<'_>, keeper: &mut impl Keeper) -> Result<Polynomials> {
         let declaration = subject.declaration;
-        let whole = subject.whole()?;
+        let whole = subject.checked_whole(keeper).await?;
         let mut shelf = Shelf::new(subject.tables);
         let finest = whole.capture(Cut { declaration, live: &whole.live, cautious: false }, &mut shelf, keeper).await?;
         let mut polynomials = Polynomials { shelf, levels: vec![Level { on_spine: true, ..finest }] };
@@ -158,7 +175,8 @@ impl Polynomials {
             let live = with_always(groups.iter().flatten().collect());
             polynomials.try_level(&live, true, declaration, keeper).await?;
         }
-        let lines: Vec<&Line> = whole.live.difference(subject.always).collect();
+        // Where classes are always live, the levels serve questions that have more time, and the spine is enough.
+        let lines: Vec<&Line> = whole.live.iter().filter(|_| subject.always.is_empty()).collect();
         let paired = &lines[..lines.len().min(MAX_PAIRED_CLASSES)];
         let pairs = paired.iter().enumerate().flat_map(|(index, a)| paired[..index].iter().map(|b| vec![*a, *b]));
         let sides: Vec<Classes> = lines.iter().map(|line| vec![*line]).chain(pairs).map(with_always).collect();
@@ -182,7 +200,11 @@ impl Polynomials {
     ) -> Result<()> {
         let finer = self.smallest(live);
         let gain = if on_spine { SPINE_GAIN } else { SIDE_GAIN };
-        let worthwhile = (self.terms(finer) as f64 / gain) as u64;
+        let mut worthwhile = (self.terms(finer) as f64 / gain) as u64;
+        // On a large cluster, any level that stays in its shards looks like a gain. For a pair, only a merged one is.
+        if !on_spine && live.len() > 1 {
+            worthwhile = worthwhile.min(keeper.merge_limit_terms());
+        }
         let (first, cut) = (self.shelf.len(), Cut { declaration, live, cautious: false });
 
         let draft = self.levels[finer].cut(cut, &mut self.shelf)?;

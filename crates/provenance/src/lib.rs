@@ -24,6 +24,7 @@ mod correct;
 mod estimate;
 mod focus;
 mod levels;
+mod lift;
 mod route;
 mod shelf;
 mod show;

@@ -11,6 +11,7 @@ use language::{Declaration, Field};
 
 use crate::build::{name, same};
 use crate::levels::Polynomials;
+use crate::lift::PRESENT;
 use crate::valuation::Valuation;
 use crate::vary::over;
 
@@ -116,11 +117,16 @@ impl Speller<'_> {
     /// A variable is named by its captured values: `plans(plan_id=7, rate=0.002).rate`.
     fn name_variables(&mut self, vary: &Vary) {
         let table = &self.declaration.tables[&vary.table];
-        let values = vary.before.iter().map(|(position, column)| named(&table.columns[*position].name, *column));
+        let values = vary
+            .before
+            .iter()
+            .filter(|(position, _)| *position != PRESENT)
+            .map(|(position, column)| named(&table.columns[*position].name, *column));
         let variable = [vec![text(&format!("{}(", table.name))], listed(values, ", "), vec![text(")")]].concat();
         let field = |name: &str| [variable.clone(), vec![text(name)]].concat();
         for (position, column) in &vary.after {
-            self.variables.insert(*column, field(&format!(".{}", table.columns[*position].name)));
+            let name = table.columns.get(*position).map_or(" stays".into(), |column| format!(".{}", column.name));
+            self.variables.insert(*column, field(&name));
         }
         if vary.deletes {
             self.conditions.push(field(" stays"));

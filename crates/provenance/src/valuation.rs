@@ -8,6 +8,7 @@ use language::{Declaration, Edit, Table};
 
 use crate::build::{choose, is_true, name, not, renamed};
 use crate::classes::{Classes, Line, parameters_in};
+use crate::lift::PRESENT;
 use crate::vary::{Row, fresh_row, over};
 
 /// An admitted scenario.
@@ -119,7 +120,7 @@ impl Edited {
     /// Whether a statement's condition picks the row, which it cannot if the row is not `within` reach.
     pub fn picks(&self, condition: &Expr, within: Option<Column>) -> Expr {
         let own = (*condition != true.into()).then(|| over(condition, &self.row));
-        Expr::all(within.map(Expr::from).into_iter().chain(own))
+        Expr::all(self.row.get(&PRESENT).copied().into_iter().chain(within).map(Expr::from).chain(own))
     }
 
     /// Gives the picked rows new values, all computed from the old ones.
@@ -140,6 +141,9 @@ impl Edited {
     fn edit(&mut self, edit: &Edit, within: Option<Column>, fresh: &mut Fresh) {
         match edit {
             Edit::Update { set, condition } => self.update(set, self.picks(condition, within), fresh),
+            Edit::Delete { condition } if self.row.contains_key(&PRESENT) => {
+                self.update(&[(PRESENT, false.into())], self.picks(condition, within), fresh);
+            }
             Edit::Delete { condition } => {
                 let survives = not(is_true(self.picks(condition, within)));
                 self.plan = self.plan.take().filter(vec![survives]);

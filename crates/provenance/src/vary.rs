@@ -8,6 +8,7 @@ use language::{Action, Class, Declaration, Table};
 
 use crate::build::{is_true, name, only_if};
 use crate::classes::{Classes, Line, inserting, on_table, readable, settable};
+use crate::lift::PRESENT;
 
 /// A table's columns in a plan, by position.
 pub type Row = BTreeMap<usize, Column>;
@@ -132,10 +133,15 @@ pub fn hold(plan: Plan, live: &Classes, declaration: &Declaration) -> Result<(Pl
         held.extend(dropped.iter().map(|(class, _)| Line::Edit(*class)));
         let classes = || kept.iter().map(|(class, _)| &declaration.classes[*class]);
         let before: Row = vary.before.iter().copied().collect();
-        let (after, unchanged): (Vec<_>, Vec<_>) =
-            vary.after.iter().partition(|(position, _)| classes().any(|class| settable(class).contains(position)));
-        vary.before.retain(|(position, _)| classes().any(|class| readable(class).contains(position)));
-        vary.deletes = classes().any(|class| class.action == Action::Delete);
+        let deletes = classes().any(|class| class.action == Action::Delete);
+        let changes = |position: &usize| match *position {
+            PRESENT => deletes,
+            _ => classes().any(|class| settable(class).contains(position)),
+        };
+        let (after, unchanged): (Vec<_>, Vec<_>) = vary.after.iter().partition(|(position, _)| changes(position));
+        vary.before
+            .retain(|(position, _)| *position == PRESENT || classes().any(|class| readable(class).contains(position)));
+        vary.deletes &= deletes;
         let plan = Plan::Vary { input, vary: Vary { classes: kept, after, ..vary } };
         Ok(unchanged.into_iter().fold(plan, |plan, (position, column)| plan.extend(column, before[&position].into())))
     })?;

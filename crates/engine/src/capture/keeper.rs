@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use algebra::{Facts, Source};
 use cluster::Write;
@@ -64,7 +65,7 @@ impl<'a> Shelves<'a> {
 
 impl Keeper for Shelves<'_> {
     async fn keep(&mut self, order: Order) -> Result<Facts> {
-        let place = self.first + order.id as usize;
+        let (place, started) = (self.first + order.id as usize, Instant::now());
         let reads_tables = order.plan.sources().iter().any(|source| matches!(source, Source::Named(_)));
         let terms = self.kept[self.first..].iter().zip(0..);
         let terms = terms.map(|(stored, id)| (Source::Terms(id), Input::Staged(stored.relation.clone())));
@@ -98,6 +99,8 @@ impl Keeper for Shelves<'_> {
         self.report(self.share.start);
 
         let facts = stored.relation.facts.clone();
+        let (terms, bytes, took_ms) = (facts.rows, stored.relation.bytes(), started.elapsed().as_millis() as u64);
+        tracing::debug!(place, whole = order.whole, terms, bytes, took_ms, "stored terms");
         self.kept.truncate(place);
         self.kept.push(stored);
         Ok(facts)

@@ -10,6 +10,7 @@ use language::{Action as Allowed, Declaration, Domain};
 use super::Splitter;
 use super::region::{Action, Region, Step};
 use crate::build::substituted;
+use crate::lift::PRESENT;
 
 /// The most cases into which a condition is unfolded to see whether any scenario can meet it.
 const MAX_CASES: usize = 32;
@@ -199,6 +200,9 @@ fn values_of(
     let Some((vary, position)) = varies.iter().find_map(|vary| Some((vary, position_in(vary)?))) else {
         return Some(vec![column.into()]);
     };
+    if position == PRESENT {
+        return None;
+    }
     let mut values = vec![vary.before.iter().find(|(at, _)| *at == position)?.1.into()];
     for (class, scope) in &vary.classes {
         let Allowed::Update(set) = &declaration.classes[*class].action else { continue };

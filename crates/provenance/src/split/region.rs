@@ -5,14 +5,14 @@
 //! links them. A join on a variable stays a step: `calls ⋈ customers` becomes one part, `plans` stays another, and the
 //! number of terms does not depend on how many plans a customer could move to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use algebra::{JoinKind, Plan, Vary, estimate_rows, join_keys};
-use exact::{Column, Expr, Result};
+use exact::{Column, Expr, Function, Result, Value};
 
 use super::Splitter;
-use crate::build::name;
+use crate::build::{is_null, is_true, name, not};
 use crate::classes::Line;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,6 +115,7 @@ impl Region {
         let mut region = Region::default();
         region.flatten(plan, splitter);
         if splitter.is_finest {
+            region.open_null_tests();
             region.add_pruning(splitter.cut.declaration);
         }
         while region.run_fixed_steps(splitter) {}
@@ -147,6 +148,20 @@ impl Region {
         inputs.into_iter().for_each(|input| self.flatten(*input, splitter));
         let below = home..self.parts.len();
         self.steps.extend(actions.into_iter().map(|action| Step { action, below: below.clone() }));
+    }
+
+    /// `(CASE WHEN c THEN x END) IS NULL` needs to know of `x` only whether it is NULL.
+    fn open_null_tests(&mut self) {
+        let mut tests = HashMap::new();
+        for step in &mut self.steps {
+            step.action.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut |part| tests.get(part).cloned()));
+            if let Action::Extend(column, Expr::Call { function: Function::Case, args, .. }) = &step.action
+                && let [condition @ Expr::Column(_), value @ Expr::Column(_), Expr::Literal(Value::Null, _)] = &args[..]
+            {
+                let opened = Expr::any([not(is_true(condition.clone())), is_null(value.clone())]);
+                tests.insert(is_null((*column).into()), opened);
+            }
+        }
     }
 
     /// Runs each step that can run now, and tells whether there was one.
