@@ -19,6 +19,14 @@ pub struct Table {
     pub csv: fn(f64) -> String,
 }
 
+impl Table {
+    /// What PostgreSQL needs, once it has the rows, to plan well.
+    pub fn prepare(&self) -> String {
+        let indexes = self.indexes.iter().map(|column| format!("CREATE INDEX ON {} ({column}); ", self.name));
+        indexes.chain([format!("ANALYZE {}", self.name)]).collect()
+    }
+}
+
 pub const TABLES: [Table; 8] = [
     Table {
         name: "region",

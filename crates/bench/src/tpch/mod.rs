@@ -13,6 +13,8 @@ use serde::Deserialize;
 
 use crate::{Answer, Connection, Service};
 
+const RERUN_THREADS: usize = 6;
+
 #[derive(Deserialize)]
 struct Queries {
     capture: Vec<Capture>,
@@ -29,11 +31,11 @@ pub struct Measurement {
 
 /// Loads both databases at `scale`, and measures the queries named in `only`, or all if it is empty.
 pub fn run(service: &Service, scale: f64, only: &[String], mut measured: impl FnMut(Measurement)) -> Result<()> {
-    let oracle = Oracle::start()?;
-    let mut reference = Connection::to_oracle(&oracle)?;
-    load(&mut reference, Some(&mut service.connect(0)?), scale)?;
+    let captures = captures().into_iter().filter(|c| only.is_empty() || only.contains(&c.name)).collect_vec();
+    // PostgreSQL is done and gone before anything is timed.
+    let expected = reruns(&captures, scale, Some(&mut service.connect(0)?))?;
 
-    for (number, capture) in captures().iter().filter(|c| only.is_empty() || only.contains(&c.name)).enumerate() {
+    for (number, (capture, expected)) in captures.iter().zip(expected).enumerate() {
         let mut connection = service.connect(number % service.node_count())?;
         let mut measure = |step: &str, sql: &str, expected: &Answer| {
             let started = Instant::now();
@@ -44,55 +46,59 @@ pub fn run(service: &Service, scale: f64, only: &[String], mut measured: impl Fn
                 Ok(answer) => Some(format!("whatif:\n{answer}\nPostgreSQL:\n{expected}")),
                 Err(failure) => Some(failure.to_string()),
             };
-            measured(Measurement {
-                query: capture.name.clone(),
-                step: step.into(),
-                took,
-                rows: expected.rows.len(),
-                problem,
-            });
+            let (query, rows) = (capture.name.clone(), expected.rows.len());
+            measured(Measurement { query, step: step.into(), took, rows, problem });
             anyhow::Ok(())
         };
-        let baseline = rerun(&mut reference, capture, &[])?;
-        measure("plain", &capture.rerun(&[]).query, &baseline)?;
+        measure("plain", &capture.rerun(&[]).query, &expected[0])?;
         measure("capture", &capture.create(&capture.name), &Answer::default())?;
-        measure("baseline", &Capture::what_if(&capture.name, &[]), &baseline)?;
-        for (step, statements) in scenarios(capture) {
-            measure(
-                step,
-                &Capture::what_if(&capture.name, &statements),
-                &rerun(&mut reference, capture, &statements)?,
-            )?;
+        for ((step, statements), expected) in scenarios(capture).into_iter().zip(&expected) {
+            measure(step, &Capture::what_if(&capture.name, &statements), expected)?;
         }
         connection.execute(&format!("DROP CAPTURE IF EXISTS {}", capture.name))?;
     }
     Ok(())
 }
 
+/// PostgreSQL's answer to each scenario of each capture.
+fn reruns(captures: &[Capture], scale: f64, whatif: Option<&mut Connection>) -> Result<Vec<Vec<Answer>>> {
+    let oracle = Oracle::start()?;
+    load(&mut Connection::to_oracle(&oracle)?, whatif, scale)?;
+    let rerun_share = |share: &[Capture]| -> Result<Vec<Vec<Answer>>> {
+        let mut reference = Connection::to_oracle(&oracle)?;
+        let all = |capture| scenarios(capture).iter().map(|(_, each)| rerun(&mut reference, capture, each)).collect();
+        share.iter().map(all).collect()
+    };
+    std::thread::scope(|scope| {
+        let shares = captures.chunks(captures.len().div_ceil(RERUN_THREADS).max(1));
+        let threads = shares.map(|share| scope.spawn(|| rerun_share(share))).collect_vec();
+        threads.into_iter().map(|thread| thread.join().expect("a rerun panicked")).flatten_ok().collect()
+    })
+}
+
 fn captures() -> Vec<Capture> {
     toml::from_str::<Queries>(include_str!("queries.toml")).expect("queries.toml is well formed").capture
 }
 
-/// Each scenario, and then all of them at once.
+/// The baseline, each scenario, and then all of them at once.
 fn scenarios(capture: &Capture) -> Vec<(&str, Vec<String>)> {
     let each = capture.scenarios.iter().map(|scenario| (&*scenario.name, scenario.statements.clone()));
-    each.clone().chain([("together", each.flat_map(|(_, statements)| statements).collect())]).collect()
+    let together = each.clone().flat_map(|(_, statements)| statements).collect();
+    [("baseline", Vec::new())].into_iter().chain(each).chain([("together", together)]).collect()
 }
 
 fn load(reference: &mut Connection, mut whatif: Option<&mut Connection>, scale: f64) -> Result<()> {
-    for data::Table { name, columns, placement, indexes, csv } in data::TABLES {
+    for table @ data::Table { name, columns, placement, csv, .. } in &data::TABLES {
         let csv = csv(scale);
         reference.execute(&format!("CREATE UNLOGGED TABLE {name} ({columns})"))?;
         reference.copy(name, csv.as_bytes())??;
-        for column in indexes {
-            reference.execute(&format!("CREATE INDEX ON {name} ({column})"))?;
-        }
+        reference.execute(&table.prepare())?;
         if let Some(whatif) = &mut whatif {
             whatif.execute(&format!("CREATE TABLE {name} ({columns}) DISTRIBUTED {placement}"))?;
             whatif.copy(name, csv.as_bytes())??;
         }
     }
-    reference.execute("ANALYZE").map(drop)
+    Ok(())
 }
 
 fn rerun(reference: &mut Connection, capture: &Capture, statements: &[String]) -> Result<Answer> {
@@ -103,7 +109,12 @@ fn rerun(reference: &mut Connection, capture: &Capture, statements: &[String]) -
         let end = query.find("\nLIMIT").unwrap_or(query.len());
         query.insert_str(end, &format!(", {}", (1..=width).format(", ")));
     }
-    reference.execute(&format!("BEGIN; {}; {query}; ROLLBACK", changes.join("; ")))
+    // The changes go to private copies that hide the tables, so that reruns need not wait for each other's locks.
+    let is_changed = |table: &&data::Table| changes.iter().any(|change| change.contains(&format!(" {} ", table.name)));
+    let changed = || data::TABLES.iter().filter(is_changed);
+    let copies = changed().map(|table| format!("CREATE TEMP TABLE {0} AS TABLE public.{0}", table.name));
+    let steps = copies.chain(changes.iter().cloned()).chain(changed().map(data::Table::prepare)).join("; ");
+    reference.execute(&format!("BEGIN; {steps}; {query}; ROLLBACK"))
 }
 
 impl fmt::Display for Measurement {
@@ -119,18 +130,13 @@ mod tests {
 
     #[test]
     fn every_scenario_changes_its_answer() {
-        let oracle = Oracle::start().unwrap();
-        let mut reference = Connection::to_oracle(&oracle).unwrap();
-        load(&mut reference, None, 0.01).unwrap();
-        let mut idle = Vec::new();
-        for capture in captures() {
-            let baseline = rerun(&mut reference, &capture, &[]).unwrap();
-            for (step, statements) in scenarios(&capture) {
-                if rerun(&mut reference, &capture, &statements).unwrap() == baseline {
-                    idle.push(format!("{} {step}", capture.name));
-                }
-            }
+        let (captures, mut idle) = (captures(), Vec::new());
+        for (capture, answers) in captures.iter().zip(reruns(&captures, 0.01, None).unwrap()) {
+            let changed = scenarios(capture).into_iter().zip(&answers).skip(1);
+            idle.extend(
+                changed.filter(|(_, answer)| **answer == answers[0]).map(|((step, _), _)| (&capture.name, step)),
+            );
         }
-        assert_eq!((captures().len(), idle), (22, vec![]));
+        assert_eq!((captures.len(), idle), (22, vec![]));
     }
 }
