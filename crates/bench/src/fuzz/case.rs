@@ -34,7 +34,7 @@ pub enum Request {
 
 impl Case {
     pub fn new(seed: u64) -> Case {
-        let mut random = Random::new(seed);
+        let mut random = Random::new(seed).with_rarer_sql();
         let tables = random.tables();
         let capture = random.capture(&tables);
         let mut requests = vec![Request::Plain, Request::BASELINE];

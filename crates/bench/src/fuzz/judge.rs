@@ -16,6 +16,8 @@ pub enum Verdict {
     /// Kept apart from [`Verdict::SameRows`] because it proves less.
     SameEmptyAnswer,
     SameError,
+    /// A statement fails in PostgreSQL, and we report another error of the same scenario.
+    AnotherOfSeveralErrors,
     RightlyOutsideClasses,
     EqualButForTrailingZeros,
     /// Not what PostgreSQL gave, but what another of its plans could give.
@@ -81,10 +83,13 @@ fn only_we_failed(
 ) -> Result<Verdict> {
     let reachable = reference.reachable_errors(case, request)?;
     let bad_value = |failure: &Failure| matches!(failure.class(), "22" | "23");
-    Ok(if reachable.iter().any(|code| code.starts_with(ours.class())) {
+    let is_reachable = reachable.iter().any(|code| code.starts_with(ours.class()));
+    // Within one statement, the order of the rows decides between a value out of range and a forbidden NULL.
+    let same_statement = bad_value(ours) && expected.outcome.as_ref().is_err_and(bad_value);
+    Ok(if expected.statement_failed && (is_reachable || same_statement) {
+        Verdict::AnotherOfSeveralErrors
+    } else if is_reachable {
         Verdict::PlanDependent("we failed where another plan would")
-    } else if expected.statement_failed && bad_value(ours) && expected.outcome.as_ref().is_err_and(bad_value) {
-        Verdict::PlanDependent("a statement fails, and the order of rows decides how")
     } else if reachable.contains(TIMED_OUT) {
         Verdict::Unjudged("too slow for PostgreSQL")
     } else {

@@ -5,8 +5,8 @@
 //!
 //! - **PostgreSQL failed and we did not.** A plan can skip a computation only if the answer does not depend on it. The
 //!   query is run again with each failing value replaced by a *stand-in*: NULL, then 0, then 1, then a large negative
-//!   number. Our answer must equal every one of those. A statement's assignments, and the outputs of a query that has
-//!   neither `HAVING` nor `LIMIT`, are computed by every plan and get no stand-ins.
+//!   number. Our answer must equal every one of those. The outputs of a query that has neither `HAVING` nor `LIMIT`
+//!   are computed by every plan, and get no stand-ins.
 //! - **We failed and PostgreSQL did not.** A plan may test a condition before any other, but computes an output or an
 //!   aggregate's argument only on rows that passed its own `WHERE`. *Probes* evaluate each condition on the unfiltered
 //!   rows of the relations that it reads, and each `SELECT`'s outputs without what comes after them. One of them must
@@ -14,11 +14,12 @@
 //! - **Both answered**, differently. Which of 1.0 and 1.00 `min` keeps depends on the order of rows, and shows once it
 //!   is divided or printed. One of [`OTHER_PLANS`] must give our answer.
 //!
-//! The first two are necessary conditions, not proofs that such a plan exists, so the report counts them apart.
+//! The first two are necessary conditions, not proofs that such a plan exists, so the report counts them apart. A
+//! scenario's statements read one table and have one plan, so they get none of these excuses.
 
 use itertools::Itertools;
 
-use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source, Statement};
+use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source};
 
 pub const OTHER_PLANS: &[&str] = &[
     "SET LOCAL enable_hashagg = off",
@@ -71,10 +72,6 @@ pub fn forgive_query(query: &mut Query) {
     }
 }
 
-pub fn forgive(expr: &mut Expr) {
-    expr.rewrite(&mut forgive_call);
-}
-
 fn forgive_call(expr: &mut Expr) {
     let kind = expr.kind;
     match &mut expr.form {
@@ -107,11 +104,6 @@ fn can_fail(kind: Kind, template: &str) -> bool {
 /// Whether it evaluates an argument only on the rows that need it.
 fn is_lazy(template: &str) -> bool {
     template.starts_with("CASE") || template.starts_with("coalesce")
-}
-
-pub fn statement_probes(statement: &Statement) -> Vec<String> {
-    let table = statement.table().unwrap_or_default();
-    statement.filter().iter().flat_map(eager_parts).map(|part| format!("SELECT count({part}) FROM {table}")).collect()
 }
 
 pub fn query_probes(query: &Query) -> Vec<String> {
@@ -152,6 +144,9 @@ impl Probes {
 
         let enclosing = self.visible.len();
         self.visible.extend(select.from.iter().cloned());
+        if select.from.iter().any(|relation| matches!(relation.join, Join::Right | Join::Full)) {
+            self.visible[enclosing..].iter_mut().for_each(|padded| padded.join = Join::Left);
+        }
         // A condition of HAVING that has no aggregate may be moved to WHERE.
         let moved = select.having.iter().filter(|expr| !expr.has(|form| matches!(form, Form::Aggregate { .. })));
         for part in select.conditions().chain(moved).flat_map(eager_parts) {

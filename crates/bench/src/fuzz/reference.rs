@@ -66,10 +66,9 @@ impl Reference {
 
     /// What the request gives when each value that cannot be computed is replaced by one stand-in after another.
     pub fn with_stand_ins(&mut self, case: &Case, request: &Request) -> Result<Vec<Expected>> {
-        let (mut statements, mut query) = (request.statements().to_vec(), case.rerun(request));
-        statements.iter_mut().filter_map(Statement::filter_mut).flatten().for_each(plans::forgive);
+        let (statements, mut query) = (request.statements(), case.rerun(request));
         plans::forgive_query(&mut query);
-        plans::stand_in_settings().map(|settings| self.rerun(case, &statements, query.clone(), &settings)).collect()
+        plans::stand_in_settings().map(|settings| self.rerun(case, statements, query.clone(), &settings)).collect()
     }
 
     /// What the request gives when the planner is made to choose otherwise.
@@ -78,34 +77,29 @@ impl Reference {
         plans::OTHER_PLANS.iter().map(rerun).collect()
     }
 
-    /// The codes of the errors that some order of evaluation meets.
+    /// The codes of the errors that statements meet, each going on from those that did not fail, and that some plan
+    /// of the query meets after them.
     pub fn reachable_errors(&mut self, case: &Case, request: &Request) -> Result<BTreeSet<String>> {
         let mut codes = BTreeSet::new();
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
         self.connection.execute("BEGIN")?;
         for statement in request.statements().iter().filter(|statement| statement.table().is_some()) {
-            for probe in plans::statement_probes(statement) {
-                codes.extend(self.probe(&probe)?);
-            }
-            if let Err(failure) = self.connection.run(&statement.to_string())? {
-                self.connection.execute("ROLLBACK")?;
-                codes.insert(failure.code);
-                return Ok(codes);
-            }
+            codes.extend(self.try_out(&statement.to_string())?);
         }
         for probe in plans::query_probes(&query) {
-            codes.extend(self.probe(&probe)?);
+            codes.extend(self.try_out(&probe)?);
         }
         self.connection.execute("ROLLBACK")?;
         Ok(codes)
     }
 
-    fn probe(&mut self, sql: &str) -> Result<Option<String>> {
-        self.connection.execute("SAVEPOINT probe")?;
-        let outcome = self.connection.run(sql)?;
-        self.connection.execute("ROLLBACK TO probe; RELEASE probe")?;
-        Ok(outcome.err().map(|failure| failure.code))
+    /// Runs `sql` within a transaction, which goes on as if it had not if it fails. Returns the error's code.
+    fn try_out(&mut self, sql: &str) -> Result<Option<String>> {
+        self.connection.execute("SAVEPOINT trial")?;
+        let failure = self.connection.run(sql)?.err();
+        self.connection.execute(if failure.is_some() { "ROLLBACK TO trial" } else { "RELEASE trial" })?;
+        Ok(failure.map(|failure| failure.code))
     }
 
     fn rerun(&mut self, case: &Case, statements: &[Statement], mut query: Query, settings: &str) -> Result<Expected> {

@@ -143,6 +143,7 @@ impl Walk {
 
     fn query(&mut self, query: &mut Query) -> Step {
         self.drop_one(&mut query.selects, 1)?;
+        self.clear(&mut query.set_operator)?;
         self.drop_one(&mut query.with, 0)?;
         self.offer(!query.order_by.is_empty(), || (query.order_by, query.limit, query.offset) = (Vec::new(), None, 0))?;
         for column in (0..query.width()).rev() {
@@ -168,7 +169,7 @@ impl Walk {
         self.offer(select.distinct, || select.distinct = false)?;
         for relation in &mut select.from {
             self.drop_one(&mut relation.on, 0)?;
-            self.offer(relation.join == Join::Left, || relation.join = Join::Inner)?;
+            self.offer(!matches!(relation.join, Join::Comma | Join::Inner), || relation.join = Join::Inner)?;
             if let Source::Query(query) = &mut relation.source {
                 self.query(query)?;
             }

@@ -27,6 +27,7 @@ pub struct Random {
     seed: u64,
     harsh: bool,
     tariff: bool,
+    rarer_sql: bool,
     /// Keys run from 1 to this, give or take the dangling ones.
     key_count: i64,
     names_given: usize,
@@ -41,7 +42,23 @@ impl Random {
         let mut rng = StdRng::seed_from_u64(seed);
         let (harsh, key_count) = (rng.random_ratio(1, 5), rng.random_range(3..=9));
         let tariff = rng.random_ratio(2, 5);
-        Random { rng, seed, harsh, tariff, key_count, names_given: 0, sources: Vec::new(), parameters: None }
+        Random {
+            rng,
+            seed,
+            harsh,
+            tariff,
+            rarer_sql: false,
+            key_count,
+            names_given: 0,
+            sources: Vec::new(),
+            parameters: None,
+        }
+    }
+
+    /// Lets some cases have right and full joins, all set operators, `ANY`, `ALL`, and subqueries in any expression.
+    pub fn with_rarer_sql(mut self) -> Random {
+        self.rarer_sql = self.chance(35);
+        self
     }
 
     /// A query over `tables`, with classes on those that it reads.
@@ -84,6 +101,10 @@ impl Random {
     /// True in most draws of a tariff, and in no draw of another case.
     fn as_a_tariff(&mut self) -> bool {
         self.tariff && self.chance(85)
+    }
+
+    fn rarely(&mut self, percent: u32) -> bool {
+        self.rarer_sql && self.chance(percent)
     }
 
     fn fresh_name(&mut self, prefix: &str) -> String {

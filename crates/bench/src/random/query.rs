@@ -8,6 +8,8 @@ use crate::sql::{Capture, Expr, Form, Item, Join, Kind, Order, Query, Relation, 
 const MAX_JOINED_ROWS: usize = 150_000;
 /// A correlated subquery may be run once for each row outside it.
 const MAX_CORRELATED_ROWS: usize = 2_000_000;
+const SET_OPERATORS: &[&str] = &["UNION", "UNION", "EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL"];
+const QUANTIFIED: &[&str] = &["({x} < ANY ({query}))", "({x} >= ALL ({query}))", "({x} <> ANY ({query}))"];
 const DIRECTIONS: &[(u32, &str)] = &[(5, ""), (4, " DESC"), (1, " NULLS FIRST"), (1, " DESC NULLS LAST")];
 
 /// Something that `FROM` can name.
@@ -71,7 +73,8 @@ impl Random {
         let (select, mut rows) = self.select(nesting, if outermost { 75 } else { 50 }, None);
         let kinds: Vec<_> = select.items.iter().map(|item| item.expr.kind).collect();
         let mut query = Query::of(select);
-        while self.chance(9) {
+        query.set_operator = self.rarely(50).then(|| *self.pick(SET_OPERATORS));
+        while self.chance(9) || self.rarely(8) {
             let (select, more_rows) = self.select(nesting.saturating_sub(1), 30, Some(&kinds));
             query.selects.push(select);
             rows += more_rows;
@@ -100,6 +103,13 @@ impl Random {
 
     fn select(&mut self, nesting: usize, grouped_percent: u32, kinds: Option<&[Kind]>) -> (Select, usize) {
         let Body { mut select, mut scope, mut rows } = self.body(nesting, MAX_JOINED_ROWS);
+        if nesting > 0 && self.rarely(30) {
+            let subquery = match self.chance(50) {
+                true => self.scalar_subquery(&scope, rows, nesting - 1),
+                false => self.subquery_condition(&scope, Some(rows), nesting - 1),
+            };
+            scope.extend(std::iter::repeat_n(subquery.into(), 3));
+        }
         let grouped = self.as_a_tariff() || self.chance(grouped_percent);
         if grouped {
             scope = self.group(&mut select, &scope, nesting);
@@ -197,6 +207,9 @@ impl Random {
     fn join(&mut self, relation: &mut Relation, left: &Body, right: &[Operand], keyed: bool, commas: bool) {
         if !commas {
             relation.join = self.weighted(&[(2, Join::Inner), (1, Join::Left)]);
+            if self.rarely(35) {
+                relation.join = if keyed { *self.pick(&[Join::Right, Join::Full]) } else { Join::Right };
+            }
             let shared = *self.pick(&KEY_NAMES);
             let count = |scope: &[Operand]| scope.iter().filter(|operand| column_name(operand) == shared).count();
             if keyed && count(&left.scope) == 1 && count(right) == 1 && self.chance(20) {
@@ -260,7 +273,8 @@ impl Random {
                     let is_inner = |side: &Expr| side.parts().iter().any(|part| inner.iter().any(|o| o.expr == **part));
                     sides.sort_by_key(is_inner);
                     let member = sides.remove(1);
-                    (self.weighted(&[(2, "({x} IN ({query}))"), (1, "({x} NOT IN ({query}))")]), sides, member)
+                    let usual = self.weighted(&[(2, "({x} IN ({query}))"), (1, "({x} NOT IN ({query}))")]);
+                    (if self.rarely(30) { *self.pick(QUANTIFIED) } else { usual }, sides, member)
                 }
                 None => (
                     *self.pick(&["EXISTS ({query})", "(NOT EXISTS ({query}))"]),

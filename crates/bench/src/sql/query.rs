@@ -9,8 +9,9 @@ use super::Expr;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Query {
     pub with: Vec<(String, Query)>,
-    /// Joined by `UNION ALL`.
     pub selects: Vec<Select>,
+    /// What joins the selects, if not `UNION ALL`.
+    pub set_operator: Option<&'static str>,
     pub order_by: Vec<Order>,
     pub limit: Option<Expr>,
     pub offset: usize,
@@ -47,7 +48,7 @@ pub struct Relation {
     pub source: Source,
     /// Unique in the whole query.
     pub alias: String,
-    /// With neither this nor `using`, an inner join is a `CROSS JOIN` and a left join is `ON true`.
+    /// With neither this nor `using`, an inner join is a `CROSS JOIN` and an outer join is `ON true`.
     pub on: Vec<Expr>,
     pub using: Option<String>,
 }
@@ -57,6 +58,8 @@ pub enum Join {
     Comma,
     Inner,
     Left,
+    Right,
+    Full,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -141,7 +144,7 @@ impl fmt::Display for Query {
         if !self.with.is_empty() {
             write!(f, "WITH {} ", self.with.iter().map(|(name, query)| format!("{name} AS ({query})")).format(", "))?;
         }
-        write!(f, "{}", self.selects.iter().format(" UNION ALL "))?;
+        write!(f, "{}", self.selects.iter().format(&format!(" {} ", self.set_operator.unwrap_or("UNION ALL"))))?;
         let order = self.order_by.iter().map(|order| format!("{}{}", order.column + 1, order.direction));
         clause(f, "ORDER BY", order, ", ")?;
         clause(f, "LIMIT", &self.limit, "")?;
@@ -154,7 +157,12 @@ impl fmt::Display for Select {
         write!(f, "SELECT {}{}", if self.distinct { "DISTINCT " } else { "" }, self.items.iter().format(", "))?;
         for (place, Relation { join, source, alias, on, using }) in self.from.iter().enumerate() {
             let on = on.iter().join(" AND ");
-            let word = if *join == Join::Left { "LEFT JOIN" } else { "JOIN" };
+            let word = match join {
+                Join::Comma | Join::Inner => "JOIN",
+                Join::Left => "LEFT JOIN",
+                Join::Right => "RIGHT JOIN",
+                Join::Full => "FULL JOIN",
+            };
             match (join, using) {
                 _ if place == 0 => write!(f, " FROM {source} {alias}")?,
                 (Join::Comma, _) => write!(f, ", {source} {alias}")?,

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Code, Error, Expr, Function, Result, Value};
+use exact::{Code, Error, Expr, Result, Value};
 use sqlparser::ast;
 
+use super::Binder;
 use super::expr::blame;
+use super::qualify::in_order_of_cost;
 use super::scope::{Clause, Scope};
-use super::{Binder, split};
 use crate::syntax::{Step, Verb};
 use crate::{Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
 
@@ -83,11 +84,8 @@ impl Binder<'_> {
 
     fn edit_condition(&mut self, condition: Option<&ast::Expr>) -> Result<Expr> {
         let Some(condition) = condition else { return Ok(true.into()) };
-        let (condition, mut conjuncts) = (self.predicate(condition, "WHERE")?, Vec::new());
-        split(self.simplified(condition)?, &mut conjuncts);
-        // PostgreSQL tests the cheapest conjunct first, which decides the rows that a fallible one sees.
-        conjuncts.sort_by_cached_key(cost);
-        Ok(Expr::all(conjuncts))
+        let condition = self.predicate(condition, "WHERE")?;
+        self.simplified(condition).map(in_order_of_cost)
     }
 
     /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.
@@ -103,7 +101,7 @@ impl Binder<'_> {
             Expr::Literal(ref constant, _) if *constant != Value::Null => value,
             _ if !column.not_null => value,
             _ => {
-                let function = Function::NotNull(column.name.as_str().into());
+                let function = exact::Function::NotNull(column.name.as_str().into());
                 Expr::Call { function, args: vec![value], ty: column.ty }
             }
         })
@@ -168,19 +166,4 @@ impl Binder<'_> {
         let operand = self.within(Scope::default(), clause, |binder| binder.operand(written))?;
         self.cast(operand, ty).and_then(|value| self.constant(value.cast(ty.0)?)).map_err(blame(written))
     }
-}
-
-/// What PostgreSQL's planner charges for an expression, in halves of an operator.
-fn cost(expr: &Expr) -> usize {
-    /// A longer list is hashed.
-    const MAX_SCANNED_MEMBERS: usize = 8;
-    let Expr::Call { function, args, .. } = expr else { return 0 };
-    let own = match function {
-        Function::And | Function::Or | Function::Not | Function::IsNull | Function::Case | Function::Coalesce => 0,
-        Function::Same if matches!(args[1], Expr::Literal(Value::Bool(_), _)) => 0,
-        Function::In(members) if members.len() <= MAX_SCANNED_MEMBERS => members.len(),
-        Function::In(_) => 4,
-        _ => 2,
-    };
-    own + args.iter().map(cost).sum::<usize>()
 }

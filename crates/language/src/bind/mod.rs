@@ -19,6 +19,7 @@ mod membership;
 pub(crate) mod naming;
 mod operand;
 mod order;
+mod qualify;
 mod query;
 mod relax;
 mod scope;

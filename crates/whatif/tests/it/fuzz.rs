@@ -21,3 +21,8 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>) {
 fn random_scenarios_on_one_node() {
     agrees_with_postgresql(1, 4, 0..600);
 }
+
+#[test]
+fn random_scenarios_on_a_cluster() {
+    agrees_with_postgresql(5, 1, 600..700);
+}

@@ -15,7 +15,7 @@ fn set_up(service: &Service, pattern: Pattern) -> (Target, Options) {
         copies: 2,
         pattern,
         duration: Duration::from_secs(3),
-        only: ["everyday", "others", "every_term"].map(String::from).to_vec(),
+        only: Vec::new(),
         capturing: true,
         checks_a_class: 2,
         seed: 1,
@@ -33,5 +33,21 @@ fn a_working_day_is_answered_as_reruns_are() {
     let run = load::run(&target, &options).unwrap();
     assert!(run.samples.len() > 100 && run.samples.iter().all(|sample| sample.miss.is_none()));
     assert!(run.cpu.0 > Duration::ZERO);
+    assert!(run.check(&target).unwrap() > 10);
+}
+
+#[test]
+fn analysts_leave_a_dead_node_and_a_frozen_one() {
+    let mut service = Service::start(WHATIF, 5).unwrap();
+    let (target, options) = set_up(&service, Pattern::FlatOut { analysts: 5 });
+    let run = std::thread::scope(|scope| {
+        let running = scope.spawn(|| load::run(&target, &options));
+        std::thread::sleep(options.duration / 2);
+        service.kill(1).unwrap();
+        service.pause(3).unwrap();
+        running.join().unwrap().unwrap()
+    });
+    assert!(run.samples.iter().all(|sample| sample.miss.is_none()));
+    assert!(run.samples.iter().filter(|sample| sample.failovers > 0).count() >= 2);
     assert!(run.check(&target).unwrap() > 10);
 }

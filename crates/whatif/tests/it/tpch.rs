@@ -17,3 +17,8 @@ fn agrees_with_postgresql(nodes: usize) {
 fn on_one_node() {
     agrees_with_postgresql(1);
 }
+
+#[test]
+fn on_a_cluster() {
+    agrees_with_postgresql(5);
+}

@@ -1,0 +1,52 @@
+//! The order in which PostgreSQL tests the conjuncts of a statement's `WHERE`.
+//!
+//! It tests the cheapest first, and stops at one that is not true. So `WHERE a / b > 1 AND b <> 0` never divides by
+//! zero there, under any plan, and a scenario with that condition must not either.
+
+use exact::{Expr, Function, Type, Value};
+
+use super::{split, test};
+
+/// A list this long is hashed, for the price of two calls.
+const MIN_HASHED_MEMBERS: usize = 9;
+
+pub(super) fn in_order_of_cost(condition: Expr) -> Expr {
+    let mut conjuncts = Vec::new();
+    split(condition, &mut conjuncts);
+    let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::Call { function: Function::Equal, .. });
+    if conjuncts.iter().any(Expr::can_fail) {
+        // The planner sets equalities aside to reason about them, and puts them back last.
+        conjuncts.sort_by_cached_key(|conjunct| (cost(conjunct), is_equality(conjunct)));
+    }
+    // `AND` goes on after a NULL, so each guard is made false instead.
+    let guards = conjuncts.iter().rposition(Expr::can_fail).unwrap_or(0);
+    for guard in &mut conjuncts[..guards] {
+        *guard = test(Function::Coalesce, vec![std::mem::replace(guard, false.into()), false.into()]);
+    }
+    Expr::all(conjuncts)
+}
+
+/// In halves of a function call, which is what each member of an `IN` list counts for.
+fn cost(expr: &Expr) -> usize {
+    let Expr::Call { function, args, ty } = expr else { return 0 };
+    let own = match function {
+        Function::And | Function::Or | Function::Not | Function::IsNull | Function::Case | Function::Coalesce => 0,
+        Function::Same if matches!(args[1], Expr::Literal(Value::Bool(_), _)) => 0,
+        Function::In(members) => {
+            if members.len() < MIN_HASHED_MEMBERS {
+                members.len()
+            } else {
+                4
+            }
+        }
+        // PostgreSQL has operators for mixed widths of integer, and one type for all numerics.
+        Function::Cast if is_widening(args[0].ty(), *ty) => 0,
+        _ => 2,
+    };
+    own + args.iter().map(cost).sum::<usize>()
+}
+
+fn is_widening(from: Type, to: Type) -> bool {
+    let unbounded = matches!(to, Type::Numeric | Type::Decimal { precision: None, .. });
+    (from.is_integer() && to.is_integer() && from < to) || (from.is_numeric() && unbounded)
+}
