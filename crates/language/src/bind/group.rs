@@ -49,6 +49,7 @@ impl Binder<'_> {
                 written.push(key);
             }
         }
+        let groups_by_subquery = written.iter().any(|key| self.has_subquery(key));
         let mut values = written.clone();
         let below = values.iter_mut().chain(aggregates.iter_mut().map(|(_, aggregate)| &mut aggregate.argument));
         plan = self.attach(plan, below)?;
@@ -75,6 +76,13 @@ impl Binder<'_> {
         }
         let Some(stray) = stray else { return Ok(plan) };
         let name = scope.name_of(stray).unwrap_or_default();
+        if groups_by_subquery {
+            // PostgreSQL recognises a subquery that is written twice as one key. To us they are two.
+            let hint = "Group by the output column's position, or compute the key in a subquery in FROM.";
+            return Err(
+                Error::unsupported(format_args!("reading \"{name}\" after GROUP BY a subquery")).with_hint(hint)
+            );
+        }
         let message =
             format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");
         let position = self.mentions[mentioned..].iter().find(|(column, _)| *column == stray).map(|(_, at)| *at);
