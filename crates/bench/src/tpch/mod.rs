@@ -113,7 +113,8 @@ fn rerun(reference: &mut Connection, capture: &Capture, statements: &[String]) -
     let is_changed = |table: &&data::Table| changes.iter().any(|change| change.contains(&format!(" {} ", table.name)));
     let changed = || data::TABLES.iter().filter(is_changed);
     let copies = changed().map(|table| format!("CREATE TEMP TABLE {0} AS TABLE public.{0}", table.name));
-    let steps = copies.chain(changes.iter().cloned()).chain(changed().map(data::Table::prepare)).join("; ");
+    // An index built after an update cannot be used in the same transaction.
+    let steps = copies.chain(changed().map(data::Table::prepare)).chain(changes.iter().cloned()).join("; ");
     reference.execute(&format!("BEGIN; {steps}; {query}; ROLLBACK"))
 }
 
