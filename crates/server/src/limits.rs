@@ -10,10 +10,10 @@ pub const CONNECTIONS_SPARE: usize = 256;
 pub const SIGN_IN_TIMEOUT: Duration = Duration::from_secs(30);
 pub const SIGN_IN_MESSAGE_BYTES_MAX: usize = 10_000;
 
-/// A syntax tree is some hundred times the size of its text, so text is what gets rationed.
-pub const STATEMENT_BYTES_MAX: usize = 8 << 20;
+/// A syntax tree is up to 300 times the size of its text, so text is what gets rationed.
+pub const STATEMENT_BYTES_MAX: usize = 2 << 20;
 /// Larger statements share one allowance of [`STATEMENT_BYTES_MAX`] on each node.
-pub const STATEMENT_BYTES_SMALL: usize = 64 << 10;
+pub const STATEMENT_BYTES_SMALL: usize = 8 << 10;
 pub const LARGE_STATEMENT_WAIT: Duration = Duration::from_secs(30);
 
 /// For each connection.
