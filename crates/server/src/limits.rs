@@ -14,6 +14,10 @@ pub const SIGN_IN_MESSAGE_BYTES_MAX: usize = 10_000;
 pub const STATEMENT_BYTES_MAX: usize = 2 << 20;
 /// Larger statements share one allowance of [`STATEMENT_BYTES_MAX`] on each node.
 pub const STATEMENT_BYTES_SMALL: usize = 8 << 10;
+/// The text of the prepared statements whose trees a node keeps.
+pub const KEPT_STATEMENT_BYTES_MAX: usize = 1 << 20;
+/// For a request over HTTP that does not tell its length.
+pub const UNSIZED_BODY_BYTES_MAX: usize = 64 << 10;
 pub const LARGE_STATEMENT_WAIT: Duration = Duration::from_secs(30);
 
 /// For each connection.

@@ -12,7 +12,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::limits::{CONNECTIONS_SPARE, LARGE_STATEMENT_WAIT, STATEMENT_BYTES_MAX, STATEMENT_BYTES_SMALL};
+use crate::limits::{
+    CONNECTIONS_SPARE, KEPT_STATEMENT_BYTES_MAX, LARGE_STATEMENT_WAIT, STATEMENT_BYTES_MAX, STATEMENT_BYTES_SMALL,
+};
 use crate::pg_catalog::PgCatalog;
 use crate::wire::{self, Cancellers};
 use crate::{Access, http};
@@ -37,6 +39,7 @@ pub struct Server {
     connections: Arc<Semaphore>,
     sockets: Arc<Semaphore>,
     statement_bytes: Arc<Semaphore>,
+    kept_bytes: Arc<Semaphore>,
     tasks: TaskTracker,
 }
 
@@ -51,6 +54,7 @@ impl Server {
             connections_max: options.connections_max,
             connections: Arc::new(Semaphore::new(options.connections_max)),
             sockets: Arc::new(Semaphore::new(options.connections_max + CONNECTIONS_SPARE)),
+            kept_bytes: Arc::new(Semaphore::new(KEPT_STATEMENT_BYTES_MAX)),
             statement_bytes: Arc::new(Semaphore::new(STATEMENT_BYTES_MAX)),
             tasks: TaskTracker::new(),
         })
@@ -130,6 +134,10 @@ impl Server {
             Err(_) => Err(Error::new(Code::OVERLOADED, "this node is busy with other very long statements")
                 .with_hint("Try again, or send many rows with COPY.")),
         }
+    }
+
+    pub(crate) fn room_to_keep(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.kept_bytes.clone().try_acquire_many_owned(bytes as u32).ok()
     }
 }
 

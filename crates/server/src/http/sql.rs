@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::Refusal;
 use crate::Server;
 use crate::conversation::Conversation;
-use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT, STATEMENT_BYTES_SMALL};
+use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT, UNSIZED_BODY_BYTES_MAX};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,7 +62,7 @@ pub async fn run(
 ) -> Result<Json<Response>, Refusal> {
     let name = user.name.clone();
     let mut conversation = Conversation::open(&server, user, client)?;
-    let bytes_max = body.size_hint().exact().map_or(STATEMENT_BYTES_SMALL, |bytes| bytes as usize);
+    let bytes_max = body.size_hint().exact().map_or(UNSIZED_BODY_BYTES_MAX, |bytes| bytes as usize);
     let _room = server.admit_statement(bytes_max).await?;
     let request = read(&headers, body, bytes_max).await?;
 

@@ -40,7 +40,7 @@ pub struct Connection {
     pub(super) conversation: Conversation,
     pub(super) prepared: PreparedStatements,
     pub(super) portals: HashMap<String, Portal>,
-    server: Arc<Server>,
+    pub(super) server: Arc<Server>,
     notices: Notices,
     reported: [Option<String>; REPORTED.len()],
     /// Whether a statement has run that may have changed a setting.

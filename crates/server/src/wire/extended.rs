@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use engine::Description;
 use exact::{Code, Error, Type, Value};
-use language::{Argument, Field, Statement};
+use language::{Argument, Field};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
@@ -18,6 +18,7 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
 use super::connection::{Connection, Preface, Running};
+use super::kept::Kept;
 use super::rows::{Formats, write_description, write_message};
 use super::socket::not_utf8;
 use super::{Result, violation};
@@ -25,7 +26,7 @@ use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
 
 pub struct Prepared {
     /// Absent if the text was empty.
-    statement: Option<Statement>,
+    statement: Option<Kept>,
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
@@ -80,7 +81,7 @@ impl PreparedStatements {
 
 impl Prepared {
     fn text_bytes(&self) -> usize {
-        self.statement.as_ref().map_or(0, |statement| statement.text.len())
+        self.statement.as_ref().map_or(0, |statement| statement.text().len())
     }
 }
 
@@ -101,8 +102,11 @@ impl Connection {
             return Err(limits::exceeded(format!("a statement can have at most {} parameters", u16::MAX)).into());
         }
         declared.resize(count, None);
+        let statement = statement.map(|statement| Kept::new(&self.server, statement));
         let prepared = Prepared { statement, oids: parse.type_oids, declared, description: OnceLock::new() };
         if !name.is_empty() {
+            // Describing may parse it again, and would wait for the room that its own message holds.
+            self.socket.room = None;
             self.description(&prepared).await?;
         }
         self.prepared.insert(name, prepared)?;
@@ -115,7 +119,10 @@ impl Connection {
             return Ok(description);
         }
         let mut description = match &prepared.statement {
-            Some(statement) => self.socket.attend(self.conversation.describe(statement, &prepared.declared)).await??,
+            Some(kept) => {
+                let tree = self.socket.attend(kept.tree(&self.server, &self.conversation)).await??;
+                self.socket.attend(self.conversation.describe(&tree.statement, &prepared.declared)).await??
+            }
             None => Description::default(),
         };
         // A client may declare parameters that its statement does not use.
@@ -193,8 +200,9 @@ impl Connection {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
         let running = match (portal.state, &portal.prepared.statement) {
-            (State::Bound, Some(statement)) => {
-                let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
+            (State::Bound, Some(kept)) => {
+                let tree = self.socket.attend(kept.tree(&self.server, &self.conversation)).await??;
+                let running = self.start(&tree.statement, &portal.arguments, &portal.formats, portal.preface).await?;
                 if let Some(running) = &running {
                     portal.formats.check_count(running.cursor.rows.fields.len())?;
                     check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;

@@ -10,6 +10,7 @@
 mod cancel;
 mod connection;
 mod extended;
+mod kept;
 mod rows;
 mod socket;
 mod startup;

@@ -40,7 +40,7 @@ pub struct Socket {
     /// What is still to come of a `CopyData` message, which may be of any size.
     copy_bytes_left: usize,
     /// Held for a large message until the next is asked for, by when its statement has run.
-    room: Option<OwnedSemaphorePermit>,
+    pub room: Option<OwnedSemaphorePermit>,
     scratch: BytesMut,
     notices: mpsc::Receiver<String>,
 }

@@ -87,6 +87,18 @@ fn statements_and_portals() {
 }
 
 #[test]
+fn a_prepared_statement_whose_tree_is_too_large_to_keep_still_runs() {
+    let long = format!("SELECT length('{}') + $1 AS n", "x".repeat(3 << 19));
+    let run = |name| [bind("", name, false, &[Some(b"1")]), execute("", 0), sync()];
+    assert_as_postgres(&[
+        (&[parse("s", &long, &[]), parse("", &long, &[]), describe('S', ""), sync()], b'Z'),
+        (&run("s"), b'Z'),
+        (&run(""), b'Z'),
+        (&run("s"), b'Z'),
+    ]);
+}
+
+#[test]
 fn copy_in_and_out() {
     let (copy, data) = ("COPY t FROM STDIN (FORMAT csv)", |text: &str| message(b'd', text.as_bytes()));
     let done = || message(b'c', b"");
