@@ -1,22 +1,25 @@
 //! Joins.
 //!
-//! Both sides' keys are numbered together, and then matching is indexing. Where each left row has at most one partner,
-//! the join is a look-up: it is made in the smallest table that has the left keys, the right side becomes a dimension
-//! there, and the frame's own rows are not touched. Any other join lists its pairs, and has both sides as dimensions.
+//! Every join begins by giving the left side a column with each row's first partner. That is looked up in the smallest
+//! table that has the left keys, and only if there is none row by row. A join that only asks for a match is then a
+//! filter. Where each row has one partner at most, the right side becomes a dimension beside that column. Any other
+//! join lists its pairs, and has both sides as dimensions.
+
+use std::sync::Arc;
 
 use algebra::{JoinKey, JoinKind};
-use arrow::buffer::BooleanBuffer;
-use exact::{Column, Expr, Function, Result, Type, Vector};
+use arrow::buffer::ScalarBuffer;
+use exact::{Column, Expr, Function, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
 use crate::frame::Frame;
-
-use crate::numbering::{Keys, Numbered};
+use crate::index::Index;
+use crate::integers::Integers;
+use crate::ranks::ABSENT;
 use crate::table::{Columns, Table};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
-const PAIRS_TESTED_MAX: usize = 1 << 14;
-const NO_ROW: u32 = u32::MAX;
+const PAIRS_TESTED_MAX: usize = 1 << 13;
 
 pub struct Join<'a> {
     kind: JoinKind,
@@ -27,14 +30,8 @@ pub struct Join<'a> {
     left_columns: Columns,
     /// Likewise of the right side.
     right: Table,
-    right_keys: Vec<Vector>,
+    index: Arc<Index>,
     right_unique: bool,
-}
-
-/// For each left row, its partners by key: a chain through `next` from `first`.
-struct Partners {
-    first: Vec<u32>,
-    next: Vec<u32>,
 }
 
 impl<'a> Join<'a> {
@@ -44,135 +41,122 @@ impl<'a> Join<'a> {
         (left_columns, right_columns): (Columns, Columns),
         right: Table,
     ) -> Result<Join<'a>> {
-        let evaluate = |key: &JoinKey| key.right.evaluate(right.rows, &|column| right.vector(column));
-        let right_keys: Vec<_> = keys.iter().map(evaluate).collect::<Result<_>>()?;
-        let mut digits = Keys::new(right.rows);
-        right_keys.iter().for_each(|vector| digits.push_vector(vector));
-        let right_unique = digits.number().firsts.len() == right.rows;
-        Ok(Join { kind, keys, rest, left_columns, right: right.project(&right_columns), right_keys, right_unique })
+        let evaluate =
+            |key: &JoinKey| Ok((key.right.evaluate(right.rows, &|column| right.vector(column))?, key.nulls_equal));
+        let index = Index::new(right.rows, &keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?);
+        let (right, right_unique) = (right.project(&right_columns), index.is_unique());
+        Ok(Join { kind, keys, rest, left_columns, right, index: Arc::new(index), right_unique })
     }
 
     pub fn apply(&self, mut left: Frame, context: &mut Context) -> Result<Frame> {
-        let keys: Vec<Column> = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
-        let key_set: Columns = keys.iter().copied().collect();
-        let settle = |left: Frame, context: &mut Context| left.settle(&(&self.left_columns | &key_set), context);
-        let looks_up = match self.kind {
-            JoinKind::Inner => self.right_unique,
-            JoinKind::Left => self.right_unique && self.rest.is_empty(),
-            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => self.rest.is_empty(),
-            JoinKind::Full => false,
-        };
-        let matched = match self.kind {
-            JoinKind::Mark(column) => column,
-            _ => context.fresh.column(Type::Bool),
-        };
-        let mut frame = if !looks_up {
-            self.pair(settle(left, context)?, &keys, matched, context)?.into()
-        } else if let Some((_, dimension)) = left.dimensions.iter_mut().find(|(_, table)| table.has_all(&key_set)) {
-            self.look_up(dimension.home(&key_set), &keys, matched);
-            context.trace.dimension_joins += 1;
-            left
-        } else {
-            let mut table = settle(left, context)?;
-            self.look_up(table.home(&key_set), &keys, matched);
-            table.into()
-        };
+        let keys = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
+        let partner = left.look_up(&self.index, keys, context);
+        let absent = Expr::Literal(Value::Int(ABSENT.into()), partner.ty);
+        let mut matched = Expr::call(Function::NotEqual, vec![partner.into(), absent])?;
+        if let JoinKind::Inner | JoinKind::Semi = self.kind {
+            left.filter(&std::mem::replace(&mut matched, true.into()), context);
+        }
+        let needed = &self.left_columns | &Columns::from([partner]);
         match self.kind {
-            JoinKind::Inner if looks_up => {
-                std::iter::once(&matched.into())
-                    .chain(self.rest)
-                    .for_each(|condition| frame.filter(condition, context));
+            JoinKind::Inner | JoinKind::Left
+                if self.right_unique && (self.kind == JoinKind::Inner || self.rest.is_empty()) =>
+            {
+                if let Some(index) = left.dimension_of(partner) {
+                    self.attach(&mut left.dimensions[index].1, partner);
+                } else if !self.right.is_bare() {
+                    let mut table = left.settle(&needed, context)?;
+                    self.attach(&mut table, partner);
+                    left = table.into();
+                }
+                self.rest.iter().for_each(|condition| left.filter(condition, context));
+                return Ok(left);
             }
-            JoinKind::Semi => frame.filter(&matched.into(), context),
-            JoinKind::Anti => frame.filter(&Expr::call(Function::Not, vec![matched.into()])?, context),
-            _ => {}
-        }
-        Ok(frame)
-    }
-
-    fn partners(&self, left: &Table, keys: &[Column]) -> Partners {
-        let mut digits = Keys::new(self.right.rows + left.rows);
-        let mut null_rows = vec![];
-        for ((key, column), right) in self.keys.iter().zip(keys).zip(&self.right_keys) {
-            digits.push_vector(&Vector::concat(&[right.clone(), left.vector(*column)], column.ty));
-            if !key.nulls_equal {
-                null_rows.extend((!&right.present()).set_indices());
+            JoinKind::Inner | JoinKind::Left | JoinKind::Full => {
+                return Ok(self.pairs(left.settle(&needed, context)?, partner, context)?.into());
+            }
+            _ if self.rest.is_empty() => {}
+            _ => {
+                let (mut table, found) = (left.settle(&needed, context)?, context.fresh.column(Type::Bool));
+                let mut founds = vec![false; table.rows];
+                self.each_pair(&table, partner, context, |lefts, _, _| {
+                    lefts.iter().for_each(|&row| founds[row as usize] = true);
+                    Ok(())
+                })?;
+                table.columns.push((found, Vector::booleans(founds.into(), None)));
+                (left, matched) = (table.into(), found.into());
             }
         }
-        let Numbered { ids, firsts } = digits.number();
-        let (right_ids, left_ids) = ids.split_at(self.right.rows);
-        let (mut heads, mut next) = (vec![NO_ROW; firsts.len()], vec![NO_ROW; self.right.rows]);
-        for (row, &id) in right_ids.iter().enumerate().rev() {
-            next[row] = std::mem::replace(&mut heads[id as usize], row as u32);
+        match self.kind {
+            JoinKind::Mark(column) => left.extend(column, &matched, context),
+            JoinKind::Anti => left.filter(&Expr::call(Function::Not, vec![matched])?, context),
+            _ => left.filter(&matched, context),
         }
-        null_rows.into_iter().for_each(|row| heads[right_ids[row] as usize] = NO_ROW);
-        Partners { first: left_ids.iter().map(|&id| heads[id as usize]).collect(), next }
+        Ok(left)
     }
 
-    /// Adds the column `matched` to the left table, and the partner's columns if the join has them.
-    fn look_up(&self, left: &mut Table, keys: &[Column], matched: Column) {
-        let mut partners = self.partners(left, keys).first;
-        let found = BooleanBuffer::collect_bool(left.rows, |row| partners[row] != NO_ROW);
-        let all_found = found.count_set_bits() == left.rows;
-        let found = if all_found {
-            Vector::constant(exact::Value::Bool(true), Type::Bool, left.rows)
-        } else {
-            Vector::booleans(found, None)
-        };
-        left.columns.push((matched, found));
-        if let JoinKind::Inner | JoinKind::Left = self.kind {
-            // An inner join is about to drop the rows without a partner, so any will do, and no NULLs slow it down.
-            let pads = self.right.rows == 0 || (self.kind == JoinKind::Left && !all_found);
-            let right = if pads { self.right.padded() } else { self.right.clone() };
-            partners.iter_mut().for_each(|row| *row = (*row).min(right.rows as u32 - 1));
-            left.attach(partners.into(), right);
-        }
+    /// Gives the rows their one partner's columns.
+    fn attach(&self, left: &mut Table, partner: Column) {
+        let home = left.home(&Columns::from([partner]));
+        let partners = partners(home, partner);
+        // An inner join drops the rows without a partner, so any will do for them, and no NULLs slow it down.
+        let pads = self.right.rows == 0 || (self.kind == JoinKind::Left && partners.contains(&ABSENT));
+        let right = if pads { self.right.padded() } else { self.right.clone() };
+        let last = right.rows as u32 - 1;
+        home.attach(lanes::map(&partners, move |row| row.min(last)), right);
     }
 
-    /// The joined rows, or for a join that only asks for a match, the left rows with the column `matched`.
-    fn pair(&self, mut left: Table, keys: &[Column], matched: Column, context: &mut Context) -> Result<Table> {
-        let Partners { first, next } = self.partners(&left, keys);
-        let keeps_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full);
-        let (mut left_found, mut right_found) = (vec![false; left.rows], vec![false; self.right.rows]);
-        let (mut left_rows, mut right_rows) = (vec![], vec![]);
-
-        let chain = |row: u32| std::iter::successors(Some(row), |row| next.get(*row as usize).copied());
-        let of_row = |(row, &first): (usize, &u32)| {
-            chain(first).take_while(|row| *row != NO_ROW).map(move |to| (row as u32, to))
-        };
-        let mut candidates = first.iter().enumerate().flat_map(of_row).peekable();
+    /// Reports the left and right rows of the pairs that meet all conditions, some at a time.
+    fn each_pair(
+        &self,
+        left: &Table,
+        partner: Column,
+        context: &mut Context,
+        mut report: impl FnMut(&[u32], &[u32], &mut Context) -> Result<()>,
+    ) -> Result<()> {
         let read: Columns = self.rest.iter().flat_map(Expr::columns).collect();
         let (left_read, right_read) = (left.project(&read), self.right.project(&read));
-        while candidates.peek().is_some() {
-            let (mut lefts, mut rights): (Vec<u32>, Vec<u32>) = candidates.by_ref().take(PAIRS_TESTED_MAX).unzip();
+        let mut test = |lefts: &mut Vec<u32>, rights: &mut Vec<u32>| {
+            context.check_cancel()?;
             for condition in self.rest {
-                let sides = [left_read.take(&lefts), right_read.take(&rights)];
+                let sides = [left_read.take(lefts), right_read.take(rights)];
                 let input = |column| sides[usize::from(!sides[0].has(column))].vector(column);
                 let truths = condition.evaluate(lefts.len(), &input)?.truths();
-                (lefts, rights) = truths.set_indices().map(|pair| (lefts[pair], rights[pair])).unzip();
+                (*lefts, *rights) = truths.set_indices().map(|pair| (lefts[pair], rights[pair])).unzip();
             }
-            lefts.iter().for_each(|&row| left_found[row as usize] = true);
-            rights.iter().for_each(|&row| right_found[row as usize] = true);
-            context.claim(if keeps_pairs { lefts.len() } else { 0 }, 1)?;
-            if keeps_pairs {
-                left_rows.extend(lefts);
-                right_rows.extend(rights);
+            report(lefts, rights, context)?;
+            lefts.clear();
+            rights.clear();
+            Ok(())
+        };
+        let (mut lefts, mut rights) = (vec![], vec![]);
+        for (row, &first) in (0..).zip(partners(left, partner).iter()) {
+            for other in self.index.rows_from(first) {
+                lefts.push(row);
+                rights.push(other);
+                if lefts.len() == PAIRS_TESTED_MAX {
+                    test(&mut lefts, &mut rights)?;
+                }
             }
         }
-        if !keeps_pairs {
-            left.columns.push((matched, Vector::booleans(left_found.into(), None)));
-            return Ok(left);
-        }
+        test(&mut lefts, &mut rights)
+    }
 
-        let mut right = self.right.clone();
-        let alone = |found: Vec<bool>| (0..found.len() as u32).filter(move |row| !found[*row as usize]);
+    fn pairs(&self, left: Table, partner: Column, context: &mut Context) -> Result<Table> {
+        let (mut left_rows, mut right_rows) = (vec![], vec![]);
+        self.each_pair(&left, partner, context, |lefts, rights, context| {
+            left_rows.extend_from_slice(lefts);
+            right_rows.extend_from_slice(rights);
+            context.claim(lefts.len(), 1)
+        })?;
+        let (mut left, mut right) = (left.project(&self.left_columns), self.right.clone());
+        let paired = left_rows.len();
         if self.kind != JoinKind::Inner {
-            left_rows.extend(alone(left_found));
+            left_rows.extend(unpaired(&left_rows, left.rows));
             right_rows.resize(left_rows.len(), right.rows as u32);
             right = right.padded();
         }
         if self.kind == JoinKind::Full {
-            right_rows.extend(alone(right_found));
+            right_rows.extend(unpaired(&right_rows[..paired], self.right.rows));
             left_rows.resize(right_rows.len(), left.rows as u32);
             left = left.padded();
         }
@@ -183,4 +167,15 @@ impl<'a> Join<'a> {
         joined.attach(right_rows.into(), right);
         Ok(joined)
     }
+}
+
+fn partners(table: &Table, partner: Column) -> ScalarBuffer<u32> {
+    let rows = Integers::of(&table.vector(partner)).expect("rows are integers").values;
+    lanes::map(&rows, |row| row as u32)
+}
+
+fn unpaired(paired: &[u32], rows: usize) -> Vec<u32> {
+    let mut found = vec![false; rows];
+    paired.iter().for_each(|&row| found[row as usize] = true);
+    (0..rows as u32).filter(|&row| !found[row as usize]).collect()
 }

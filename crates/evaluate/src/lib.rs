@@ -31,11 +31,14 @@ macro_rules! vectorised {
 mod aggregate;
 mod context;
 mod frame;
+mod index;
 mod integers;
 mod join;
 mod numbering;
+mod ranks;
 mod run;
 mod segment;
+mod sort;
 mod summary;
 mod table;
 

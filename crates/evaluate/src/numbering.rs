@@ -1,4 +1,4 @@
-//! Gives equal rows equal numbers. Dictionaries, groups and joins are all made this way.
+//! Gives equal rows equal numbers. Dictionaries and groups are both made this way.
 //!
 //! Each column of a key becomes a digit, and the digits make one 64-bit number in a mixed radix. Only those numbers are
 //! ever looked up: in an array if their span is small, and in a hash table if not.
@@ -9,6 +9,8 @@ use exact::{Data, Type, Value, Vector, lanes};
 use hashbrown::HashMap;
 
 use crate::integers::Integers;
+use crate::ranks::Ranks;
+use crate::summary::Sketch;
 
 /// An array beats a hash table while it has no more than this many slots a row, and this many in all.
 const ARRAY_SLOTS_PER_ROW: usize = 16;
@@ -95,8 +97,14 @@ impl Keys {
             let ids: Vec<u32> = (0..self.keys.len() as u32).collect();
             return Numbered { firsts: ids.clone(), ids };
         }
-        let mut numbering = Ids::new(self.span, self.keys.len());
-        let ids = numbering.number(&self.keys, usize::MAX).expect("there is no limit");
+        let rows = self.keys.len();
+        let ranks = (self.span > array_slots(rows) && Ranks::are_bits(rows, self.span)).then(|| Ranks::new(&self.keys));
+        let dense = ranks.as_ref().map(|ranks| lanes::map(&ranks.of(&self.keys), u64::from));
+        let mut numbering = Ids::new(ranks.map_or(self.span, |ranks| ranks.count as u64), rows);
+        if let Slots::Hashed(ids) = &mut numbering.slots {
+            ids.reserve(Sketch::of(&self.keys).estimate().min(rows as u64) as usize);
+        }
+        let ids = numbering.number(dense.as_deref().unwrap_or(&self.keys), usize::MAX).expect("there is no limit");
         Numbered { ids, firsts: numbering.firsts }
     }
 }
@@ -211,6 +219,22 @@ impl Interner {
             }
         };
         texts.views().iter().enumerate().map(id).collect()
+    }
+
+    /// The numbers of those values that have one. Under NULLs they mean nothing.
+    pub fn find(&self, vector: &Vector) -> impl Iterator<Item = Option<u32>> {
+        let text = |text: &str| match text.len() {
+            ..=INLINE_BYTES => self.short.get(&make_view(text.as_bytes(), 0, 0)),
+            _ => self.long.get(text),
+        };
+        let id = move |row| match &vector.data {
+            Data::Text(texts) => text(texts.value(row)),
+            _ => match vector.value(row) {
+                Value::Text(value) => text(&value),
+                value => self.other.get(&value),
+            },
+        };
+        (0..vector.len).map(move |row| id(row).copied())
     }
 
     fn id(&mut self, value: Value) -> u32 {

@@ -4,14 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use algebra::{JoinKind, Plan, SortKey, Source, join_keys};
-use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices};
-use exact::{Column, Error, Expr, Function, Result, Value, Vector};
+use algebra::{JoinKind, Plan, Source, join_keys};
+
+use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
 use crate::aggregate::Aggregation;
 use crate::context::{Context, Limits, Trace};
 use crate::frame::Frame;
 use crate::join::Join;
+use crate::sort::sort;
 use crate::table::{Columns, Table};
 use crate::{Batch, Terms};
 
@@ -110,8 +111,18 @@ impl Run<'_> {
                 };
                 Table::flat(rows.len(), columns.iter().enumerate().map(vector).collect::<Result<Vec<_>>>()?)
             }
-            Plan::Sort { input, keys } => sort(&self.table(input, &and_reads())?, keys)?,
-            Plan::Limit { input, offset, count } => limit(&self.table(input, needed)?, offset, count)?,
+            Plan::Sort { input, keys } => sort(&self.table(input, &and_reads())?, keys, None)?,
+            Plan::Limit { input, offset, count } => {
+                let offset = row_count(offset, "OFFSET", b"2201X")?.unwrap_or(0);
+                let end = row_count(count, "LIMIT", b"2201W")?.map(|count| count.saturating_add(offset));
+                let table = match &**input {
+                    Plan::Sort { input: unsorted, keys } => {
+                        sort(&self.table(unsorted, &(needed | &input.reads()))?, keys, end)?
+                    }
+                    _ => self.table(input, needed)?,
+                };
+                table.take(&(0..table.rows as u32).take(end.unwrap_or(usize::MAX)).skip(offset).collect::<Vec<_>>())
+            }
             Plan::Vary { .. } => return Err(Error::internal("a plan was run before its scenario was filled in")),
         };
         sink(table.into(), &mut self.context)
@@ -203,29 +214,10 @@ impl Run<'_> {
     }
 }
 
-fn sort(table: &Table, keys: &[SortKey]) -> Result<Table> {
-    if keys.is_empty() {
-        return Ok(table.clone());
-    }
-    let column = |&SortKey { column, descending, nulls_first }: &SortKey| {
-        let mut key = Expr::Column(column);
-        if column.ty.has_synonyms() {
-            key = Expr::Call { function: Function::Canonical, args: vec![key], ty: column.ty };
-        }
-        let values = key.evaluate(table.rows, &|column| table.vector(column))?.to_arrow();
-        Ok(SortColumn { values, options: Some(SortOptions { descending, nulls_first }) })
-    };
-    let columns: Vec<_> = keys.iter().map(column).collect::<Result<_>>()?;
-    Ok(table.take(lexsort_to_indices(&columns, None).map_err(Error::internal)?.values()))
-}
-
-fn limit(table: &Table, offset: &Expr, count: &Expr) -> Result<Table> {
-    let rows = |expr: &Expr, clause: &str, code: &[u8; 5]| match constant(expr)? {
-        Value::Int(..0) => Err(Error::new(exact::Code::new(code), format!("{clause} must not be negative"))),
+fn row_count(expr: &Expr, clause: &str, code: &[u8; 5]) -> Result<Option<usize>> {
+    match constant(expr)? {
+        Value::Int(..0) => Err(Error::new(Code::new(code), format!("{clause} must not be negative"))),
         Value::Int(rows) => Ok(Some(rows as usize)),
         _ => Ok(None),
-    };
-    let offset = rows(offset, "OFFSET", b"2201X")?.unwrap_or(0);
-    let count = rows(count, "LIMIT", b"2201W")?.unwrap_or(usize::MAX);
-    Ok(table.take(&(0..table.rows as u32).skip(offset).take(count).collect::<Vec<_>>()))
+    }
 }

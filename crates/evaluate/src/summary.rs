@@ -109,6 +109,12 @@ impl Default for Sketch {
 }
 
 impl Sketch {
+    pub fn of(values: &[u64]) -> Sketch {
+        let mut sketch = Sketch::default();
+        values.iter().for_each(|value| sketch.insert(*value));
+        sketch
+    }
+
     /// The value need not be well mixed.
     #[inline]
     pub fn insert(&mut self, value: u64) {

@@ -18,6 +18,8 @@ pub struct Accumulator {
 
 enum State {
     Counts(Vec<i64>),
+    /// For each group, a bit if it has had a false and another if it has had a true.
+    Truths(Vec<u8>),
     Numbers(Numbers),
     Values(Vec<Value>),
 }
@@ -46,6 +48,7 @@ impl Accumulator {
             _ if ty.is_number() || ty.is_moment() => {
                 State::Numbers(Numbers { scale: ty.scale(), ..Numbers::default() })
             }
+            _ if ty == Type::Bool => State::Truths(Vec::new()),
             _ => State::Values(Vec::new()),
         };
         Accumulator { fold, ty, state }
@@ -65,6 +68,14 @@ impl Accumulator {
                 counts[0] += (values.len - rows.nulls.map_or(0, NullBuffer::null_count)) as i64
             }
             State::Counts(counts) => rows.each(|_, group| counts[group] += 1),
+            State::Truths(seen) if rows.one_group => {
+                let truths = values.truths().count_set_bits();
+                seen[0] |= u8::from(truths < values.present().count_set_bits()) | u8::from(truths > 0) << 1;
+            }
+            State::Truths(seen) => {
+                let truths = values.truths();
+                rows.each(|row, group| seen[group] |= 1 << u8::from(truths.value(row)));
+            }
             State::Numbers(numbers) => {
                 if Number::of(values).and_then(|number| numbers.fold(self.fold, &number, rows)).is_none() {
                     let carrier = if self.ty.is_moment() { self.ty } else { Type::Numeric };
@@ -80,6 +91,7 @@ impl Accumulator {
     fn grow(&mut self, count: usize) {
         match &mut self.state {
             State::Counts(counts) => counts.resize(count.max(counts.len()), 0),
+            State::Truths(seen) => seen.resize(count.max(seen.len()), 0),
             State::Numbers(Numbers { digits, places, .. }) => {
                 digits.resize(count.max(digits.len()), 0);
                 places.resize(digits.len(), EMPTY);
@@ -99,6 +111,11 @@ impl Accumulator {
         };
         match &mut self.state {
             State::Counts(counts) => Vector::narrow(take_first(counts, group_count).into(), Type::Int8, None),
+            State::Truths(seen) => {
+                let (seen, is_max) = (take_first(seen, group_count), self.fold == Fold::Max);
+                let truths = lanes::test(&seen, move |seen| if is_max { seen & 2 != 0 } else { seen & 1 == 0 });
+                Vector::booleans(truths, None).masked(Some(&NullBuffer::new(lanes::test(&seen, |seen| seen != 0))))
+            }
             State::Numbers(numbers) => numbers.take(group_count, unchecked),
             State::Values(values) => Vector::from_values(&take_first(values, group_count), unchecked),
         }
@@ -108,6 +125,7 @@ impl Accumulator {
     pub fn size_bytes(&self) -> usize {
         match &self.state {
             State::Counts(counts) => counts.capacity() * size_of::<i64>(),
+            State::Truths(seen) => seen.capacity(),
             State::Numbers(numbers) => numbers.digits.capacity() * (size_of::<i128>() + size_of::<i16>()),
             // This is asked after every batch, so the last value stands for all.
             State::Values(values) => values.capacity() * values.last().map_or(size_of::<Value>(), Value::size_bytes),

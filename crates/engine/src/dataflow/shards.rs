@@ -123,8 +123,10 @@ impl cluster::Task for ShardTask {
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
         let together = match (self.step.executor, self.step.priority) {
             (_, Priority::Interactive) => shards.len(),
-            (Executor::Fast, _) => shards.len().div_ceil(self.step.engine.node.cores),
-            (Executor::General, _) => 1,
+            (Executor::Fast, _) if !self.step.is_better_by_shard(shards.len()) => {
+                shards.len().div_ceil(self.step.engine.node.cores)
+            }
+            _ => 1,
         };
         try_join_all(shards.chunks(together.max(1)).map(|shards| self.run_together(shards))).await
     }

@@ -120,6 +120,23 @@ impl Step {
         }
     }
 
+    /// Whether running several shards together would make tables of all their rows, which a shard at a time stay in the
+    /// cache, and whether that outweighs preparing the other inputs anew for each.
+    pub fn is_better_by_shard(&self, shards: usize) -> bool {
+        let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_whole());
+        let reads_shards =
+            |plan: &Plan| plan.sources().iter().filter_map(|source| self.inputs.get(source)).any(is_sharded);
+        let gathers = |plan: &Plan| match plan {
+            Plan::Join { right, .. } => reads_shards(right),
+            Plan::Aggregate { input, additive: false, .. } => reads_shards(input),
+            _ => false,
+        };
+        let rows =
+            |sharded| self.inputs.values().filter(|input| is_sharded(input) == sharded).map(Input::rows).sum::<u64>();
+        let rows_here = rows(true) * shards as u64 / u64::from(self.engine.cluster.shard_count());
+        self.plan.inputs().into_iter().any(|input| input.contains(&gathers)) && rows(false) * shards as u64 <= rows_here
+    }
+
     pub fn waits_for_others(&self) -> bool {
         self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
     }

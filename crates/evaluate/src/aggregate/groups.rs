@@ -71,7 +71,7 @@ impl Groups {
     }
 
     pub fn slots(&self) -> usize {
-        self.count + 1
+        self.count + usize::from(!self.is_one())
     }
 
     /// Sends the rows whose code in a dimension does not pass to the drain.
@@ -88,6 +88,11 @@ impl Groups {
         });
         let Digit { radix, offsets, .. } = &mut self.digits[index];
         offsets.get_or_insert_with(|| (0..codes as u32).map(|code| code * *radix).collect())
+    }
+
+    /// Whether all rows have the first slot.
+    pub fn is_one(&self) -> bool {
+        self.digits.is_empty()
     }
 
     /// Each is below [`Groups::slots`].

@@ -15,9 +15,14 @@ use exact::{Column, Vector, lanes};
 use super::linear::{Linear, Monomial};
 use crate::frame::Chunk;
 use crate::integers::Integers;
+use crate::segment::Ahead;
 
 /// The rows added between two requests for the next chunk's bits.
 const STRIP_ROWS: usize = 64;
+
+/// An addition to a slot must wait for the one before it. So with this few slots, rows take turns with several copies.
+const FEW_SLOTS: usize = 64;
+const COPIES: usize = 8;
 
 type Words = [i64; 2];
 
@@ -27,6 +32,9 @@ pub struct Lanes {
     pairs: Vec<(Addend, Vec<Words>)>,
     /// A lane that is zero only in slots that no row reached.
     witness: usize,
+    slots: usize,
+    /// How many sets of sums the rows take turns with.
+    copies: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +71,7 @@ struct Product {
 }
 
 impl Lanes {
-    pub fn new(sums: Vec<(Column, Linear)>, rows: usize, slots: usize) -> Lanes {
+    pub fn new(sums: Vec<(Column, Linear)>, rows: usize) -> Lanes {
         let mut sums: Vec<_> = sums.into_iter().map(|(column, linear)| (Some(column), linear)).collect();
         let witness = sums.iter().position(|(_, linear)| linear.is_positive()).unwrap_or_else(|| {
             sums.push((None, Linear::count(rows)));
@@ -79,9 +87,15 @@ impl Lanes {
         }
         let (mut words, mut pairs) = (words.into_iter(), vec![]);
         while let Some(low) = words.next() {
-            pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![[0; 2]; slots]));
+            pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![]));
         }
-        Lanes { lanes, pairs, witness }
+        Lanes { lanes, pairs, witness, slots: 0, copies: 1 }
+    }
+
+    /// Makes room for the sums of so many slots.
+    pub fn clear(&mut self, slots: usize) {
+        (self.slots, self.copies) = (slots, if slots <= FEW_SLOTS { COPIES } else { 1 });
+        self.pairs.iter_mut().for_each(|(_, sums)| *sums = vec![[0; 2]; slots * self.copies]);
     }
 
     /// Puts each sum in the first word with room, and tells how many words that takes.
@@ -113,9 +127,16 @@ impl Lanes {
         }
     }
 
-    pub fn add(&mut self, chunk: &Chunk, slots: &[u32]) {
+    /// Without `slots`, all rows are added to the first.
+    pub fn add(&mut self, chunk: &Chunk, slots: Option<&[u32]>) {
+        let in_turns = slots.filter(|_| self.copies > 1).map(|slots| {
+            let mut slots = slots.to_vec();
+            take_turns(&mut slots, self.slots as u32);
+            slots
+        });
+        let slots = in_turns.as_deref().or(slots);
         for (index, (addend, sums)) in self.pairs.iter_mut().enumerate() {
-            let to = Scatter { sums, slots, fetches: (index == 0).then_some(chunk) };
+            let to = Scatter { sums, slots, chunk, fetches: index == 0 };
             match addend {
                 Addend::Tabulated { coefficients, dimension, table } => {
                     let (codes, table) = (&chunk.codes(*dimension)[..], &table[..]);
@@ -150,6 +171,10 @@ impl Lanes {
 
     /// Those of the first `count` slots that some row reached. Their sums move to the front, in order.
     pub fn used(&mut self, count: usize) -> ScalarBuffer<u32> {
+        for (_, sums) in &mut self.pairs {
+            (self.slots..sums.len())
+                .for_each(|copy| sums[copy % self.slots] = plus(sums[copy % self.slots], sums[copy]));
+        }
         let lane = self.lanes[self.witness];
         let reached = lanes::test(&self.pairs[lane.word / 2].1[..count], move |words| lane.unpack(words) != 0);
         let found = reached.count_set_bits();
@@ -174,6 +199,19 @@ impl Lanes {
     }
 }
 
+#[inline(always)]
+fn plus([a, b]: Words, [x, y]: Words) -> Words {
+    [a.wrapping_add(x), b.wrapping_add(y)]
+}
+
+vectorised! {
+    fn take_turns(slots: &mut [u32], count: u32) {
+        for (row, slot) in (0..).zip(slots) {
+            *slot += row % COPIES as u32 * count;
+        }
+    }
+}
+
 fn integers(chunk: &Chunk, column: Column) -> ScalarBuffer<i64> {
     Integers::of(&chunk.vector(column)).expect("coefficients are integers").values
 }
@@ -184,22 +222,27 @@ fn side_by_side<'a>(low: &'a [i64], high: &'a [i64], rows: Range<usize>) -> impl
 
 struct Scatter<'a> {
     sums: &'a mut [Words],
-    slots: &'a [u32],
-    /// The chunk whose successor is to be fetched meanwhile.
-    fetches: Option<&'a Chunk<'a>>,
+    slots: Option<&'a [u32]>,
+    chunk: &'a Chunk<'a>,
+    /// Whether the next chunk is to be fetched meanwhile.
+    fetches: bool,
 }
 
 impl Scatter<'_> {
     /// The innermost loop of every scenario.
     #[inline(never)]
     fn add<I: Iterator<Item = Words>>(self, addends: impl Fn(Range<usize>) -> I) {
-        let Scatter { sums, slots, fetches } = self;
-        let mut ahead = fetches.map(Chunk::ahead).unwrap_or_default();
+        let Scatter { sums, slots, chunk, fetches } = self;
+        let Some(slots) = slots else {
+            sums[0] = addends(0..chunk.rows()).fold(sums[0], plus);
+            return;
+        };
+        let mut ahead = if fetches { chunk.ahead() } else { Ahead::default() };
         let lines = ahead.lines().div_ceil(slots.len().div_ceil(STRIP_ROWS)) + 1;
         let mut add = |slots: &[u32], addends: I| {
-            for (&slot, [low, high]) in slots.iter().zip(addends) {
+            for (&slot, addend) in slots.iter().zip(addends) {
                 let sum = &mut sums[slot as usize];
-                *sum = [sum[0].wrapping_add(low), sum[1].wrapping_add(high)];
+                *sum = plus(*sum, addend);
             }
         };
         let (strips, rest) = slots.as_chunks::<STRIP_ROWS>();

@@ -108,17 +108,19 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     let read = hoisted.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).collect();
     let (mut frame, mut groups) = Groups::new(frame, keys, &read, context)?;
 
-    let (mut packed, mut general) = (vec![], vec![]);
+    let (mut packed, mut general, mut constants) = (vec![], vec![], vec![]);
     for (column, aggregate) in hoisted {
         match Linear::of(&aggregate, &frame) {
             Some(linear) => packed.push((column, linear)),
+            None if let (Fold::Min | Fold::Max, Some(value)) = (aggregate.fold, aggregate.argument.literal()) => {
+                constants.push((column, value.clone()));
+            }
             None => general.push((column, Accumulator::new(&aggregate), aggregate.argument)),
         }
     }
     context.trace.packed_sums += packed.len() as u64;
     context.trace.general_aggregates += general.len() as u64;
-    context.claim(groups.slots(), 1 + general.len())?;
-    let mut lanes = Lanes::new(packed, frame.rows, groups.slots());
+    let mut lanes = Lanes::new(packed, frame.rows);
     for (dimension, passing) in frame.take_filters(&general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>())
     {
         if general.is_empty() && lanes.is_tabulated_over(dimension) {
@@ -127,17 +129,20 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
             groups.filter(dimension, &passing);
         }
     }
+    context.claim(groups.slots(), 1 + general.len())?;
+    lanes.clear(groups.slots());
 
     let scan = Scan::new(frame);
     for start in scan.starts() {
         context.check_cancel()?;
         let chunk = scan.chunk(start)?;
-        if chunk.rows() > 0 {
-            let slots = groups.slots_of(&chunk);
-            lanes.add(&chunk, &slots);
-            for (_, accumulator, argument) in &mut general {
-                accumulator.update(&chunk.evaluate(argument)?, &slots, groups.slots())?;
-            }
+        if chunk.rows() == 0 {
+            continue;
+        }
+        let slots = (!groups.is_one() || !general.is_empty()).then(|| groups.slots_of(&chunk));
+        lanes.add(&chunk, slots.as_deref().filter(|_| !groups.is_one()));
+        for (_, accumulator, argument) in &mut general {
+            accumulator.update(&chunk.evaluate(argument)?, slots.as_deref().unwrap_or_default(), groups.slots())?;
         }
     }
 
@@ -147,6 +152,9 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     }
     let mut table = groups.keys_of(&used);
     table.columns.extend(lanes.sums(used.len()));
+    table
+        .columns
+        .extend(constants.into_iter().map(|(column, value)| (column, Vector::constant(value, column.ty, used.len()))));
     for (column, mut accumulator, _) in general {
         let vector = if used.is_empty() {
             Vector::from_values(&[], column.ty)

@@ -36,18 +36,31 @@ impl Frame {
     /// The same expression, with each largest part that a dimension can compute replaced by a column there.
     pub fn hoist(&mut self, expr: &Expr, context: &mut Context) -> Expr {
         let mut expr = expr.clone();
-        expr.replace(&mut |part| self.constant_part(part).map(|value| Expr::Literal(value, part.ty())));
-        // Simplifying drops branches, and must not drop an error with them.
-        expr.replace(&mut |part| (!part.can_fail()).then(|| part.clone().simplify().ok()).flatten());
+        self.fold_constants(&mut expr);
         expr.replace(&mut |part| {
             matches!(part, Expr::Call { .. }).then(|| self.tabulate(part, context)).flatten().map(Expr::Column)
         });
+        self.fold_constants(&mut expr);
         expr
+    }
+
+    fn fold_constants(&self, expr: &mut Expr) {
+        expr.replace(&mut |part| self.constant_part(part).map(|value| Expr::Literal(value, part.ty())));
+        // Simplifying drops branches, and must not drop an error with them.
+        expr.replace(&mut |part| (!part.can_fail()).then(|| part.clone().simplify().ok()).flatten());
     }
 
     /// The value of an expression that the frame's columns show to be the same in all rows.
     fn constant_part(&self, part: &Expr) -> Option<Value> {
         match part {
+            Expr::Column(column)
+                if column.ty == Type::Bool
+                    && let Some(index) = self.dimension_of(*column) =>
+            {
+                let vector = self.dimensions[index].1.source(*column).filter(|vector| vector.validity().is_none())?;
+                let truths = vector.truths().count_set_bits();
+                (truths == 0 || truths == vector.len).then_some(Value::Bool(truths > 0))
+            }
             Expr::Column(column) => self.constant(*column).cloned(),
             Expr::Call { function: Function::IsNull, args, .. } if let [Expr::Column(column)] = args[..] => {
                 self.is_never_null(column).then_some(Value::Bool(false))

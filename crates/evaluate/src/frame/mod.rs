@@ -9,17 +9,17 @@ mod pick;
 mod ranges;
 mod scan;
 
+use std::sync::Arc;
+
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Data, Expr, Result, Value, Vector};
+use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
+use crate::index::Index;
 use crate::segment::{Packed, StoredColumn};
 use crate::table::{Columns, Table};
 use ranges::RangeTest;
 pub use scan::{Chunk, Scan};
-
-/// A filter picks its rows out at once if it keeps at most one in this many.
-const SELECTIVE: usize = 32;
 
 pub struct Frame {
     /// Before any step has dropped some.
@@ -40,6 +40,8 @@ pub enum Plain {
 enum Step {
     Extend(Column, Expr),
     Filter(Expr),
+    /// A column with the first row that the index has for these keys.
+    LookUp(Column, Arc<Index>, Vec<Column>),
 }
 
 /// How to find a row's code: the sum of some digits, each times its radix. The first radix is 1.
@@ -81,10 +83,14 @@ impl From<Table> for Frame {
 }
 
 impl Step {
-    fn expr(&self) -> &Expr {
-        let (Step::Extend(_, expr) | Step::Filter(expr)) = self;
-        expr
+    fn can_fail(&self) -> bool {
+        matches!(self, Step::Extend(_, expr) | Step::Filter(expr) if expr.can_fail())
     }
+}
+
+fn first_rows(index: &Index, rows: usize, keys: &[Column], input: impl Fn(Column) -> Vector) -> Vector {
+    let firsts = index.firsts(rows, &keys.iter().copied().map(input).collect::<Vec<_>>());
+    Vector::narrow(lanes::map(&firsts, i64::from), Type::Int8, None)
 }
 
 impl Frame {
@@ -150,23 +156,27 @@ impl Frame {
         column
     }
 
+    /// A column with each row's first partner in the index.
+    pub fn look_up(&mut self, index: &Arc<Index>, keys: Vec<Column>, context: &mut Context) -> Column {
+        let (partner, set) = (context.fresh.column(Type::Int8), keys.iter().copied().collect());
+        if let Some((_, dimension)) = self.dimensions.iter_mut().find(|(_, table)| table.has_all(&set)) {
+            let home = dimension.home(&set);
+            home.columns.push((partner, first_rows(index, home.rows, &keys, |key| home.vector(key))));
+            context.trace.dimension_joins += 1;
+        } else {
+            self.steps.push(Step::LookUp(partner, index.clone(), keys));
+        }
+        partner
+    }
+
     pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
         if let Some(rows) = self.few_in_ranges(condition) {
             return self.pick(&rows, context);
         }
         match self.hoist(condition, context) {
             Expr::Literal(Value::Bool(true), _) => {}
-            Expr::Column(column) if let Some(index) = self.dimension_of(column) => {
-                let home = self.dimensions[index].1.home(&Columns::from([column]));
-                let passing = home.vector(column).truths().count_set_bits();
-                if passing == home.rows {
-                    return;
-                }
-                match (passing <= home.rows / SELECTIVE).then(|| self.few_with(column)).flatten() {
-                    Some(rows) => self.pick(&rows, context),
-                    None => self.steps.push(Step::Filter(column.into())),
-                }
-            }
+            Expr::Literal(..) if self.can_pick() => self.pick(&[], context),
+            Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(&rows, context),
             condition => self.steps.push(Step::Filter(condition)),
         }
     }
@@ -186,7 +196,7 @@ impl Frame {
                 filters.push((dimension, passing));
                 self.steps.remove(index);
             } else {
-                (is_guard, rejected_rows_cost) = (is_guard || self.steps[index].expr().can_fail(), true);
+                (is_guard, rejected_rows_cost) = (is_guard || self.steps[index].can_fail(), true);
             }
         }
         filters

@@ -3,11 +3,13 @@
 use exact::{Column, Expr};
 
 use super::ranges::RangeTest;
-use super::{Codes, Digit, Frame, Plain, SELECTIVE};
+use super::{Codes, Digit, Frame, Plain};
 use crate::context::Context;
 use crate::segment::Packed;
 use crate::table::{Table, compose};
 
+/// A filter is selective if it keeps at most one row in this many.
+const SELECTIVE: usize = 32;
 /// Codes are sifted this many at a time.
 const SIFT_ROWS: usize = 4 * crate::segment::BLOCK_ROWS;
 
@@ -21,7 +23,9 @@ impl Frame {
     pub(super) fn few_with(&self, column: Column) -> Option<Vec<u32>> {
         let (Codes(digits), table) = &self.dimensions[self.dimension_of(column)?];
         let [(Digit::Stored(codes), _)] = &digits[..] else { return None };
-        let truths = self.can_pick().then(|| table.vector(column).truths())?;
+        let at_home = self.can_pick().then(|| table.source(column))??.truths();
+        (at_home.count_set_bits() <= at_home.len() / SELECTIVE).then_some(())?;
+        let truths = table.vector(column).truths();
 
         let mut passing = vec![false; table.rows];
         truths.set_indices().for_each(|code| passing[code] = true);
@@ -29,10 +33,10 @@ impl Frame {
     }
 
     /// Earlier steps will see only the rows picked, so they must have no error to raise on the others.
-    fn can_pick(&self) -> bool {
+    pub(super) fn can_pick(&self) -> bool {
         let is_plain =
             |(Codes(digits), _): &(Codes, Table)| matches!(digits[..], [(Digit::Stored(_) | Digit::Memory(_), _)]);
-        self.dimensions.iter().all(is_plain) && self.steps.iter().all(|step| !step.expr().can_fail())
+        self.dimensions.iter().all(is_plain) && self.steps.iter().all(|step| !step.can_fail())
     }
 
     /// Keeps only these rows. Large dimensions dissolve as the rows are copied out.
@@ -41,6 +45,8 @@ impl Frame {
             Plain::Stored(stored) => (*column, stored.take(rows)),
             Plain::Memory(vector) => (*column, vector.take(rows)),
         };
+        let is_stored = self.plain.iter().any(|(_, plain)| matches!(plain, Plain::Stored(_)))
+            || self.dimensions.iter().any(|(Codes(digits), _)| matches!(digits[0], (Digit::Stored(_), _)));
         let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
         for (Codes(digits), table) in self.dimensions.drain(..) {
             let codes = match &digits[..] {
@@ -50,7 +56,7 @@ impl Frame {
             };
             picked.attach(codes, table);
         }
-        let skipped = (self.rows - rows.len()) as u64;
+        let skipped = if is_stored { (self.rows - rows.len()) as u64 } else { 0 };
         context.trace.terms_skipped += skipped;
         context.trace.terms_read -= skipped;
         *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };

@@ -5,7 +5,7 @@ use std::cell::{OnceCell, RefCell};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Result, Vector};
 
-use super::{Codes, Digit, Frame, Plain, Step};
+use super::{Codes, Digit, Frame, Plain, Step, first_rows};
 use crate::segment::{Ahead, BLOCK_ROWS};
 use crate::table::compose;
 
@@ -22,8 +22,12 @@ impl Memo {
             return vector.clone();
         }
         let vector = make();
-        self.0.borrow_mut().push((column, vector.clone()));
+        self.insert(column, vector.clone());
         vector
+    }
+
+    fn insert(&self, column: Column, vector: Vector) {
+        self.0.borrow_mut().push((column, vector));
     }
 }
 
@@ -60,10 +64,12 @@ impl Scan {
             (CHUNK_ROWS.min(self.frame.rows - start), vec![OnceCell::new(); self.frame.dimensions.len()]);
         let mut chunk = Chunk { scan: self, start, len, passing: None, vectors: Memo::default(), codes };
         for step in &self.frame.steps {
-            let vector = chunk.evaluate(step.expr())?;
             match step {
-                Step::Extend(column, _) => chunk.vectors.0.get_mut().push((*column, vector)),
-                Step::Filter(_) => chunk.keep(&vector.truths()),
+                Step::Filter(condition) => chunk.keep(&chunk.evaluate(condition)?.truths()),
+                Step::Extend(column, value) => chunk.vectors.insert(*column, chunk.evaluate(value)?),
+                Step::LookUp(column, index, keys) => {
+                    chunk.vectors.insert(*column, first_rows(index, chunk.rows(), keys, |key| chunk.vector(key)));
+                }
             }
             if chunk.rows() == 0 {
                 break;

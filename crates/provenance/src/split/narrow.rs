@@ -89,7 +89,12 @@ fn reach(bound: &Expr, declaration: &Declaration) -> Option<Reach> {
             values.sort_by(|(a, _), (b, _)| a.compare(b));
             Some(Reach::List(values.into_iter().map(literal).collect()))
         }
-        Domain::Between(low, high) if keeps_order(bound) => Some(Reach::Between(literal(at(low)?), literal(at(high)?))),
+        Domain::Between(low, high) if is_monotonic(bound) => {
+            let mut ends = [at(low)?, at(high)?];
+            ends.sort_by(|(a, _), (b, _)| a.compare(b));
+            let [low, high] = ends.map(literal);
+            Some(Reach::Between(low, high))
+        }
         _ => None,
     }
 }
@@ -98,14 +103,20 @@ fn first_parameter(expr: &Expr) -> Option<&Expr> {
     if let Expr::Parameter(..) = expr { Some(expr) } else { expr.args().iter().find_map(first_parameter) }
 }
 
-/// Whether it is a parameter, or a cast of one that leaves values in their order.
-fn keeps_order(expr: &Expr) -> bool {
-    match expr {
-        Expr::Call { function: Function::Cast, args, ty } => {
-            let from = args[0].ty();
-            (from.is_number() && ty.is_number() || from.is_moment() && ty.is_moment()) && keeps_order(&args[0])
+/// Whether it reads one parameter, and only ever rises or only ever falls with it.
+fn is_monotonic(expr: &Expr) -> bool {
+    let Expr::Call { function, args, ty } = expr else { return matches!(expr, Expr::Parameter(..)) };
+    match (function, &args[..]) {
+        (Function::Cast, [arg]) => {
+            (arg.ty().is_number() && ty.is_number() || arg.ty().is_moment() && ty.is_moment()) && is_monotonic(arg)
         }
-        _ => matches!(expr, Expr::Parameter(..)),
+        (Function::Negate, [arg]) => ty.is_number() && is_monotonic(arg),
+        // Intervals are left out: a month later, the evening of the 30th can come after the morning of the 31st.
+        (
+            Function::Add | Function::Subtract | Function::Multiply,
+            [Expr::Literal(..), arg] | [arg, Expr::Literal(..)],
+        ) => args.iter().all(|arg| arg.ty().is_number() || arg.ty() == Type::Date) && is_monotonic(arg),
+        _ => false,
     }
 }
 

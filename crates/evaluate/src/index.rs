@@ -1,0 +1,122 @@
+//! Finds the rows of a join's right side that have a key.
+
+use arrow::buffer::ScalarBuffer;
+use exact::{Vector, lanes};
+
+use crate::integers::{self, Integers};
+use crate::numbering::Interner;
+use crate::ranks::{ABSENT, Ranks};
+
+pub struct Index {
+    columns: Vec<KeyColumn>,
+    /// For each column but the first, the pairs of its number and the number of the key before it.
+    pairs: Vec<Ranks>,
+    /// By the number of a whole key, its first row.
+    firsts: Vec<u32>,
+    /// By row, the next with the same key.
+    next: Vec<u32>,
+}
+
+struct KeyColumn {
+    values: Values,
+    /// NULL's number comes after those of all values, unless it equals nothing.
+    null: u32,
+    count: usize,
+}
+
+enum Values {
+    Integers { min: i64, ranks: Ranks },
+    Other(Interner),
+}
+
+impl Index {
+    /// Each column comes with whether NULL matches NULL in it.
+    pub fn new(rows: usize, keys: &[(Vector, bool)]) -> Index {
+        let columns: Vec<_> = keys.iter().map(|(vector, nulls_equal)| KeyColumn::new(vector, *nulls_equal)).collect();
+        let (mut pairs, mut each) =
+            (vec![], columns.iter().zip(keys).map(|(column, (vector, _))| (column.numbers(vector), column.count)));
+        let (mut numbers, mut count) = each.next().unwrap_or_else(|| (vec![0; rows].into(), 1));
+        for (own, own_count) in each {
+            let keys = pair(&numbers, &own, own_count);
+            let ranks = Ranks::new(&keys.iter().copied().filter(|key| *key != u64::MAX).collect::<Vec<_>>());
+            (numbers, count) = (ranks.of(&keys), ranks.count);
+            pairs.push(ranks);
+        }
+        let (mut firsts, mut next) = (vec![ABSENT; count], vec![ABSENT; rows]);
+        for (row, &number) in numbers.iter().enumerate().rev().filter(|(_, number)| **number != ABSENT) {
+            next[row] = std::mem::replace(&mut firsts[number as usize], row as u32);
+        }
+        Index { columns, pairs, firsts, next }
+    }
+
+    pub fn is_unique(&self) -> bool {
+        self.next.iter().all(|row| *row == ABSENT)
+    }
+
+    /// For each of so many keys, its first row or [`ABSENT`].
+    pub fn firsts(&self, rows: usize, keys: &[Vector]) -> ScalarBuffer<u32> {
+        let mut each = self.columns.iter().zip(keys).map(|(column, vector)| (column.numbers(vector), column.count));
+        let first = each.next().map_or_else(|| vec![0; rows].into(), |(numbers, _)| numbers);
+        let numbers =
+            each.zip(&self.pairs).fold(first, |before, ((own, count), ranks)| ranks.of(&pair(&before, &own, count)));
+        lanes::take(&self.firsts, &numbers, ABSENT)
+    }
+
+    /// A first row and all after it with its key.
+    pub fn rows_from(&self, first: u32) -> impl Iterator<Item = u32> {
+        let present = |row: u32| (row != ABSENT).then_some(row);
+        std::iter::successors(present(first), move |row| present(self.next[*row as usize]))
+    }
+}
+
+/// Two numbers as one key, which is `u64::MAX` if either is absent.
+fn pair(major: &[u32], minor: &[u32], minors: usize) -> ScalarBuffer<u64> {
+    lanes::map_pairs(major, minor, move |major, minor| match major.max(minor) {
+        ABSENT => u64::MAX,
+        _ => u64::from(major) * minors as u64 + u64::from(minor),
+    })
+}
+
+impl KeyColumn {
+    fn new(vector: &Vector, nulls_equal: bool) -> KeyColumn {
+        let present = vector.filter(&vector.present());
+        let (values, count) = if let Some(Integers { values, .. }) = Integers::of(&present) {
+            let min = lanes::extremes(&values).0;
+            let ranks = Ranks::new(&distances(&values, min));
+            let count = ranks.count;
+            (Values::Integers { min, ranks }, count)
+        } else {
+            let mut interner = Interner::default();
+            interner.ids(&present);
+            let count = interner.len();
+            (Values::Other(interner), count)
+        };
+        KeyColumn { values, null: if nulls_equal { count as u32 } else { ABSENT }, count: count + 1 }
+    }
+
+    fn numbers(&self, vector: &Vector) -> ScalarBuffer<u32> {
+        let numbers = match &self.values {
+            Values::Other(interner) => interner.find(vector).map(|id| id.unwrap_or(ABSENT)).collect(),
+            Values::Integers { min, ranks } => match Integers::of(vector) {
+                Some(Integers { values, .. }) => ranks.of(&distances(&values, *min)),
+                // Some are too large to be any of ours.
+                None => {
+                    let number = |value| {
+                        integers::of_value(&value, vector.ty).map(|value| ranks.of(&distances(&[value], *min))[0])
+                    };
+                    vector.values().map(|value| number(value).unwrap_or(ABSENT)).collect()
+                }
+            },
+        };
+        match vector.validity() {
+            Some(nulls) => {
+                numbers.iter().zip(&nulls).map(|(&number, valid)| if valid { number } else { self.null }).collect()
+            }
+            None => numbers,
+        }
+    }
+}
+
+fn distances(values: &[i64], min: i64) -> ScalarBuffer<u64> {
+    lanes::map(values, move |value| value.wrapping_sub(min) as u64)
+}
