@@ -98,7 +98,12 @@ impl VisitorMut for Editor<'_> {
 
     /// A placeholder is printed as it is, which also gets quotes in strings right.
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        if let Expr::Value(literal) = expr {
+        // Two signs would be printed as the start of a comment.
+        if let Expr::UnaryOp { expr: operand, .. } = expr
+            && matches!(**operand, Expr::UnaryOp { .. })
+        {
+            **operand = Expr::Nested(Box::new(std::mem::replace(operand, truth())));
+        } else if let Expr::Value(literal) = expr {
             match &literal.value {
                 ast::Value::SingleQuotedString(text) => literal.value = ast::Value::Placeholder(string_literal(text)),
                 ast::Value::Placeholder(name) => literal.value = ast::Value::Placeholder(self.filled(&name[1..])),

@@ -33,7 +33,7 @@ pub struct Subject<'a> {
     pub plan: &'a Plan,
     pub declaration: &'a Declaration,
     pub tables: &'a Sources,
-    /// Classes that are live in every level.
+    /// Classes that are live in every level. With any, only the spine is kept: such polynomials are asked seldom.
     pub always: &'a Classes,
 }
 
@@ -180,7 +180,7 @@ impl Polynomials {
         let paired = &lines[..lines.len().min(MAX_PAIRED_CLASSES)];
         let pairs = paired.iter().enumerate().flat_map(|(index, a)| paired[..index].iter().map(|b| vec![*a, *b]));
         let sides: Vec<Classes> = lines.iter().map(|line| vec![*line]).chain(pairs).map(with_always).collect();
-        let most_levels = polynomials.levels.len() + MAX_SIDE_LEVELS;
+        let most_levels = polynomials.levels.len() + if subject.always.is_empty() { MAX_SIDE_LEVELS } else { 0 };
         for live in sides {
             if polynomials.levels.len() < most_levels {
                 polynomials.try_level(&live, false, declaration, keeper).await?;

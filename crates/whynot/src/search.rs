@@ -67,9 +67,10 @@ impl Relaxations {
         if let Expr::Parameter(index, _) = expr { index.checked_sub(self.first_switch) } else { None }
     }
 
-    /// The plan with the switches of `set` on, and the others off.
+    /// The plan with the switches of `set` on, and the others off. What only a dropped conjunct needed is gone, and
+    /// can raise no error.
     pub fn relax(&self, plan: &Plan, set: Set) -> Result<Plan> {
-        self.set_switches(plan, |operator| Some(set.contains(operator)))
+        self.set_switches(plan, |operator| Some(set.contains(operator))).map(algebra::prune)
     }
 
     /// The plan as it would be if `EXCEPT` listed the operator.

@@ -62,6 +62,11 @@ fn a_relaxed_join_keeps_its_keys_and_moves_the_rest() {
 }
 
 #[test]
+fn two_signs_do_not_become_a_comment() {
+    assert_eq!(relaxed("SELECT - -k, -$least FROM a", &[]), "SELECT -(-k), -CAST(-5 AS integer) FROM a");
+}
+
+#[test]
 fn a_limit_that_stays_has_its_ties_broken() {
     let query = "SELECT * FROM b WHERE y > 0 ORDER BY 2 DESC LIMIT 1 OFFSET 1";
     assert_eq!(relaxed(query, &["y > 0"]), "SELECT * FROM b ORDER BY 2 DESC, 1, 3 LIMIT 1 OFFSET 1");
