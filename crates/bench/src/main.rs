@@ -83,6 +83,9 @@ struct TpchFlags {
     service: ServiceFlags,
     #[arg(long, default_value_t = 0.01)]
     scale: f64,
+    /// Ask why rows are missing, in place of the scenarios.
+    #[arg(long)]
+    why_not: bool,
     /// Such as `q1,q21`.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
@@ -217,7 +220,8 @@ fn run_why_not(flags: WhyNotFlags) -> Result<()> {
 fn run_tpch(flags: TpchFlags) -> Result<()> {
     let service = Service::start(flags.service.binary, flags.service.nodes)?;
     let mut problems = 0;
-    tpch::run(&service, flags.scale, &flags.only, |measurement| {
+    let run = if flags.why_not { tpch::why_not::run } else { tpch::run };
+    run(&service, flags.scale, &flags.only, |measurement: tpch::Measurement| {
         problems += usize::from(measurement.problem.is_some());
         println!("{measurement}");
     })?;

@@ -137,7 +137,7 @@ impl<'a> Gathering<'a> {
     }
 
     fn filter(&mut self, mut rows: Plan, condition: Expr, carried: &mut Carried) -> Plan {
-        let found = self.operator_in(&condition).filter(|(_, test)| !test.can_fail());
+        let found = self.operator_in(&condition).filter(|(_, test)| is_harmless(test, &rows));
         let Some((operator, test)) =
             found.filter(|(operator, _)| !carried.iter().any(|(clue, _)| clue.operator == *operator))
         else {
@@ -191,6 +191,17 @@ impl<'a> Gathering<'a> {
 
 fn call(function: Function, args: Vec<Expr>, ty: Type) -> Expr {
     Expr::Call { function, args, ty }
+}
+
+/// Whether evaluating the test on the rows can raise no error that they would not raise without it.
+fn is_harmless(test: &Expr, rows: &Plan) -> bool {
+    let risks = |columns: Vec<Column>| {
+        let mut risks = 0;
+        let needed = algebra::prune(rows.clone().keep(columns));
+        needed.walk(&mut |node| risks += node.exprs().into_iter().filter(|expr| expr.can_fail()).count());
+        risks
+    };
+    !test.can_fail() && risks(test.columns().into_iter().collect()) == risks(Vec::new())
 }
 
 fn is_showable(value: &Expr) -> bool {

@@ -1,6 +1,7 @@
 //! All 22 queries of TPC-H: run plainly, captured, and asked under scenarios, each time against PostgreSQL.
 
 mod data;
+pub mod why_not;
 
 use std::fmt;
 use std::time::{Duration, Instant};
