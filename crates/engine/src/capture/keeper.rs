@@ -80,6 +80,7 @@ impl Keeper for Shelves<'_> {
             budget_bytes: self.budget_bytes.saturating_sub(spent_bytes),
             progress: Some(Arc::new(move |done| _ = sender.send_replace(done))),
         };
+        tracing::trace!(plan = %order.plan, grouping = ?storing.layout, "storing terms");
         let executor = if reads_tables { Executor::General } else { Executor::Fast };
         let call = self.call;
         let mut storing = std::pin::pin!(call.engine.materialize(order.plan, inputs, executor, storing));
