@@ -13,6 +13,9 @@ LOADERS, CAPTURERS = 2, 3
 KEPT_TABLES, KEPT_CAPTURES = 4, 6
 SETTLING_S = 60
 
+# Enough that segments are mapped, not read whole, and that a capture is there to be interrupted.
+LARGE_ROWS = 400_000
+
 # Writers replace and drop these names under each other's feet. Other names are written once.
 CONTESTED = [f"contested_{n}" for n in range(3)]
 
@@ -28,7 +31,7 @@ class Clients:
         self._threads, self._sessions = [], []
         self._serial = itertools.count(1)
         self._own, self._rng = Session(addresses, recorder), random.Random(f"{seed}/audit")
-        self._tables, self._loads = [], 0
+        self._tables, self._loads, self._large = [], 0, None
         # Each capture that is worth asking about, and the table that it probably reads.
         self._captures = {}
         self._droppable = []
@@ -39,7 +42,7 @@ class Clients:
         roles = [(self._analyse, node) for node in self._nodes]
         roles += [(self._load, n) for n in range(LOADERS)]
         roles += [(self._capture, n) for n in range(CAPTURERS)]
-        for role, index in [*roles, (self._watch, 0)]:
+        for role, index in [*roles, (self._use_large_table, 0), (self._watch, 0)]:
             self._sessions.append(Session(self._addresses, self._recorder))
             rng = random.Random(f"{self._seed}/{role.__name__}/{index}")
             arguments = (role, self._sessions[-1], index, rng)
@@ -65,9 +68,10 @@ class Clients:
     def audit(self, nodes, final=False):
         """Reads back all that should be there, through each of the nodes."""
         for node in nodes:
-            calls = [workload.scan(table) for table in list(self._tables)]
+            calls = [workload.scan(table) for table in [*self._tables, self._large]]
             calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
-            for call in [*calls, workload.list_captures()]:
+            calls += [workload.what_if("large", self._large, self._rng), workload.list_captures()]
+            for call in calls:
                 call.facts["final"] = final
                 if self._own.send(call, node).outcome in ("WI002", UNSENT):
                     break
@@ -100,6 +104,10 @@ class Clients:
             insist(workload.drop_table(name))
             insist(workload.create_table(name, columns, "REPLICATED"))
             insist(workload.load(name, 0, workload.dimension_rows(name, self._rng)))
+        self._large = self._name("sales")
+        insist(workload.create_table(self._large, workload.SALES, "BY (sale_id)"))
+        insist(workload.load(self._large, 0, workload.sales_rows(0, LARGE_ROWS, self._rng)))
+        insist(workload.create_capture("large", next(self._serial), self._large, True, self._rng))
         table = self._name("sales")
         insist(workload.create_table(table, workload.SALES, "BY (sale_id)"))
         insist(workload.load(table, 0, workload.sales_rows(0, 1000, self._rng)))
@@ -189,6 +197,14 @@ class Clients:
         # The instant after a write is when another node is likeliest to answer the old way.
         session.send(workload.what_if(call.name, table, rng), rng.choice(self._nodes))
         return 1.2
+
+    def _use_large_table(self, session, _index, rng):
+        if rng.random() < 0.25:
+            call = workload.create_capture("large", next(self._serial), self._large, True, rng)
+            self._write(session, call, rng)
+        else:
+            session.send(workload.what_if("large", self._large, rng), rng.choice(self._nodes))
+        return 2.5
 
     def _watch(self, session, _index, rng):
         session.send(workload.list_captures(), rng.choice(self._nodes), WRITE_TIMEOUTS_S[0])

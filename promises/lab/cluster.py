@@ -116,10 +116,10 @@ class Cluster:
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
 
-    def is_whole(self, nodes):
-        """Whether these nodes all serve, count just each other as up, and say that nothing lacks."""
-        sql = "SELECT under_replicated, nodes_up FROM whatif.health"
-        return all(node.ask(sql) == [(0, len(nodes))] for node in nodes)
+    @staticmethod
+    def seems_whole_to(node, size):
+        """Whether the node serves, counts so many nodes as up, and says that nothing lacks."""
+        return node.ask("SELECT under_replicated, nodes_up FROM whatif.health") == [(0, size)]
 
     def voters(self):
         """The nodes that run a voter of the catalog, the leader first."""

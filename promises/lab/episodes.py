@@ -21,6 +21,8 @@ def _strike(stage, rng, chosen):
     with ExitStack() as stack:
         for fault, victim in zip(chosen, victims):
             stack.enter_context(stage.inflict(fault, victim, rng))
+        if any(fault in OUTAGES for fault in chosen):
+            stage.expect_bad_health(rng.choice(stage.cluster.others(*victims)))
         hold(rng)
 
 
@@ -115,15 +117,30 @@ def forgetful_voter(stage, rng):
     These three are a majority that knows nothing of the last commits. Only one disk is lost, so
     the service has to wait for the other two voters, and then lack nothing.
     """
+    _forget(stage, rng, spares_lag=False, absence_s=rng.choice([12, 35]))
+
+
+def forgetful_voter_without_spares(stage, rng):
+    """The same, but no other node is there to take a laggard's vote, or to see the commits."""
+    _forget(stage, rng, spares_lag=True, absence_s=12)
+
+
+def forgetful_voter_and_a_long_absence(stage, rng):
+    """The same again, and the two voters that remember stay away for longer."""
+    _forget(stage, rng, spares_lag=True, absence_s=45)
+
+
+def _forget(stage, rng, spares_lag, absence_s):
     voters = stage.cluster.voters()
     if len(voters) < 5:
         return stage.breach(f"the cluster calls itself whole with {len(voters)} voters")
     forgetful, *witnesses = rng.sample(voters[:3], 3)
+    laggards = stage.cluster.others(*voters[:3]) if spares_lag else voters[3:]
     forgetful.disk.back_up()
     stage.phase(SAFE, stage.cluster.nodes)
     with ExitStack() as absent:
         with ExitStack() as lagging:
-            for node in voters[3:]:
+            for node in laggards:
                 lagging.enter_context(stage.inflict(rng.choice(PASSING), node, rng))
             stage.await_commit()
             for node in witnesses:
@@ -131,7 +148,7 @@ def forgetful_voter(stage, rng):
             forgetful.kill()
             stage.swap_disk(forgetful, rng)
         forgetful.start()
-        time.sleep(12)
+        time.sleep(absence_s)
 
 
 def ruin(stage, rng):
@@ -159,5 +176,7 @@ DECK = [
     many_down,
     blackout,
     forgetful_voter,
+    forgetful_voter_without_spares,
+    forgetful_voter_and_a_long_absence,
 ]
 BY_NAME = {episode.__name__: episode for episode in DECK}

@@ -63,12 +63,16 @@ class Stage:
                     self._recorder.event("restart", "it had exited", [node.index])
                     node.kill()
                     node.start()
-            if self.cluster.is_whole(nodes):
+            if all(self.cluster.seems_whole_to(node, len(nodes)) for node in nodes):
                 return True
             time.sleep(0.3)
         health = {node.index: node.ask("SELECT * FROM whatif.health") for node in nodes}
         self.breach(f"not whole again after {RECOVERY_S} s; whatif.health: {health}")
         return False
+
+    def expect_bad_health(self, witness):
+        if self.cluster.seems_whole_to(witness, len(self.cluster.nodes)):
+            self.breach(f"node {witness.index} says that nothing lacks, while a node is down")
 
     def aim(self, count, rng):
         """Victims: the leader, a write's coordinator, the holders of one shard, or just any."""
