@@ -3,7 +3,7 @@
 import bisect
 
 from ..record import ANSWERING, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
-from .verdict import AVAILABLE, HONEST_ERRORS, RECOVERS, TIMELY
+from .verdict import AVAILABLE, DURABLE, HONEST_ERRORS, RECOVERS, TIMELY
 
 READS = {"what if", "why not", "scan"}
 VIEWS = {"list", "health"}
@@ -50,7 +50,7 @@ def _check_error(call, spared, verdict):
 def _check_refusal(call, duty, calls, verdict):
     answered = call.outcome in ANSWERS
     if call.facts.get("final"):
-        verdict.hold(AVAILABLE, answered, call, "refused after all faults had ended")
+        verdict.hold(DURABLE, answered, call, "refused after all faults had ended")
     elif call.kind in READS and duty != SAFE:
         verdict.hold(AVAILABLE, answered, call, "a read was refused")
     elif duty == CALM:
