@@ -108,7 +108,7 @@ def blackout_that_ruins_two_disks(stage, rng):
     stage.note("blackout", stage.cluster.nodes)
     with faults.blackout(stage.cluster, rng):
         for node in victims:
-            stage.swap_disk(node, rng)
+            stage.swap_disk(node, old=rng.random() < 0.5)
 
 
 def forgetful_voter(stage, rng):
@@ -146,7 +146,8 @@ def _forget(stage, rng, spares_lag, absence_s):
             for node in witnesses:
                 absent.enter_context(stage.inflict(faults.kill, node, rng))
             forgetful.kill()
-            stage.swap_disk(forgetful, rng)
+            # An old disk is the harder case, as it looks just like a current one.
+            stage.swap_disk(forgetful, old=spares_lag or rng.random() < 0.5)
         forgetful.start()
         time.sleep(absence_s)
 
@@ -158,7 +159,7 @@ def ruin(stage, rng):
     for node in victims:
         node.kill()
     for node in victims:
-        stage.swap_disk(node, rng)
+        stage.swap_disk(node, old=rng.random() < 0.5)
         node.start()
     time.sleep(15)
 

@@ -102,14 +102,13 @@ class Stage:
         self.note(fault.__name__.replace("_", " "), [node])
         return fault(self.cluster, node, rng)
 
-    def swap_disk(self, node, rng):
-        """Gives a node that is down an empty disk or an old one."""
-        if rng.random() < 0.5:
-            self.note("empty disk", [node])
-            node.disk.replace_with_empty()
-        else:
-            self.note("old disk", [node])
+    def swap_disk(self, node, old):
+        """Gives a node that is down an old disk or an empty one."""
+        self.note("old disk" if old else "empty disk", [node])
+        if old:
             node.disk.replace_with_backup()
+        else:
+            node.disk.replace_with_empty()
 
     def note(self, fault, nodes):
         self._recorder.event("fault", fault, [node.index for node in nodes])
