@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use store::SegmentWriter;
+use store::{Seal, SegmentWriter};
 use tonic::service::Routes;
 use tonic::transport::Channel;
 
@@ -169,6 +169,11 @@ impl Cluster {
             self.timed(self.node.bring(segment)).await?;
         }
         store.path(&segment.0)?.ok_or_else(|| unreachable(segment))
+    }
+
+    /// Take it right after [`Cluster::read`] or [`Cluster::path`], and trust what was read only if it stays intact.
+    pub fn seal(&self, segment: &Segment) -> Seal {
+        self.machine.store.seal(&segment.0)
     }
 
     /// Runs a task for each of these shards on a node that holds it. Dropping the future cancels it everywhere.

@@ -62,6 +62,6 @@ pub use remote::Remote;
 pub use segment::{Place, Segment, Shard, Staged, WriteId};
 pub use snapshot::Snapshot;
 pub use statement::StatementId;
-pub use store::SegmentWriter;
+pub use store::{Seal, SegmentWriter};
 pub use task::{AnyTask, Handler, Pace, Task};
 pub use write::{Change, Write, WriteStatus};

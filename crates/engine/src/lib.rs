@@ -17,6 +17,7 @@ mod load;
 mod outcome;
 mod query;
 mod relation;
+mod seals;
 mod session;
 mod settings;
 mod staging;

@@ -6,6 +6,7 @@
 //! its name: once a process, and again whenever the file's length or time stamp has changed. Damage
 //! that leaves no such trace is found by [`Store::scrub`]. A damaged file is moved aside, after which
 //! the segment is simply missing, and that is the only kind of loss that the layers above must handle.
+//! A file can also be damaged while it is being read, so readers check its [`Seal`] when they are done.
 //!
 //! Every function here blocks.
 
@@ -14,5 +15,5 @@ mod store;
 mod writer;
 
 pub use id::SegmentId;
-pub use store::Store;
+pub use store::{Seal, Store};
 pub use writer::SegmentWriter;

@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -32,6 +33,32 @@ struct Folders {
 struct Verified {
     stamp: Stamp,
     content: Option<Bytes>,
+    /// Shared with the segment's seals, since a file that is missing may also just have been removed.
+    quarantined: Arc<AtomicBool>,
+}
+
+impl Verified {
+    fn new(stamp: Stamp) -> Verified {
+        Verified { stamp, content: None, quarantined: Arc::default() }
+    }
+}
+
+/// Tells afterwards whether a verified file stayed as it was while it was being read.
+pub struct Seal {
+    file: PathBuf,
+    verified: Option<(Stamp, Arc<AtomicBool>)>,
+}
+
+impl Seal {
+    /// Costs one `stat`.
+    pub fn is_intact(&self) -> bool {
+        let Some((stamp, quarantined)) = &self.verified else { return false };
+        match found(fs::metadata(&self.file)) {
+            Ok(Some(file)) => Stamp::of(&file) == *stamp,
+            Ok(None) => !quarantined.load(Ordering::SeqCst),
+            Err(_) => false,
+        }
+    }
 }
 
 /// Changes when a file is replaced or written to.
@@ -84,6 +111,12 @@ impl Store {
         Ok((self.is_verified(id) || self.scrub(id)?).then(|| self.file(id)))
     }
 
+    /// To be taken right after [`Store::path`] or [`Store::read`], whose bytes go on coming from the file.
+    pub fn seal(&self, id: &SegmentId) -> Seal {
+        let verified = self.0.verified.lock().get(id).map(|known| (known.stamp, known.quarantined.clone()));
+        Seal { file: self.file(id), verified }
+    }
+
     /// The segment's content, if it has been read before and its file is unchanged. Costs one `stat`.
     pub fn cached(&self, id: &SegmentId) -> Option<Bytes> {
         let known = self.0.verified.lock().get(id).and_then(|known| Some((known.stamp, known.content.clone()?)));
@@ -133,7 +166,7 @@ impl Store {
         if self.0.verified.lock().get(id).is_none_or(|verified| verified.stamp != stamp) {
             // Its writer may not have synced the name yet, and a verified copy is counted on as durable.
             self.sync_names()?;
-            self.0.verified.lock().insert(*id, Verified { stamp, content: None });
+            self.0.verified.lock().insert(*id, Verified::new(stamp));
         }
         Ok(true)
     }
@@ -167,12 +200,14 @@ impl Store {
         }
         let file = file.persist(self.file(id))?;
         self.sync_names()?;
-        self.0.verified.lock().insert(*id, Verified { stamp: Stamp::of(&file.metadata()?), content: None });
+        self.0.verified.lock().insert(*id, Verified::new(Stamp::of(&file.metadata()?)));
         Ok(())
     }
 
     fn quarantine(&self, id: &SegmentId, damaged: Stamp) -> io::Result<()> {
-        self.0.verified.lock().remove(id);
+        if let Some(known) = self.0.verified.lock().remove(id) {
+            known.quarantined.store(true, Ordering::SeqCst);
+        }
         for older in fs::read_dir(&self.0.quarantine)?.skip(QUARANTINED_MAX - 1) {
             found(fs::remove_file(older?.path()))?;
         }

@@ -43,6 +43,21 @@ fn a_copy_with_other_content_is_refused() {
     assert_eq!(store.list().unwrap(), []);
 }
 
+#[test]
+fn a_seal_tells_damage_from_removal() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    let [damaged, removed] = [b"this", b"that"].map(|content| put(&store, content));
+    let seals = [&damaged, &removed].map(|id| store.seal(id));
+    assert!(seals.iter().all(|seal| seal.is_intact()));
+
+    fs::write(store.path(&damaged).unwrap().unwrap(), "thi").unwrap();
+    store.remove(&removed).unwrap();
+    assert!(!seals[0].is_intact() && seals[1].is_intact());
+    assert!(!store.scrub(&damaged).unwrap());
+    assert!(!seals[0].is_intact());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

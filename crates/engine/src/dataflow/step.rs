@@ -19,6 +19,7 @@ use crate::catalog::Found;
 use crate::errors::from_cluster;
 use crate::lanes::{Lane, Priority, Turn};
 use crate::relation::{Format, Relation};
+use crate::seals::Seals;
 use crate::{Batch, Batches, Engine};
 
 /// How many rows each executor gets through on one node in about ten milliseconds.
@@ -143,9 +144,12 @@ impl Step {
 
     /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
     pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
-        let mut opened = BTreeMap::new();
+        let (mut opened, seals) = (BTreeMap::new(), Seals::default());
         for (source, input) in self.inputs.iter() {
-            opened.insert(source.clone(), self.open(input, shards).await?);
+            opened.insert(
+                source.clone(),
+                self.open(input, shards, &seals).await.or_else(|error| seals.vouch(Err(error)))?,
+            );
         }
         let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
         opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
@@ -162,7 +166,7 @@ impl Step {
                 None => self.lane().turn(false).await?,
             };
             let evaluating = move |cancel: &_| evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
-            match self.lane().compute(turn, evaluating).await {
+            match seals.vouch(self.lane().compute(turn, evaluating).await) {
                 Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
                     tracing::debug!(%error, "the fast executor leaves a stage to the general one");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
@@ -176,10 +180,10 @@ impl Step {
             // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
             step.engine.node.general.run(&step.plan, &inputs, 1).map(|batches| batches.inspect(move |_| _ = &step))
         };
-        Ok(Started::General(stream::once(planning).try_flatten().boxed()))
+        Ok(Started::General(seals.vouch_for_all(stream::once(planning).try_flatten()).boxed()))
     }
 
-    async fn open(&self, input: &Input, shards: &[Shard]) -> Result<Opened> {
+    async fn open(&self, input: &Input, shards: &[Shard], seals: &Seals) -> Result<Opened> {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
@@ -189,12 +193,12 @@ impl Step {
         let segments = stream::iter(relation.segments_for(shards));
         Ok(match relation.format {
             Format::Parquet => {
-                let paths = segments.map(|segment| async move { cluster.path(&segment).await.map_err(from_cluster) });
+                let paths = segments.map(|segment| async move { seals.path(cluster, &segment).await });
                 Opened::Parquet(paths.buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
                 let parts = segments.map(|segment| async move {
-                    node.open_terms.get(segment, cluster.read(&segment).await.map_err(from_cluster)?).map(Part::Terms)
+                    node.open_terms.get(segment, seals.read(cluster, &segment).await?).map(Part::Terms)
                 });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }
