@@ -74,6 +74,11 @@ impl Links {
         Ok(self.channels.lock().entry(address.into()).or_insert_with(|| endpoint.connect_lazy()).clone())
     }
 
+    /// Closes the connection once the calls on it have ended. The next call makes a new one.
+    pub fn hang_up(&self, address: &str) {
+        self.channels.lock().remove(address);
+    }
+
     pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {
         let failed = |cause: &str| Error::Unreachable(format!("node {address} is unreachable: {cause}"));
         let mut client = tonic::client::Grpc::new(self.channel(address)?).max_decoding_message_size(MESSAGE_BYTES_MAX);

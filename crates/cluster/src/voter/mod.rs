@@ -36,7 +36,7 @@ use crate::{Error, Peering, Result};
 
 pub(crate) const FOLDER: &str = "voter";
 /// How long a node or its etcd may take to say how it is.
-const REPORT_WITHIN: Duration = Duration::from_secs(1);
+const REPORT_WITHIN: Duration = Duration::from_secs(2);
 const BUSY_ROUND_EVERY: Duration = Duration::from_millis(100);
 const CALM_ROUND_EVERY: Duration = Duration::from_secs(1);
 const ROSTER_CHECK_EVERY: Duration = Duration::from_secs(60);
@@ -99,7 +99,10 @@ impl Voter {
 
     pub fn follow(&self, map: &Arc<Map>) {
         let mut known = self.known.lock();
-        known.map = Some(map.clone());
+        if known.map.replace(map.clone()).is_none() {
+            // Otherwise each seed would keep a connection from every node.
+            self.peering.seeds.iter().for_each(|seed| self.links.hang_up(seed));
+        }
         known.callers.clear();
         // Seats change when nodes do, and a roster that is never in doubt could come to list only the dead.
         self.doubt_roster();
@@ -141,12 +144,16 @@ impl Voter {
             let busy = busy.inspect_err(|error| tracing::warn!(%error, "tending the catalog failed")).unwrap_or(false);
             let (standing, nodes) = {
                 let known = self.known.lock();
-                (known.standing, known.map.as_ref().map_or(self.peering.founders, |map| map.members.len()))
+                (known.standing, known.map.as_ref().map(|map| map.members.len()))
             };
             if standing == Standing::Idle {
                 // Every node may be in doubt at once, and all ask the same few.
-                sleep(BUSY_ROUND_EVERY.max(Duration::from_millis(nodes as u64 * 5))).await;
-                let _ = timeout(ROSTER_CHECK_EVERY, self.doubted.notified()).await;
+                sleep(BUSY_ROUND_EVERY.max(Duration::from_millis(nodes.unwrap_or(self.peering.founders) as u64 * 5)))
+                    .await;
+                // Founding waits for the steward to see a full roster, and any node may be steward.
+                if nodes.is_some() {
+                    let _ = timeout(ROSTER_CHECK_EVERY, self.doubted.notified()).await;
+                }
             } else {
                 sleep(if busy { BUSY_ROUND_EVERY } else { CALM_ROUND_EVERY }).await;
             }
@@ -165,6 +172,9 @@ impl Voter {
         if matches!(standing, Standing::Running { has_leader: true, .. }) {
             *leaderless_since = None;
             return Ok(!self.voting().votes_here);
+        }
+        if standing == Standing::Idle && self.ask_one_voter().await? {
+            return Ok(false);
         }
         let (roster, reports) = self.survey().await?;
         let is_led = reports.values().any(Report::has_leader);

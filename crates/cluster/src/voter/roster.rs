@@ -50,7 +50,7 @@ impl Roster {
         twice.filter(|(first, second): &(Roster, Roster)| encode(first) == encode(second)).unwrap_or_default().0
     }
 
-    pub(super) fn voters(&self) -> impl Iterator<Item = &Seat> {
+    pub(super) fn voters(&self) -> impl Iterator<Item = &Seat> + Clone {
         self.seats.iter().filter(|seat| !seat.learner)
     }
 }
@@ -122,6 +122,18 @@ impl Voter {
         };
         let path = self.folder.join(ROSTER_FILE);
         blocking(move || Ok(replace_file(&path, &content)?)).await
+    }
+
+    /// Gets the roster from one voter, always the same, and tells whether that worked. It spares the others.
+    pub(super) async fn ask_one_voter(&self) -> Result<bool> {
+        let turn = self.peering.address.bytes().map(usize::from).sum::<usize>();
+        let voter = {
+            let roster = &self.known.lock().roster;
+            roster.voters().cycle().nth(turn).map(|seat| seat.address.clone())
+        };
+        let report = self.reports(voter.into_iter().collect()).await.into_values().find(Report::has_leader);
+        let Some(report) = report else { return Ok(false) };
+        self.adopt(report.roster).await.map(|()| true)
     }
 
     /// Asks the seeds and everyone on the newest roster that turns up.
