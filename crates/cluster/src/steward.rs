@@ -45,8 +45,8 @@ struct Heard {
     since: Instant,
     /// Whether the steward saw it arrive, rather than found it there.
     fresh: bool,
-    /// Whether the steward has seen an earlier beat of this node.
-    has_changed: bool,
+    /// Whether the steward has seen an earlier beat in which this node asked to join.
+    has_asked_before: bool,
 }
 
 impl Node {
@@ -95,11 +95,12 @@ impl Steward<'_> {
             let Some(address) = key.strip_prefix(record::BEATS) else { continue };
             let unchanged = before.get(address).filter(|heard| heard.stamp == stored.stamp);
             let since = unchanged.filter(|_| !was_away).map_or(now, |heard| heard.since);
-            let has_changed = before.get(address).is_some_and(|heard| heard.has_changed || unchanged.is_none());
+            let has_asked_before =
+                before.get(address).is_some_and(|it| it.beat.joining && (it.has_asked_before || unchanged.is_none()));
             let fresh = unchanged.is_none() && !before.is_empty();
             self.beats.insert(
                 address.into(),
-                Heard { beat: decode(&stored.value)?, stamp: stored.stamp, since, fresh, has_changed },
+                Heard { beat: decode(&stored.value)?, stamp: stored.stamp, since, fresh, has_asked_before },
             );
         }
         let mut view = self.node.view();
@@ -154,7 +155,7 @@ impl Steward<'_> {
         }
         // One beat may be a late copy from a node that has since retired. Two show a living one.
         for (address, heard) in unknown.into_iter().map(|address| (address, &self.beats[address])) {
-            if heard.beat.joining && (heard.has_changed || view.map_stamp == 0) {
+            if heard.beat.joining && (heard.has_asked_before || view.map_stamp == 0) {
                 map.admit(address.clone(), heard.beat.label.clone());
                 moves_shards = true;
             }

@@ -60,7 +60,8 @@ pub async fn read_everywhere(world: &Arc<World>) {
     for name in NAMES {
         let mut answers = BTreeSet::new();
         for node in world.nodes() {
-            answers.insert(read(world, node, name, Duration::ZERO).await.expect("a calm node answers"));
+            let answer = read(world, node, name, Duration::ZERO).await;
+            answers.insert(answer.unwrap_or_else(|| panic!("node {node} of {:?} does not answer", world.nodes())));
         }
         assert_eq!(answers.len(), 1, "the nodes disagree about {name}: {answers:?}");
     }

@@ -99,7 +99,7 @@ async fn healthy(world: &World) {
     }
 }
 
-/// Returns when each disk has what it owes and, but for cached whole segments, nothing else.
+/// Returns when retiring nodes have left, and each disk has what it owes and, but for cached whole segments, nothing else.
 async fn tidy(world: &World) {
     loop {
         sleep(Duration::from_secs(2)).await;
@@ -114,7 +114,9 @@ async fn tidy(world: &World) {
             owed.is_subset(&here) && here.difference(&owed).all(is_cached)
         };
         let have_ended = view.state.writes.values().all(|write| matches!(write.record.state, WriteState::Failed(_)));
-        if have_ended && view.state.superseded.is_empty() && world.nodes().into_iter().all(is_tidy) {
+        let is_retiring = |index| view.state.retiring.contains(&world::address(index));
+        let has_settled = have_ended && !world.nodes().into_iter().any(is_retiring);
+        if has_settled && view.state.superseded.is_empty() && world.nodes().into_iter().all(is_tidy) {
             return;
         }
     }
