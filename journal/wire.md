@@ -33,6 +33,13 @@ errors. That found one difference: we reported a changed setting before `Command
 write has no effect, and a future can be dropped in the middle of its commit. So a cancel request only raises a flag,
 which the engine ignores once a commit has begun. Futures are dropped only when nobody is left to be told.
 
+**The limit on a statement was guessed wrong.** It began at 8 MiB, on the guess that a syntax tree is a hundred times its
+text. An `INSERT` of 7.7 MB did take 790 MB, but `1 IN (1,1,1,…)` of 8 MB took 2.1 GB. Worse, only the message was
+rationed, so prepared statements could pile up trees without bound. A first fix (046b326, f2ea50c) lowered the limit to
+2 MiB and capped the trees that a node keeps. But messages and trees still shared one ration, so a client that stalled in
+the middle of a long message would have held up all others. Now each has its own: a tree holds its share
+for as long as it lives, and prepared statements are kept as text, with only the latest one's tree.
+
 ## pg_catalog
 
 `datafusion-pg-catalog` was expected to do it all. With psql 15, SQLAlchemy 2 and JDBC it did not:

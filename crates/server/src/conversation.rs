@@ -10,8 +10,8 @@ use language::{Argument, Command, Statement};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::Entry;
-use crate::limits::STATEMENT_BYTES_SMALL;
 use crate::pg_catalog::{self, Contents, Mention};
+use crate::ration::Room;
 use crate::{Server, users};
 
 pub struct Conversation {
@@ -19,6 +19,12 @@ pub struct Conversation {
     server: Arc<Server>,
     client: SocketAddr,
     _place: OwnedSemaphorePermit,
+}
+
+/// Statements, and the room that their syntax trees take.
+pub struct Parsed {
+    pub statements: Vec<Statement>,
+    pub room: Room,
 }
 
 impl Conversation {
@@ -29,11 +35,12 @@ impl Conversation {
         Ok(Conversation { session, server: server.clone(), client, _place: place })
     }
 
-    pub fn parse(&self, text: &str) -> Result<Vec<Statement>> {
-        let parsed = match text.len() {
-            ..=STATEMENT_BYTES_SMALL => language::parse(text),
-            _ => tokio::task::block_in_place(|| language::parse(text)),
-        };
+    pub async fn parse(&self, text: &str) -> Result<Parsed> {
+        let parsed = self.server.parsed.take(text.len()).await.and_then(|room| {
+            let parse = || language::parse(text);
+            let statements = if room.is_free() { parse() } else { tokio::task::block_in_place(parse) }?;
+            Ok(Parsed { statements, room })
+        });
         parsed.inspect_err(|error| Entry::unparsed(&self.session.user().name, self.client, error))
     }
 

@@ -9,6 +9,7 @@ mod conversation;
 mod http;
 mod limits;
 mod pg_catalog;
+mod ration;
 mod server;
 mod users;
 mod verifier;

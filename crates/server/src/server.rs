@@ -12,10 +12,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::limits::{
-    CONNECTIONS_SPARE, KEPT_STATEMENT_BYTES_MAX, LARGE_STATEMENT_WAIT, STATEMENT_BYTES_MAX, STATEMENT_BYTES_SMALL,
-};
+use crate::limits::{CONNECTIONS_SPARE, MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL};
 use crate::pg_catalog::PgCatalog;
+use crate::ration::Ration;
 use crate::wire::{self, Cancellers};
 use crate::{Access, http};
 
@@ -35,11 +34,11 @@ pub struct Server {
     pub(crate) pg_catalog: PgCatalog,
     pub(crate) cancellers: Cancellers,
     pub(crate) draining: CancellationToken,
+    pub(crate) messages: Ration,
+    pub(crate) parsed: Ration,
     connections_max: usize,
     connections: Arc<Semaphore>,
     sockets: Arc<Semaphore>,
-    statement_bytes: Arc<Semaphore>,
-    kept_bytes: Arc<Semaphore>,
     tasks: TaskTracker,
 }
 
@@ -54,8 +53,8 @@ impl Server {
             connections_max: options.connections_max,
             connections: Arc::new(Semaphore::new(options.connections_max)),
             sockets: Arc::new(Semaphore::new(options.connections_max + CONNECTIONS_SPARE)),
-            kept_bytes: Arc::new(Semaphore::new(KEPT_STATEMENT_BYTES_MAX)),
-            statement_bytes: Arc::new(Semaphore::new(STATEMENT_BYTES_MAX)),
+            messages: Ration::new(MESSAGES_BYTES_MAX, MESSAGE_BYTES_SMALL),
+            parsed: Ration::new(PARSED_BYTES_MAX, PARSED_BYTES_SMALL),
             tasks: TaskTracker::new(),
         })
     }
@@ -118,26 +117,6 @@ impl Server {
             Error::new(Code::new(b"53300"), format!("this node already has {} connections", self.connections_max))
                 .with_hint("Any node takes any statement: connect to another, or raise --connections.")
         })
-    }
-
-    /// Room for a statement of this size, for as long as the permit lives.
-    pub(crate) async fn admit_statement(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>> {
-        if bytes <= STATEMENT_BYTES_SMALL {
-            return Ok(None);
-        }
-        if bytes > STATEMENT_BYTES_MAX {
-            return Err(crate::limits::statement_too_large());
-        }
-        let room = self.statement_bytes.clone().acquire_many_owned(bytes as u32);
-        match tokio::time::timeout(LARGE_STATEMENT_WAIT, room).await {
-            Ok(permit) => Ok(Some(permit.expect("the semaphore is never closed"))),
-            Err(_) => Err(Error::new(Code::OVERLOADED, "this node is busy with other very long statements")
-                .with_hint("Try again, or send many rows with COPY.")),
-        }
-    }
-
-    pub(crate) fn room_to_keep(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.kept_bytes.clone().try_acquire_many_owned(bytes as u32).ok()
     }
 }
 

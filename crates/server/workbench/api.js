@@ -33,7 +33,12 @@ export function useSql(sql, round = 0) {
     while (state.wanted) {
       const asked = state.wanted;
       state.wanted = null;
-      setOutcome(await run(asked).then((result) => ({ sql: asked, result }), (error) => ({ sql: asked, error })));
+      setOutcome(
+        await run(asked).then(
+          (result) => ({ sql: asked, result }),
+          (error) => ({ sql: asked, error }),
+        ),
+      );
     }
     state.isBusy = false;
   }
@@ -54,7 +59,8 @@ export function useTicks(periodMs) {
   return ticks;
 }
 
-const RESERVED = /^(all|and|as|by|case|check|column|default|desc|end|from|group|in|is|limit|not|on|or|order|select|set|table|to|user|where|with)$/;
+const RESERVED =
+  /^(all|and|as|by|case|check|column|default|desc|end|from|group|in|is|limit|not|on|or|order|select|set|table|to|user|where|with)$/;
 
 export const quote = (name) =>
   /^[a-z_][a-z0-9_]*$/.test(name) && !RESERVED.test(name) ? name : `"${name.replaceAll('"', '""')}"`;

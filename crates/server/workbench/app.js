@@ -38,7 +38,8 @@ function App() {
   const [known, setKnown] = useState(null);
   useEffect(() => void (listed.result && setKnown(listed.result)), [listed.result]);
 
-  if (listed.error?.code?.startsWith?.("28")) return html`<${SignIn} error=${listed.error} onTry=${() => setAttempts(attempts + 1)} />`;
+  if (listed.error?.code?.startsWith?.("28"))
+    return html`<${SignIn} error=${listed.error} onTry=${() => setAttempts(attempts + 1)} />`;
   if (!known) return listed.error && html`<${Problem} error=${listed.error} />`;
   const captures = records(known);
   const names = captures.filter(({ state }) => state === "committed").map(({ name }) => name);
@@ -49,13 +50,22 @@ function App() {
         ${names.map((own) => html`<button aria-pressed=${own === name} onClick=${() => setLink({ capture: own })}>${own}</button>`)}
       </div>
       <div class="tabs end">
-        <button aria-pressed=${!name} onClick=${() => setLink({ isCluster: true })}>Cluster <${Health} outcome=${health} /></button>
+        <button aria-pressed=${!name} onClick=${() => setLink({ isCluster: true })}>
+          Cluster <${Health} outcome=${health} />
+        </button>
       </div>
       <span class="quiet">${known.user}</span>
     </nav>
-    ${name
-      ? html`<${Bench} key=${name} name=${name} link=${link} onLink=${(parts) => setLink({ capture: name, ...parts })} />`
-      : html`<${Cluster} captures=${captures} health=${health.result && records(health.result)[0]} ticks=${ticks} />`}`;
+    ${
+      name
+        ? html`<${Bench}
+            key=${name}
+            name=${name}
+            link=${link}
+            onLink=${(parts) => setLink({ capture: name, ...parts })}
+          />`
+        : html`<${Cluster} captures=${captures} health=${health.result && records(health.result)[0]} ticks=${ticks} />`
+    }`;
 }
 
 const Brand = () => html`<h1><img src="icon.svg" alt="" />whatif</h1>`;

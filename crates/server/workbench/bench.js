@@ -35,7 +35,10 @@ export function Bench({ name, link, onLink }) {
   return html`<main class="bench">
     <div class="side">
       <div class="card levers">
-        <header><h2>What if…</h2><button class="link" onClick=${() => move({})}>reset all</button></header>
+        <header>
+          <h2>What if…</h2>
+          <button class="link" onClick=${() => move({})}>reset all</button>
+        </header>
         ${classes && html`<${Levers} classes=${classes} positions=${link.positions ?? {}} onMove=${move} />`}
       </div>
       <div class="card sql">
@@ -49,9 +52,16 @@ export function Bench({ name, link, onLink }) {
     </div>
     <div class="results ${answer.isStale && "stale"}">
       ${error && html`<${Problem} error=${error} />`}
-      ${comparison
-        ? html`<${Compared} name=${name} comparison=${comparison} elapsedMs=${answer.result.elapsedMs} onAsk=${setQuestion} />`
-        : answer.result && !baseline.isStale && html`<${Plain} result=${answer.result} />`}
+      ${
+        comparison
+          ? html`<${Compared}
+              name=${name}
+              comparison=${comparison}
+              elapsedMs=${answer.result.elapsedMs}
+              onAsk=${setQuestion}
+            />`
+          : answer.result && !baseline.isStale && html`<${Plain} result=${answer.result} />`
+      }
     </div>
     ${question && html`<${WhyNot} whatIf=${scenario} capture=${capture} condition=${question} onClose=${() => setQuestion(null)} />`}
   </main>`;
@@ -63,6 +73,10 @@ function Share() {
     const timer = setTimeout(() => setCopied(null), 1500);
     return () => clearTimeout(timer);
   }, [copied]);
-  const copy = () => navigator.clipboard.writeText(location.href).then(() => setCopied("Copied"), () => setCopied("Copy the address"));
+  const copy = () =>
+    navigator.clipboard.writeText(location.href).then(
+      () => setCopied("Copied"),
+      () => setCopied("Copy the address"),
+    );
   return html`<button onClick=${copy}>${copied ?? "Copy link"}</button>`;
 }

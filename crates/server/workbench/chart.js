@@ -16,7 +16,9 @@ export function Charts({ comparison, measure, by }) {
   const all = by === undefined ? [["all", comparison.pairs]] : groups(comparison, comparison.pairs, by);
   const names = labels(all.map(([value]) => value));
   const bars = all.slice(0, BARS_MAX).map(([, pairs], index) => ({ name: names[index], ...totals(pairs, measure) }));
-  return html`<div class="charts"><${Bars} series=${VALUES} bars=${bars} /><${Bars} series=${DIFFERENCE} bars=${bars} /></div>
+  return html`<div class="charts">
+      <${Bars} series=${VALUES} bars=${bars} /><${Bars} series=${DIFFERENCE} bars=${bars} />
+    </div>
     ${all.length > BARS_MAX && html`<p class="quiet">The first ${BARS_MAX} of ${all.length}.</p>`}`;
 }
 
@@ -44,13 +46,18 @@ const options = () => ({
   interaction: { mode: "index", intersect: false },
   scales: {
     x: { grid: { display: false }, ticks: { maxRotation: 0 } },
-    y: { border: { display: false }, grid: { color: "#eef1f6" }, ticks: { maxTicksLimit: 5, format: { notation: "compact" } } },
+    y: {
+      border: { display: false },
+      grid: { color: "#eef1f6" },
+      ticks: { maxTicksLimit: 5, format: { notation: "compact" } },
+    },
   },
   plugins: {
     legend: { align: "end", labels: { boxWidth: 10, boxHeight: 10 } },
     tooltip: {
       callbacks: {
-        label: ({ dataset: { label, bars, side }, dataIndex }) => ` ${label}: ${grouped(round(bars[dataIndex][side], 2))}`,
+        label: ({ dataset: { label, bars, side }, dataIndex }) =>
+          ` ${label}: ${grouped(round(bars[dataIndex][side], 2))}`,
       },
     },
   },

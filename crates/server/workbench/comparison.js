@@ -42,7 +42,11 @@ export function totals(pairs, measure) {
 const collator = new Intl.Collator("en", { numeric: true });
 
 export const order = (type) => (a, b) =>
-  a === null || b === null ? (a === null) - (b === null) : isNumber(type) ? sign(subtract(a, b)) : collator.compare(a, b);
+  a === null || b === null
+    ? (a === null) - (b === null)
+    : isNumber(type)
+      ? sign(subtract(a, b))
+      : collator.compare(a, b);
 
 /** `[value, pairs]` for each value of a key, in order. */
 export function groups({ columns }, pairs, key) {

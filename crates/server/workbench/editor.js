@@ -7,7 +7,12 @@ const KEYWORDS = `all allow and as between by capture case compare create delete
   from group having if in insert into is join left like limit not null on or order scenario seek select set show sweep
   then union update using values what when where why with`;
 
-const dialect = SQLDialect.define({ ...PostgreSQL.spec, keywords: KEYWORDS.replace(/\s+/g, " "), types: "", builtin: "" });
+const dialect = SQLDialect.define({
+  ...PostgreSQL.spec,
+  keywords: KEYWORDS.replace(/\s+/g, " "),
+  types: "",
+  builtin: "",
+});
 const colours = HighlightStyle.define([
   { tag: tags.keyword, color: "#a5b4fc" },
   { tag: tags.string, color: "#6ee7b7" },

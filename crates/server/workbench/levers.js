@@ -21,7 +21,9 @@ export function classesOf(description) {
 
 /** A price is best changed in proportion. A key, a name or a rate that is mostly zero is best set outright. */
 const isProportional = ({ type, least, greatest }, { action }) =>
-  action === "update" && type.startsWith("numeric") && !(Number(least) === 0 && Number(greatest) <= 1 && scaleOf(greatest ?? "0") <= 3);
+  action === "update" &&
+  type.startsWith("numeric") &&
+  !(Number(least) === 0 && Number(greatest) <= 1 && scaleOf(greatest ?? "0") <= 3);
 
 const isChosen = (value) => value !== undefined && value !== "";
 
@@ -54,8 +56,12 @@ export function whatIf(classes, positions) {
 export function Levers({ classes, positions, onMove }) {
   if (!classes.length) return html`<p class="quiet">This capture declares nothing that may change.</p>`;
   return classes.map(
-    (line) => html`<${Lever} line=${line} position=${positions[line.text] ?? {}}
-      onMove=${(position) => onMove({ ...positions, [line.text]: position })} />`,
+    (line) =>
+      html`<${Lever}
+        line=${line}
+        position=${positions[line.text] ?? {}}
+        onMove=${(position) => onMove({ ...positions, [line.text]: position })}
+      />`,
   );
 }
 
@@ -66,7 +72,9 @@ function Lever({ line, position, onMove }) {
     onChange: (value) => onMove({ ...position, [part]: { ...position[part], [name]: value } }),
   });
   const title = { update: "Change", delete: "Remove", insert: "Add to", set: "Parameter" }[line.action];
-  const filters = line.by.filter(({ values, type, least }) => values || (line.by.length === 1 && isNumber(type) && least));
+  const filters = line.by.filter(
+    ({ values, type, least }) => values || (line.by.length === 1 && isNumber(type) && least),
+  );
   const control = (column) =>
     isProportional(column, line)
       ? html`<${Percent} column=${column} ...${bind("percent", column)} />`
@@ -74,16 +82,24 @@ function Lever({ line, position, onMove }) {
   const heading = html`<span title=${line.text}>${title} <b>${line.table}</b></span>
     ${isOn && html`<button class="link" onClick=${() => onMove({})}>reset</button>`}`;
   if (line.action === "insert") {
-    return html`<details class="lever ${isOn && "on"}"><summary>${heading}</summary>
+    return html`<details class="lever ${isOn && "on"}">
+      <summary>${heading}</summary>
       ${line.set.map((column) => html`<${Field} column=${column} unset=${column.type} ...${bind("to", column)} />`)}
     </details>`;
   }
   return html`<section class="lever ${isOn && "on"}">
     <header>
       ${heading}
-      ${line.action === "delete" &&
-      html`<input type="checkbox" role="switch" aria-label=${`Remove ${line.table}`} checked=${isOn}
-        onChange=${() => onMove({ ...position, isOn: !isOn })} />`}
+      ${
+        line.action === "delete" &&
+        html`<input
+          type="checkbox"
+          role="switch"
+          aria-label=${`Remove ${line.table}`}
+          checked=${isOn}
+          onChange=${() => onMove({ ...position, isOn: !isOn })}
+        />`
+      }
     </header>
     ${line.set.map(control)}
     <div class="filters">
@@ -94,12 +110,19 @@ function Lever({ line, position, onMove }) {
 }
 
 const Control = ({ name, shown, isSet, children }) =>
-  html`<label class="control ${isSet && "set"}"><span>${name}</span>${children}${shown && html`<output>${shown}</output>`}</label>`;
+  html`<label class="control ${isSet && "set"}"
+    ><span>${name}</span>${children}${shown && html`<output>${shown}</output>`}</label
+  >`;
 
 const Percent = ({ column, value = 0, onChange }) =>
   html`<${Control} name=${column.name} isSet=${value} shown=${value ? `${signed(String(value))}%` : "as is"}>
-    <input type="range" min=${-PERCENT_MAX} max=${PERCENT_MAX} value=${value}
-      onInput=${(event) => onChange(event.target.valueAsNumber)} />
+    <input
+      type="range"
+      min=${-PERCENT_MAX}
+      max=${PERCENT_MAX}
+      value=${value}
+      onInput=${(event) => onChange(event.target.valueAsNumber)}
+    />
   <//>`;
 
 /** A slider over the column's values, a picker, or a field, whichever fits what is known of them. */
@@ -113,10 +136,17 @@ function Choice(props) {
   const scale = Math.max(scaleOf(least), scaleOf(greatest));
   // A fraction may well go beyond what the data holds.
   const top = scale && Number(greatest) < 1 && column.default === null ? "1" : greatest;
-  const [min, max, at] = [least, top, isChosen(value) ? value : (column.default ?? least)].map((text) => String(toDigits(text, scale)));
+  const [min, max, at] = [least, top, isChosen(value) ? value : (column.default ?? least)].map((text) =>
+    String(toDigits(text, scale)),
+  );
   return html`<${Control} name=${name} isSet=${isChosen(value)} shown=${isChosen(value) ? grouped(value) : unset}>
-    <input type="range" min=${min} max=${max} value=${at}
-      onInput=${(event) => onChange(fromDigits(BigInt(event.target.valueAsNumber), scale))} />
+    <input
+      type="range"
+      min=${min}
+      max=${max}
+      value=${at}
+      onInput=${(event) => onChange(fromDigits(BigInt(event.target.valueAsNumber), scale))}
+    />
   <//>`;
 }
 
@@ -126,8 +156,12 @@ const Field = ({ column, value = "", unset, onChange }) =>
   <//>`;
 
 const Picker = ({ column, value = "", unset, onChange }) =>
-  html`<select aria-label=${column.name} class=${isChosen(value) && "set"} value=${value}
-    onChange=${(event) => onChange(event.target.value)}>
+  html`<select
+    aria-label=${column.name}
+    class=${isChosen(value) && "set"}
+    value=${value}
+    onChange=${(event) => onChange(event.target.value)}
+  >
     <option value="">${unset}</option>
     ${column.values.map((option) => html`<option value=${option}>${option}</option>`)}
   </select>`;
@@ -135,5 +169,10 @@ const Picker = ({ column, value = "", unset, onChange }) =>
 const Filter = (props) =>
   props.column.values
     ? html`<${Picker} unset=${`any ${props.column.name}`} ...${props} />`
-    : html`<input type="number" placeholder=${`${props.column.name} up to`} aria-label=${`${props.column.name} up to`}
-        value=${props.value} onInput=${(event) => props.onChange(event.target.value)} />`;
+    : html`<input
+        type="number"
+        placeholder=${`${props.column.name} up to`}
+        aria-label=${`${props.column.name} up to`}
+        value=${props.value}
+        onInput=${(event) => props.onChange(event.target.value)}
+      />`;

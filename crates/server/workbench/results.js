@@ -18,7 +18,10 @@ function Export({ name, result }) {
 /** The result of a statement that is not the capture under a scenario. */
 export const Plain = ({ result }) =>
   html`<section class="card">
-    <header><h2>${result.tag}</h2><${Export} name="result" result=${() => result} /></header>
+    <header>
+      <h2>${result.tag}</h2>
+      <${Export} name="result" result=${() => result} />
+    </header>
     ${result.columns.length > 0 && html`<${Rows} result=${result} />`}
   </section>`;
 
@@ -29,7 +32,11 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
     among.includes(chosen[what]) ? chosen[what] : fallback,
     (value) => setChosen({ ...chosen, [what]: value }),
   ];
-  const [measure, setMeasure] = choice("measure", measures, measures.find((m) => columns[m].type === "numeric") ?? measures[0]);
+  const [measure, setMeasure] = choice(
+    "measure",
+    measures,
+    measures.find((m) => columns[m].type === "numeric") ?? measures[0],
+  );
   const [across, setAcross] = choice("across", keys, keys.at(-1));
   const views = fitsGrid(comparison, across) ? ["Grid", "Rows"] : ["Rows"];
   const [view, setView] = choice("view", views, views[0]);
@@ -42,8 +49,12 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
   return html`<div class="tiles">
       <${Tile} label="Baseline" value=${grouped(round(before, 2))} note=${rows("appears")} />
       <${Tile} label="Scenario" value=${grouped(round(after, 2))} note=${rows("vanishes")} />
-      <${Tile} label="Difference" value=${signed(round(difference, 2))} tone=${["fall", "", "rise"][sign(difference) + 1]}
-        note=${`${share ? `${signed(share)}% · ` : ""}${count("appears")} rows appear, ${count("vanishes")} vanish`} />
+      <${Tile}
+        label="Difference"
+        value=${signed(round(difference, 2))}
+        tone=${["fall", "", "rise"][sign(difference) + 1]}
+        note=${`${share ? `${signed(share)}% · ` : ""}${count("appears")} rows appear, ${count("vanishes")} vanish`}
+      />
       <${Tile} label="Answered in" value=${`${elapsedMs.toFixed(1)} ms`} note="exactly, over all the data" />
     </div>
     <section class="card">
@@ -55,13 +66,22 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
     </section>
     <section class="card">
       <header>
-        <h2>${view === "Rows" ? "Row by row" : `${sign(difference) ? "Change in" : "Values of"} ${columns[measure].name}`}</h2>
+        <h2>
+          ${view === "Rows" ? "Row by row" : `${sign(difference) ? "Change in" : "Values of"} ${columns[measure].name}`}
+        </h2>
         <${Switch} options=${views.map((own) => [own, own])} value=${view} onChange=${setView} />
         <${Export} name=${name} result=${() => flatten(comparison)} />
       </header>
-      ${view === "Rows"
-        ? html`<${Rows} result=${flatten(comparison)} />`
-        : html`<${Grid} comparison=${comparison} measure=${measure} across=${across} onAsk=${onAsk}
-            down=${keys.find((key) => key !== across)} />`}
+      ${
+        view === "Rows"
+          ? html`<${Rows} result=${flatten(comparison)} />`
+          : html`<${Grid}
+              comparison=${comparison}
+              measure=${measure}
+              across=${across}
+              onAsk=${onAsk}
+              down=${keys.find((key) => key !== across)}
+            />`
+      }
     </section>`;
 }

@@ -13,7 +13,13 @@ function Table({ columns, data }) {
   const shape = JSON.stringify(columns);
   const [parent, built] = [useRef(), useRef()];
   useEffect(() => {
-    const options = { columns, layout: "fitColumns", maxHeight: 620, nestedFieldSeparator: false, placeholder: "No rows" };
+    const options = {
+      columns,
+      layout: "fitColumns",
+      maxHeight: 620,
+      nestedFieldSeparator: false,
+      placeholder: "No rows",
+    };
     const table = new Tabulator(parent.current.appendChild(document.createElement("div")), options);
     const ready = (built.current = new Promise((resolve) => table.on("tableBuilt", () => resolve(table))));
     return () => ready.then(() => (table.destroy(), table.element.remove()));
@@ -38,7 +44,8 @@ function column({ name, type }, field, texts) {
     field: String(field),
     title: encodeURIComponent(name),
     titleFormatter: () => element("span", name),
-    formatter: (cell) => element("span", show(cell.getValue(), type) ?? "null", { className: cell.getValue() === null ? "quiet" : "" }),
+    formatter: (cell) =>
+      element("span", show(cell.getValue(), type) ?? "null", { className: cell.getValue() === null ? "quiet" : "" }),
     minWidth: characters * CHARACTER_PX + PADDING_PX,
     sorter: order(type),
     hozAlign: align,
@@ -47,8 +54,16 @@ function column({ name, type }, field, texts) {
 }
 
 export const Rows = ({ result: { columns, rows } }) =>
-  html`<${Table} data=${rows.map((row) => ({ ...row }))}
-    columns=${columns.map((own, position) => column(own, position, rows.map((row) => show(row[position], own.type))))} />`;
+  html`<${Table}
+    data=${rows.map((row) => ({ ...row }))}
+    columns=${columns.map((own, position) =>
+      column(
+        own,
+        position,
+        rows.map((row) => show(row[position], own.type)),
+      ),
+    )}
+  />`;
 
 export const fitsGrid = (comparison, across) =>
   comparison.keys.length > 1 && new Set(comparison.pairs.map(({ row }) => row[across])).size <= GRID_COLUMNS_MAX;
@@ -68,7 +83,9 @@ export function Grid({ comparison, measure, down, across, onAsk }) {
     }));
     return { value, cells };
   });
-  const largest = lines.flatMap(({ cells }) => cells).reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), 0);
+  const largest = lines
+    .flatMap(({ cells }) => cells)
+    .reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), 0);
   const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest })) }));
   const texts = (position) => lines.map(({ cells }) => gridText(cells[position], largest));
   const columns = labels(headings).map((name, position) => ({
@@ -77,17 +94,28 @@ export function Grid({ comparison, measure, down, across, onAsk }) {
     headerSort: false,
     cssClass: "heat",
   }));
-  const first = column(comparison.columns[down], "value", lines.map(({ value }) => value));
+  const first = column(
+    comparison.columns[down],
+    "value",
+    lines.map(({ value }) => value),
+  );
   return html`<${Table} data=${data} columns=${[{ ...first, frozen: true }, ...columns]} />`;
 }
 
-const gridText = ({ after, difference }, largest) => (largest ? signed(round(difference, 2)) : grouped(round(after, 2)));
+const gridText = ({ after, difference }, largest) =>
+  largest ? signed(round(difference, 2)) : grouped(round(after, 2));
 
 function gridCell(values, ask) {
   const { before, after, difference, was, is, condition, largest } = values;
   if (!is) {
-    const [text, title] = was ? ["vanishes", `It was ${grouped(before)}. Why not now?`] : ["why not?", `Why not ${condition}?`];
-    return element("button", text, { className: was ? "absent vanished" : "absent", title, onclick: () => ask(condition) });
+    const [text, title] = was
+      ? ["vanishes", `It was ${grouped(before)}. Why not now?`]
+      : ["why not?", `Why not ${condition}?`];
+    return element("button", text, {
+      className: was ? "absent vanished" : "absent",
+      title,
+      onclick: () => ask(condition),
+    });
   }
   const title = `baseline ${was ? grouped(before) : "absent"}\nscenario ${grouped(after)}\ndifference ${signed(difference)}`;
   if (!largest) return element("span", gridText(values, largest), { title });

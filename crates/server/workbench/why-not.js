@@ -12,7 +12,10 @@ const VERDICTS = {
 export function WhyNot({ whatIf, capture, condition, onClose }) {
   const { result, error, isStale } = useSql(`${whatIf}WHY NOT ${capture} WHERE ${condition}`);
   return html`<aside class="card why-not ${isStale && "stale"}" aria-label="Why not">
-    <header><h2>Why not</h2><button class="link" onClick=${onClose}>close</button></header>
+    <header>
+      <h2>Why not</h2>
+      <button class="link" onClick=${onClose}>close</button>
+    </header>
     <code class="question">${condition}</code>
     ${error && html`<${Problem} error=${error} />`} ${result && records(result).map(explanation)}
   </aside>`;
@@ -20,7 +23,15 @@ export function WhyNot({ whatIf, capture, condition, onClose }) {
 
 const explanation = ({ verdict, operators, detail, relaxed_sql }) =>
   html`<section>
-    <h3>${VERDICTS[verdict]} ${JSON.parse(operators ?? "[]").map((name) => html` <code class="operator">${name}</code>`)}</h3>
+    <h3>
+      ${VERDICTS[verdict]} ${JSON.parse(operators ?? "[]").map((name) => html` <code class="operator">${name}</code>`)}
+    </h3>
     <p class="detail">${detail}</p>
-    ${relaxed_sql && html`<details><summary>The relaxed query</summary><pre>${relaxed_sql}</pre></details>`}
+    ${
+      relaxed_sql &&
+      html`<details>
+        <summary>The relaxed query</summary>
+        <pre>${relaxed_sql}</pre>
+      </details>`
+    }
   </section>`;

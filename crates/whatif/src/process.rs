@@ -28,7 +28,8 @@ pub fn run(log_filter: &str, main: impl Future<Output = Result<()>>) -> Result<(
 /// Text for a person at a terminal, and otherwise a JSON object a line.
 fn start_log(default_filter: &str) {
     let filter = EnvFilter::try_from_env("WHATIF_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A failure to write would be reported on the same stream, with a panic. A full disk must not end the node.
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         log.init();
     } else {

@@ -43,9 +43,13 @@ impl Case {
             let outer = if random.chance(8) { random.query_over(&capture) } else { None };
             requests.push(Request::Scenario { statements, outer });
         }
-        let settings =
-            SETTINGS.iter().filter_map(|(percent, ones)| random.chance(*percent).then(|| *random.pick(ones)));
-        Case { tables, capture, settings: settings.collect(), requests }
+        let mut settings = vec![];
+        for (percent, ones) in SETTINGS {
+            if random.chance(*percent) {
+                settings.push(*random.pick(ones));
+            }
+        }
+        Case { tables, capture, settings, requests }
     }
 
     /// The statements that make the tables in whatif.

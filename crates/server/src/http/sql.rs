@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::Refusal;
 use crate::Server;
 use crate::conversation::Conversation;
-use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT, UNSIZED_BODY_BYTES_MAX};
+use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, MESSAGE_BYTES_SMALL, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,8 +62,8 @@ pub async fn run(
 ) -> Result<Json<Response>, Refusal> {
     let name = user.name.clone();
     let mut conversation = Conversation::open(&server, user, client)?;
-    let bytes_max = body.size_hint().exact().map_or(UNSIZED_BODY_BYTES_MAX, |bytes| bytes as usize);
-    let _room = server.admit_statement(bytes_max).await?;
+    let bytes_max = body.size_hint().exact().map_or(MESSAGE_BYTES_SMALL, |bytes| bytes as usize);
+    let _room = server.messages.take(bytes_max).await?;
     let request = read(&headers, body, bytes_max).await?;
 
     let arguments: Vec<_> = request.parameters.into_iter().map(Argument::Untyped).collect();
@@ -71,7 +71,8 @@ pub async fn run(
     let heard = Arc::new(Mutex::new(vec![]));
     let notices = collect_into(heard.clone());
     let (mut results, mut bytes) = (vec![], 0);
-    for statement in &conversation.parse(&request.sql)? {
+    let parsed = conversation.parse(&request.sql).await?;
+    for statement in &parsed.statements {
         let entry = conversation.record(statement);
         let answering = answer(&mut conversation, statement, &arguments, &notices, &mut bytes);
         let answer = entry.cover(answering).await;

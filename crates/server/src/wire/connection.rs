@@ -40,7 +40,7 @@ pub struct Connection {
     pub(super) conversation: Conversation,
     pub(super) prepared: PreparedStatements,
     pub(super) portals: HashMap<String, Portal>,
-    pub(super) server: Arc<Server>,
+    server: Arc<Server>,
     notices: Notices,
     reported: [Option<String>; REPORTED.len()],
     /// Whether a statement has run that may have changed a setting.
@@ -145,6 +145,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.is_skipping = false;
+        self.prepared.forget_large_tree();
         let status = match self.conversation.session.transaction() {
             Transaction::Idle => TransactionStatus::Idle,
             Transaction::Open => TransactionStatus::Transaction,
@@ -173,12 +174,12 @@ impl Connection {
     }
 
     async fn query(&mut self, text: &str) -> Result<()> {
-        let statements = self.conversation.parse(text)?;
-        if statements.is_empty() {
+        let parsed = self.socket.attend(self.conversation.parse(text)).await??;
+        if parsed.statements.is_empty() {
             self.socket.send(EmptyQueryResponse::new());
         }
         let formats = Formats::default();
-        for statement in &statements {
+        for statement in &parsed.statements {
             if let Some(running) = self.start(statement, &[], &formats, Preface::Columns).await? {
                 self.fetch(running, &formats, u64::MAX).await?;
             }

@@ -18,15 +18,15 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
 use super::connection::{Connection, Preface, Running};
-use super::kept::Kept;
 use super::rows::{Formats, write_description, write_message};
 use super::socket::not_utf8;
 use super::{Result, violation};
+use crate::conversation::Parsed;
 use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
 
+/// Kept as text, since a connection may have thousands and a syntax tree is large.
 pub struct Prepared {
-    /// Absent if the text was empty.
-    statement: Option<Kept>,
+    text: String,
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
@@ -34,7 +34,11 @@ pub struct Prepared {
 }
 
 #[derive(Default)]
-pub struct PreparedStatements(HashMap<String, Arc<Prepared>>);
+pub struct PreparedStatements {
+    by_name: HashMap<String, Arc<Prepared>>,
+    /// The tree of the statement that was used last, which is usually used next.
+    latest: Option<(Arc<Prepared>, Arc<Parsed>)>,
+}
 
 pub struct Portal {
     prepared: Arc<Prepared>,
@@ -54,34 +58,33 @@ enum State {
 impl PreparedStatements {
     pub fn get(&self, name: &str) -> exact::Result<Arc<Prepared>> {
         let unknown = || Error::new(Code::new(b"26000"), format!("prepared statement \"{name}\" does not exist"));
-        self.0.get(name).cloned().ok_or_else(unknown)
+        self.by_name.get(name).cloned().ok_or_else(unknown)
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.0.remove(name);
+        self.by_name.remove(name);
     }
 
-    fn insert(&mut self, name: String, prepared: Prepared) -> exact::Result<()> {
+    /// To be called before waiting for the client, so that others can have the room.
+    pub fn forget_large_tree(&mut self) {
+        self.latest.take_if(|(_, parsed)| !parsed.room.is_free());
+    }
+
+    fn insert(&mut self, name: String, prepared: Arc<Prepared>) -> exact::Result<()> {
         if !name.is_empty() {
-            if self.0.contains_key(&name) {
+            if self.by_name.contains_key(&name) {
                 return Err(Error::new(Code::new(b"42P05"), format!("prepared statement \"{name}\" already exists")));
             }
-            let named = self.0.iter().filter(|(name, _)| !name.is_empty());
-            let bytes: usize = named.map(|(name, other)| name.len() + other.text_bytes()).sum();
-            if self.0.len() >= PREPARED_MAX || bytes + name.len() + prepared.text_bytes() > PREPARED_BYTES_MAX {
+            let named = self.by_name.iter().filter(|(name, _)| !name.is_empty());
+            let bytes: usize = named.map(|(name, other)| name.len() + other.text.len()).sum();
+            if self.by_name.len() >= PREPARED_MAX || bytes + name.len() + prepared.text.len() > PREPARED_BYTES_MAX {
                 let limit = format!("{PREPARED_MAX} statements of {} MiB in all", PREPARED_BYTES_MAX >> 20);
                 let error = limits::exceeded(format!("a connection can prepare at most {limit}"));
                 return Err(error.with_hint("DEALLOCATE some, or leave the statement unnamed."));
             }
         }
-        self.0.insert(name, Arc::new(prepared));
+        self.by_name.insert(name, prepared);
         Ok(())
-    }
-}
-
-impl Prepared {
-    fn text_bytes(&self) -> usize {
-        self.statement.as_ref().map_or(0, |statement| statement.text().len())
     }
 }
 
@@ -91,22 +94,21 @@ impl Connection {
         if name.is_empty() {
             self.prepared.remove("");
         }
-        let mut statements = self.conversation.parse(&parse.query)?;
-        if statements.len() > 1 {
+        self.prepared.latest = None;
+        let parsed = self.socket.attend(self.conversation.parse(&parse.query)).await??;
+        if parsed.statements.len() > 1 {
             return Err(Error::new(Code::SYNTAX, "cannot insert multiple commands into a prepared statement").into());
         }
-        let statement = statements.pop();
         let mut declared = parse.type_oids.iter().map(|&oid| declared_type(oid)).collect::<exact::Result<Vec<_>>>()?;
-        let count = declared.len().max(statement.as_ref().map_or(0, |statement| statement.placeholders));
+        let count = declared.len().max(parsed.statements.first().map_or(0, |statement| statement.placeholders));
         if count > usize::from(u16::MAX) {
             return Err(limits::exceeded(format!("a statement can have at most {} parameters", u16::MAX)).into());
         }
         declared.resize(count, None);
-        let statement = statement.map(|statement| Kept::new(&self.server, statement));
-        let prepared = Prepared { statement, oids: parse.type_oids, declared, description: OnceLock::new() };
+        let prepared =
+            Arc::new(Prepared { text: parse.query, oids: parse.type_oids, declared, description: OnceLock::new() });
+        self.prepared.latest = Some((prepared.clone(), Arc::new(parsed)));
         if !name.is_empty() {
-            // Describing may parse it again, and would wait for the room that its own message holds.
-            self.socket.room = None;
             self.description(&prepared).await?;
         }
         self.prepared.insert(name, prepared)?;
@@ -114,15 +116,21 @@ impl Connection {
         Ok(())
     }
 
-    async fn description<'a>(&mut self, prepared: &'a Prepared) -> Result<&'a Description> {
+    async fn tree(&mut self, prepared: &Arc<Prepared>) -> Result<Arc<Parsed>> {
+        let parsed = match self.prepared.latest.take().filter(|(latest, _)| Arc::ptr_eq(latest, prepared)) {
+            Some((_, parsed)) => parsed,
+            None => Arc::new(self.socket.attend(self.conversation.parse(&prepared.text)).await??),
+        };
+        self.prepared.latest = Some((prepared.clone(), parsed.clone()));
+        Ok(parsed)
+    }
+
+    async fn description<'a>(&mut self, prepared: &'a Arc<Prepared>) -> Result<&'a Description> {
         if let Some(description) = prepared.description.get() {
             return Ok(description);
         }
-        let mut description = match &prepared.statement {
-            Some(kept) => {
-                let tree = self.socket.attend(kept.tree(&self.server, &self.conversation)).await??;
-                self.socket.attend(self.conversation.describe(&tree.statement, &prepared.declared)).await??
-            }
+        let mut description = match self.tree(prepared).await?.statements.first() {
+            Some(statement) => self.socket.attend(self.conversation.describe(statement, &prepared.declared)).await??,
             None => Description::default(),
         };
         // A client may declare parameters that its statement does not use.
@@ -180,8 +188,7 @@ impl Connection {
             }
             TARGET_TYPE_BYTE_PORTAL => {
                 let portal = self.portals.get_mut(&name).ok_or_else(|| unknown_portal(&name))?;
-                let will_run = matches!(portal.state, State::Bound) && portal.prepared.statement.is_some();
-                if will_run && self.socket.is_about_to_execute(&name) {
+                if matches!(portal.state, State::Bound) && self.socket.is_about_to_execute(&name) {
                     portal.preface = Preface::ColumnsOrNoData;
                     return Ok(());
                 }
@@ -199,27 +206,14 @@ impl Connection {
     pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
-        let running = match (portal.state, &portal.prepared.statement) {
-            (State::Bound, Some(kept)) => {
-                let tree = self.socket.attend(kept.tree(&self.server, &self.conversation)).await??;
-                let running = self.start(&tree.statement, &portal.arguments, &portal.formats, portal.preface).await?;
-                if let Some(running) = &running {
-                    portal.formats.check_count(running.cursor.rows.fields.len())?;
-                    check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;
-                }
-                running
-            }
-            (State::Suspended(running), _) => Some(*running),
-            (State::Done, Some(_)) => {
+        let running = match std::mem::replace(&mut portal.state, State::Done) {
+            State::Bound => self.open(&mut portal).await?,
+            State::Suspended(running) => Some(*running),
+            State::Done => {
                 self.socket.send(CommandComplete::new("SELECT 0".to_owned()));
                 None
             }
-            (_, None) => {
-                self.socket.send(EmptyQueryResponse::new());
-                None
-            }
         };
-        portal.state = State::Done;
         let limit = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
         if let Some(running) = running
             && let Some(running) = self.fetch(running, &portal.formats, limit).await?
@@ -229,6 +223,23 @@ impl Connection {
         }
         self.portals.insert(name, portal);
         Ok(())
+    }
+
+    async fn open(&mut self, portal: &mut Portal) -> Result<Option<Running>> {
+        let parsed = self.tree(&portal.prepared).await?;
+        let Some(statement) = parsed.statements.first() else {
+            if portal.preface == Preface::ColumnsOrNoData {
+                self.socket.send(NoData::new());
+            }
+            self.socket.send(EmptyQueryResponse::new());
+            return Ok(None);
+        };
+        let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
+        if let Some(running) = &running {
+            portal.formats.check_count(running.cursor.rows.fields.len())?;
+            check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;
+        }
+        Ok(running)
     }
 
     pub(super) fn close(&mut self, close: Close) -> Result<()> {

@@ -10,7 +10,6 @@
 mod cancel;
 mod connection;
 mod extended;
-mod kept;
 mod rows;
 mod socket;
 mod startup;

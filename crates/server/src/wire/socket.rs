@@ -10,12 +10,13 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::startup::PasswordMessageFamily;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 use super::{Result, Stop, violation};
 use crate::Server;
 use crate::access::Stream;
 use crate::limits::{NOTICES_QUEUED_MAX, SIGN_IN_MESSAGE_BYTES_MAX};
+use crate::ration::Room;
 
 /// A message's type and length.
 const HEADER_BYTES: usize = 5;
@@ -40,7 +41,7 @@ pub struct Socket {
     /// What is still to come of a `CopyData` message, which may be of any size.
     copy_bytes_left: usize,
     /// Held for a large message until the next is asked for, by when its statement has run.
-    pub room: Option<OwnedSemaphorePermit>,
+    room: Room,
     scratch: BytesMut,
     notices: mpsc::Receiver<String>,
 }
@@ -54,12 +55,15 @@ impl Socket {
             }
         };
         let (input, scratch) = (BytesMut::new(), BytesMut::new());
-        (Socket { output: vec![], stream, input, copy_bytes_left: 0, room: None, scratch, notices }, Arc::new(notify))
+        (
+            Socket { output: vec![], stream, input, copy_bytes_left: 0, room: Room::default(), scratch, notices },
+            Arc::new(notify),
+        )
     }
 
     /// Waits until a message has begun to arrive. Can be abandoned without loss.
     pub async fn readable(&mut self) -> Result<()> {
-        self.room = None;
+        self.room = Room::default();
         self.fill(1).await
     }
 
@@ -80,8 +84,8 @@ impl Socket {
 
     async fn receive_whole(&mut self, server: &Server, tag: u8, body_bytes: usize) -> Result<Received> {
         let refused = |error| Ok(Received::Refused { is_simple_query: tag == b'Q', error });
-        self.room = None;
-        match server.admit_statement(body_bytes).await {
+        self.room = Room::default();
+        match server.messages.take(body_bytes).await {
             Ok(room) => self.room = room,
             Err(error) => {
                 self.skip(HEADER_BYTES + body_bytes).await?;

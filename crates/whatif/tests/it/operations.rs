@@ -1,8 +1,10 @@
 //! What an operator sees and does: metrics, health, the log of statements, and a drain.
 
+use std::fs::File;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use bench::Service;
+use bench::{Connection, Login, Service};
 use serde_json::Value;
 
 use crate::WHATIF;
@@ -33,6 +35,20 @@ fn statements_are_counted_and_logged_with_their_user() {
     let line = lines.iter().find(|line| line["sql"] == sql).unwrap();
     assert_eq!((&line["span"]["user"], &line["rows"]), (&"whatif".into(), &2.into()));
     assert!(line["span"]["id"].is_string());
+}
+
+#[test]
+fn a_log_that_cannot_be_written_does_not_stop_the_node() {
+    let (folder, sql) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{}", bench::free_ports(1).unwrap()));
+    let full_disk = File::options().write(true).open("/dev/full").unwrap();
+    let mut node = Command::new(WHATIF);
+    let mut node = node.args(["node", "--sql", &sql, "--data"]).arg(folder.path()).stderr(full_disk).spawn().unwrap();
+    let mut attempts = std::iter::repeat_with(|| Connection::open(&sql, &Login::default(), PATIENCE));
+    let connection = attempts.find(|attempt| attempt.is_ok() || node.try_wait().unwrap().is_some()).unwrap();
+    let answer = connection.and_then(|mut connection| connection.execute("SELECT 1; SELECT 2"));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert_eq!(answer.unwrap().scalar(), Some("2"));
 }
 
 #[test]

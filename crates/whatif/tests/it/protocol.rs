@@ -136,8 +136,23 @@ fn a_statement_over_the_limit_is_refused_and_the_connection_goes_on() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut connection = service.connect(0).unwrap();
     let long = |bytes| format!("SELECT length('{}')", "x".repeat(bytes));
-    assert_eq!(connection.run(&long(9 << 20)).unwrap().unwrap_err().code, "53400");
+    assert_eq!(connection.run(&long(5 << 20)).unwrap().unwrap_err().code, "53400");
     assert_eq!(connection.execute(&long(1 << 20)).unwrap().scalar(), Some("1048576"));
+}
+
+#[test]
+fn idle_and_stalled_clients_hold_no_room_that_a_long_statement_needs() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let long = format!("SELECT length('{}')", "x".repeat(1_900_000));
+    let mut stalled = Raw::connect(&service.addresses()[0]);
+    stalled.send(&[query(&long)[..1000].to_vec()]);
+    let mut clients = [(); 3].map(|()| Raw::connect(&service.addresses()[0]));
+    for raw in &mut clients {
+        assert_eq!(raw.exchange(&[parse("", &long, &[]), sync()], b'Z'), ["1 ", "Z I"]);
+    }
+    for raw in &mut clients {
+        assert!(raw.exchange(&[bind("", "", false, &[]), execute("", 0), sync()], b'Z')[1].ends_with("1900000"));
+    }
 }
 
 #[test]
