@@ -1,5 +1,7 @@
 //! The command line.
 
+#[cfg(target_os = "linux")]
+mod allocator;
 mod clustering;
 mod demo;
 mod generate;
@@ -10,8 +12,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[cfg(target_os = "linux")]
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Exact what-if answers over all the data, without a rerun. Clients connect as to PostgreSQL.
 #[derive(Parser)]

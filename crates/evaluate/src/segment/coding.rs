@@ -2,9 +2,14 @@
 
 use super::packed::{BLOCK_ROWS, Packed, Packer};
 use crate::numbering::{Ids, add_digits};
+use crate::summary::Sketch;
+
+/// Before the table of numbers grows past this, a sketch tells whether it would only grow to the limit and be dropped.
+const IDS_BEFORE_COUNTING: usize = 100_000;
+const BLOCKS_A_COUNT: usize = 32;
 
 /// Each row's number, given in the order of first appearance, and the first row with each number. None, if there are
-/// more than `limit` different rows. There must be a column at least.
+/// more than about `limit` different rows. There must be a column at least.
 pub fn number(columns: &[&Packed], limit: usize) -> Option<(Packed, Vec<u32>)> {
     let span = |column: &Packed| column.range().1.abs_diff(column.range().0).checked_add(1);
     let mut radices = vec![1_u64];
@@ -21,13 +26,26 @@ pub fn number(columns: &[&Packed], limit: usize) -> Option<(Packed, Vec<u32>)> {
         }
     }
     let rows = columns[0].len();
-    let (mut ids, mut codes, mut buffer) = (Ids::new(radices[columns.len()], rows), Packer::for_codes(), vec![]);
-    for (block, start) in (0..rows).step_by(BLOCK_ROWS).enumerate() {
-        let keys = &mut [0; BLOCK_ROWS][..BLOCK_ROWS.min(rows - start)];
+    let (blocks, mut buffer) = (0..rows.div_ceil(BLOCK_ROWS), vec![]);
+    let mut keys_of = |block: usize| {
+        let mut keys = vec![0; BLOCK_ROWS.min(rows - block * BLOCK_ROWS)];
         for (column, radix) in columns.iter().zip(&radices) {
-            add_digits(keys, column.read_block(block, &mut buffer), column.range().0, *radix);
+            add_digits(&mut keys, column.read_block(block, &mut buffer), column.range().0, *radix);
         }
-        codes.extend(&ids.number(keys, limit)?);
+        keys
+    };
+    let (mut ids, mut codes, mut may_fail) =
+        (Ids::new(radices[columns.len()], rows), Packer::for_codes(), limit < rows);
+    for block in blocks.clone() {
+        codes.extend(&ids.number(&keys_of(block), limit)?);
+        if may_fail && ids.firsts.len() > IDS_BEFORE_COUNTING {
+            let mut sketch = Sketch::default();
+            for block in blocks.clone() {
+                keys_of(block).into_iter().for_each(|key| sketch.insert(key));
+                (block % BLOCKS_A_COUNT != 0 || sketch.estimate() <= limit as u64).then_some(())?;
+            }
+            may_fail = false;
+        }
     }
     Some((codes.finish(), ids.firsts))
 }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::hash::BuildHasher;
 
 use arrow::array::{StringViewArray, StringViewBuilder};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use exact::{Data, Numeric, Type, Value, Vector};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -50,7 +50,7 @@ impl Digits {
         let each = |values: Vec<i64>| Lane::Each(Cow::Owned(values));
         let [low, high] = match &vector.data {
             Data::Narrow { values, .. } => [Lane::Each(values[..].into()), Lane::Same(0)],
-            Data::Bool(bits) => [each(bits.iter().map(i64::from).collect()), Lane::Same(0)],
+            Data::Bool(bits) => [each(zeros_and_ones(bits)), Lane::Same(0)],
             Data::Text(texts) => [each(self.texts.codes(texts)), Lane::Same(0)],
             Data::Wide(values) => {
                 let (low, high) = values.iter().map(|value| split(*value)).unzip();
@@ -65,11 +65,14 @@ impl Digits {
         let Some(nulls) = vector.nulls.as_ref().filter(|nulls| nulls.null_count() > 0) else {
             return [Lane::Same(PLAIN), low, high];
         };
+        let forms = zeros_and_ones(&!nulls.inner());
+        // A mask, since where the NULLs are is seldom predictable.
         let blank = |lane| match lane {
-            Lane::Each(values) => each(values.iter().zip(nulls).map(|(v, valid)| if valid { *v } else { 0 }).collect()),
+            Lane::Each(values) => each(values.iter().zip(&forms).map(|(value, form)| value & (form - NULL)).collect()),
             zero => zero,
         };
-        [each(nulls.iter().map(|valid| if valid { PLAIN } else { NULL }).collect()), blank(low), blank(high)]
+        let (low, high) = (blank(low), blank(high));
+        [each(forms), low, high]
     }
 
     fn encode_value(&mut self, value: &Value) -> [i64; LANES] {
@@ -122,6 +125,15 @@ impl Digits {
         };
         Vector { ty: self.ty, len, data, nulls }
     }
+}
+
+fn zeros_and_ones(bits: &BooleanBuffer) -> Vec<i64> {
+    let mut values = Vec::with_capacity(bits.len() + 64);
+    for word in bits.bit_chunks().iter_padded() {
+        values.extend_from_slice(&std::array::from_fn::<_, 64, _>(|bit| (word >> bit & 1) as i64));
+    }
+    values.truncate(bits.len());
+    values
 }
 
 /// The high word is 0 for every value that fits the low word, negative ones too.

@@ -14,8 +14,11 @@ use super::packing::Packing;
 const VACANT: u32 = u32::MAX;
 
 /// A table with fewer slots is kept an eighth full, as collisions cost more there than cache misses do. Larger ones
-/// may be half full.
+/// may be two thirds full.
 const SPARSE_SLOTS_MAX: usize = 1 << 16;
+
+/// Up to here a table grows fourfold, since its size matters less than the time spent on moving it.
+const QUADRUPLED_SLOTS_MAX: usize = 1 << 20;
 
 pub(super) struct Numbering {
     columns: Vec<Digits>,
@@ -84,10 +87,11 @@ impl Numbering {
     }
 
     fn make_room(&mut self, rows: usize) {
-        let wanted = (2 * (self.len() + rows)).max((8 * self.len()).min(SPARSE_SLOTS_MAX)).next_power_of_two();
+        let wanted = (3 * (self.len() + rows) / 2 + 1).max((8 * self.len()).min(SPARSE_SLOTS_MAX)).next_power_of_two();
         if wanted <= self.slots.len() {
             return;
         }
+        let wanted = wanted.max((4 * self.slots.len()).min(QUADRUPLED_SLOTS_MAX));
         // The old slots go first, so that the two are never held together.
         self.slots = vec![];
         self.slots = vec![VACANT; wanted];
