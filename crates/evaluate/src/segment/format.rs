@@ -18,7 +18,7 @@ use crate::integers;
 const MAGIC: &[u8; 4] = b"WIT1";
 
 /// The encoder starts a new segment here, which bounds its memory.
-pub const SEGMENT_ROWS_MAX: usize = 5 << 19;
+pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
 /// Dimensions nest no deeper than this.
 pub const DEPTH_MAX: usize = 16;
 

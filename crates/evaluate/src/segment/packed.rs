@@ -175,6 +175,9 @@ impl Packed {
                 let (low, high) = planes(self.stripes(block));
                 return block.at(u64::from(pick(low, place)) | u64::from(pick(high, place)) << 32);
             }
+            if rows.len() < self.blocks().len() {
+                return block.at(sum_of_steps(self.stripes(block), place));
+            }
             if unpacked.replace(index) != Some(index) {
                 self.read_block(index, &mut buffer);
             }
@@ -291,6 +294,20 @@ vectorised! {
 }
 
 vectorised! {
+    /// The sum of a block's differences up to and including one.
+    fn sum_of_steps(plane: &Plane, place: usize) -> u64 {
+        let mut sums = [0_u32; LANES];
+        for row in 0..place / LANES {
+            let step = unpack_row(plane, row);
+            for (lane, sum) in sums.iter_mut().enumerate() {
+                *sum += step(lane);
+            }
+        }
+        (0..=place % LANES).map(unpack_row(plane, place / LANES)).chain(sums).map(u64::from).sum()
+    }
+}
+
+vectorised! {
     fn pack_plane(values: &[u32; BLOCK_ROWS], width: usize, bits: &mut Vec<u8>) {
         let mut words = [[0_u32; LANES]; 33];
         for (row, values) in values.as_chunks::<LANES>().0.iter().enumerate() {
@@ -320,6 +337,14 @@ impl Packer {
 
     pub fn size_bytes(&self) -> usize {
         self.bits.len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, value: i64) {
+        self.pending.push(value);
+        if self.pending.len() == BLOCK_ROWS {
+            self.pack_block();
+        }
     }
 
     pub fn extend<T: Copy + Into<i64>>(&mut self, mut values: &[T]) {

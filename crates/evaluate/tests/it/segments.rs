@@ -76,7 +76,7 @@ fn use_every_column(terms: Terms) {
 
 #[test]
 fn a_long_stream_is_cut_into_small_segments() {
-    const ROWS: usize = 3 << 20;
+    const ROWS: usize = 5 << 20;
     let rng = &mut StdRng::seed_from_u64(1);
     let owners: Vec<i64> = (0..ROWS).map(|_| rng.random_range(0..4000)).collect();
     let columns = vec![
