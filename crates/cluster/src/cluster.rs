@@ -132,6 +132,12 @@ impl Cluster {
 
     /// Registers a write to a name. `note` is kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
+        self.timed(async { self.node.await_margin(self.node.unreachable_timeout()).await }).await?;
+        self.begin_scratch(name, note).await
+    }
+
+    /// The same for a write that will be discarded. Reads make those, so a bare quorum of voters has to do.
+    pub async fn begin_scratch(&self, name: &str, note: Bytes) -> Result<Write> {
         self.timed(self.node.begin(name, note)).await
     }
 

@@ -139,8 +139,9 @@ impl Write {
         if timeout(self.timeout, self.node.catalog.at_strength()).await.is_err() {
             tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
         }
+        let margin = self.node.await_margin(self.timeout).await;
         self.tidy(&Transaction::default().set(&self.key, None)).await;
-        Ok(())
+        margin.map_err(unknown)
     }
 
     /// Returns a transaction that found the write committed.
@@ -159,6 +160,7 @@ impl Write {
         step("commit::staged");
         node.secure(&staged).await?;
         step("commit::secured");
+        node.await_margin(self.timeout).await?;
         let _turn = node.writes.turn(&self.record.name).lock().await;
         for swaps in 0..SWAPS_MAX {
             let binding = node.fresh_binding(&name_key).await?;
@@ -252,6 +254,7 @@ impl Node {
     ) -> Result<bool> {
         let key = format!("{}{name}", record::NAMES);
         let reading = Transaction::default().read(Read::Key, &key).read(Read::Stamp, record::MAP);
+        self.await_margin(self.unreachable_timeout()).await?;
         for _ in 0..SWAPS_MAX {
             let binding = self.fresh_binding(&key).await?;
             let (existed, stamp) = (binding.is_some(), binding.as_ref().map_or(0, |binding| binding.stamp));
@@ -267,7 +270,7 @@ impl Node {
                 step("remove::swapped");
                 // Also if the name was gone already: whoever dropped it may have died before telling everyone.
                 self.announce(&key, &outcome).await;
-                return Ok(existed);
+                return self.await_margin(self.unreachable_timeout()).await.map(|()| existed).map_err(unknown);
             }
         }
         Err(contended(name))
@@ -276,6 +279,7 @@ impl Node {
     pub async fn set_value(self: &Arc<Self>, key: &str, value: Option<Bytes>) -> Result<()> {
         check_size(key, value.as_deref().unwrap_or_default())?;
         let full_key = format!("{}{key}", record::VALUES);
+        self.await_margin(self.unreachable_timeout()).await?;
         let mut stamp = self.fresh_binding(&full_key).await?.map_or(0, |binding| binding.stamp);
         for _ in 0..SWAPS_MAX {
             // The condition keeps a delayed copy of this transaction from undoing a later one.
@@ -284,11 +288,17 @@ impl Node {
             let outcome = self.transact(&swap).await.map_err(unknown)?;
             if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
                 self.announce(&full_key, &outcome).await;
-                return Ok(());
+                return self.await_margin(self.unreachable_timeout()).await.map_err(unknown);
             }
             stamp = outcome.stamp(&full_key);
         }
         Err(unknown(contended(key)))
+    }
+
+    /// Comes before a swap, so that nothing is shown that could be forgotten, and again before it is acknowledged.
+    pub async fn await_margin(&self, patience: Duration) -> Result<()> {
+        let lacking = |_| Error::Unreachable("too few of the catalog's voters are reachable to make a change".into());
+        timeout(patience, self.catalog.with_margin()).await.map_err(lacking)
     }
 
     /// Oldest first. A write counts as running until every node knows its result.

@@ -137,6 +137,15 @@ impl Catalog for Etcd {
         }
     }
 
+    async fn with_margin(&self) {
+        while let Members::Voters(voter) = &self.members
+            && !voter.has_margin().await
+        {
+            voter.doubt_roster();
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+
     fn follow(&self, map: &Arc<Map>) {
         if let Members::Voters(voter) = &self.members {
             voter.follow(map);

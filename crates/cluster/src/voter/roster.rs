@@ -15,7 +15,7 @@ use crate::Result;
 use crate::disk::{blocking, replace_file};
 use crate::grpc::VOTER_METHOD;
 use crate::message::{decode, encode};
-use crate::placement::voters_wanted;
+use crate::placement::{losses_survived, voters_wanted};
 
 const ROSTER_FILE: &str = "roster";
 const FIRST_NODES_ASKED: usize = 8;
@@ -90,11 +90,21 @@ impl Report {
 impl Voter {
     /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
     pub async fn is_at_strength(&self) -> bool {
-        let (roster, map) = {
-            let known = self.known.lock();
-            (known.roster.clone(), known.map.clone())
-        };
-        let wanted = map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()));
+        let map = self.known.lock().map.clone();
+        self.are_in_touch(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await
+    }
+
+    /// Whether one voter more than a quorum is in touch with a leader, if the losses that the cluster has to
+    /// survive leave so many nodes. Then every quorum has two logs with a change, and one may be an old disk's.
+    pub async fn has_margin(&self) -> bool {
+        let nodes = self.known.lock().map.as_ref().map_or(0, |map| map.node_count());
+        let (voters, spared) = (voters_wanted(nodes), nodes - losses_survived(nodes));
+        let quorum = voters / 2 + 1;
+        self.are_in_touch((quorum + 1).min(voters).min(spared)).await
+    }
+
+    async fn are_in_touch(&self, wanted: usize) -> bool {
+        let roster = self.known.lock().roster.clone();
         let votes = roster.voters().map(async |seat| {
             let question = Question::Report { from: self.peering.address.clone(), is_new: false };
             self.ask(&seat.address, question).await.is_some_and(|report| seat.is_filled_by(report.standing))

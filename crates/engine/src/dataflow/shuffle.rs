@@ -72,7 +72,7 @@ impl Engine {
     pub(super) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
         let _turn = self.node.shuffles.turn().await?;
         let note = encode(&Note { kind: Kind::Table, owner: String::new() });
-        let write = self.cluster.begin("a shuffle", note).await.map_err(from_cluster)?;
+        let write = self.cluster.begin_scratch("a shuffle", note).await.map_err(from_cluster)?;
         let consume = encode(&Consume { write: write.id(), types: step.types(), key });
         let scratch = Arc::new(Scratch { write: Some(write), network: self.node.network.clone() });
         let produce = encode(&Produce { step: step.request()?, key });
