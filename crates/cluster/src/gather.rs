@@ -91,6 +91,8 @@ struct Gather<'a> {
 struct History {
     /// The nodes that are not to be asked now.
     tried: Vec<NodeId>,
+    /// Those of them that declined or refused the connection. They are asked again in every further round.
+    passed_over: Vec<NodeId>,
     /// When to give up, set at the first sign of trouble.
     deadline: Option<Instant>,
     /// Whether every copy has been tried before.
@@ -258,13 +260,14 @@ impl Gather<'_> {
         };
         let is_first = history.deadline.is_none();
         let deadline = history.deadline.or(Some(Instant::now() + self.node.unreachable_timeout()));
-        let others = History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history };
+        let mut others = History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
             Some(Miss::Here(error)) => {
                 // A node whose disk has failed is not asked again, and its error says more than that no other was left.
                 let is_broken = !matches!(error, Error::Unreachable(_));
                 let again = if is_broken { others.clone() } else { History { deadline, ..history } };
+                others.passed_over.extend((!is_broken).then_some(node));
                 match self.cover(&shards, others).await {
                     Err(Error::Unreachable(_)) if is_broken => {
                         match self.cover(&shards, History { desperate: true, ..again }).await {
@@ -309,7 +312,9 @@ impl Gather<'_> {
     }
 
     /// Tries again and again, until the deadline, while the trouble is that nodes cannot be reached.
-    async fn insist(&self, shards: &[Shard], history: History, mut error: Error) -> Result<Part> {
+    async fn insist(&self, shards: &[Shard], mut history: History, mut error: Error) -> Result<Part> {
+        let passed_over = std::mem::take(&mut history.passed_over);
+        history.tried.retain(|node| !passed_over.contains(node));
         while matches!(error, Error::Unreachable(_)) && history.deadline.is_some_and(|at| Instant::now() < at) {
             sleep(RETRY_AFTER).await;
             match self.cover(shards, History { desperate: true, ..history.clone() }).await {
