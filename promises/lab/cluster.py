@@ -1,6 +1,7 @@
 """The nodes' processes, and what can be found out about them from outside."""
 
 import glob
+import itertools
 import json
 import os
 import signal
@@ -129,9 +130,19 @@ class Cluster:
 
     def holders_of_one_shard(self, rng):
         """Three nodes whose disks, and no others, hold a file of the same name."""
+        trios = [nodes for nodes in self._holders_of_files() if len(nodes) == 3]
+        return rng.sample(rng.choice(trios or [self.nodes]), 3)
+
+    def most_precious_pair(self, rng):
+        """The two nodes that would take the most files with them, which no other node has."""
+        rare = [set(nodes) for nodes in self._holders_of_files() if len(nodes) == 2]
+        pairs = list(itertools.combinations(self.nodes, 2))
+        rng.shuffle(pairs)
+        return max(pairs, key=lambda pair: rare.count(set(pair)))
+
+    def _holders_of_files(self):
         holders = defaultdict(list)
         for node in self.nodes:
             for path in node.disk.files():
                 holders[os.path.relpath(path, node.disk.folder)].append(node)
-        trios = [nodes for _, nodes in sorted(holders.items()) if len(nodes) == 3]
-        return rng.sample(rng.choice(trios or [self.nodes]), 3)
+        return [nodes for _, nodes in sorted(holders.items())]

@@ -102,12 +102,11 @@ def blackout(stage, rng):
 
 def blackout_that_ruins_two_disks(stage, rng):
     """Nothing gets the time to repair, so a commit has to have been on three disks already."""
-    victims = stage.cluster.holders_of_one_shard(rng)[:2]
     stage.phase(SAFE, stage.cluster.nodes)
     stage.await_commit()
     stage.note("blackout", stage.cluster.nodes)
     with faults.blackout(stage.cluster, rng):
-        for node in victims:
+        for node in stage.cluster.most_precious_pair(rng):
             stage.swap_disk(node, old=rng.random() < 0.5)
 
 
