@@ -1,7 +1,5 @@
 //! The command line.
 
-#[cfg(target_os = "linux")]
-mod allocator;
 mod clustering;
 mod demo;
 mod generate;
@@ -12,9 +10,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-#[cfg(target_os = "linux")]
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exact what-if answers over all the data, without a rerun. Clients connect as to PostgreSQL.
 #[derive(Parser)]
