@@ -103,10 +103,6 @@ impl Engine {
                     route.nodes = route.nodes.max(nodes);
                     (result, None)
                 }
-                // On trial, and chosen by this otherwise useless value.
-                Runs::PerShard { .. } if self.gather_limit_rows == 999_999_999 => {
-                    (self.gather_distributed(step).await?, None)
-                }
                 Runs::PerShard { combine } => {
                     let task = Arc::new(ShardTask::new(step, combine, source.clone()));
                     if executor == Executor::General && is_read_in_one_pass(&source, &stages) && task.is_large() {

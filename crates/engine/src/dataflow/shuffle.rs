@@ -101,18 +101,6 @@ impl Engine {
         Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, reports.len()))
     }
 
-    /// A trial: a stage for each shard, run through datafusion-distributed.
-    pub(super) async fn gather_distributed(&self, step: Step) -> Result<Input> {
-        let holders = self.shards().into_iter().map(|shard| self.holder(shard)).collect::<Result<_>>()?;
-        let produce = encode(&Produce { step: step.request()?, key: 0 });
-        let (types, mut held) = (step.types(), self.node.transit.hold());
-        let shuffle = Shuffle { types: types.clone(), holders, produce, consume: Bytes::new() };
-        for batch in self.shuffler().gather(shuffle).await? {
-            held.push(from_arrow(&batch, &types))?;
-        }
-        Ok(Input::Rows(Arc::new(held)))
-    }
-
     fn holder(&self, shard: Shard) -> Result<String> {
         let likeliest = self.cluster.holders(shard).into_iter().next();
         likeliest.ok_or_else(|| Error::new(Code::UNREACHABLE, format!("no node holds shard {shard}")))

@@ -133,19 +133,19 @@ impl EndStep {
 }
 
 /// What a node has received, against what the receipts say was sent to it.
-pub(super) struct Ledger {
+struct Ledger {
     receipts_of_shard: Vec<u32>,
     rows_sent: u64,
     rows_received: u64,
 }
 
 impl Ledger {
-    pub fn new(shards: usize) -> Ledger {
+    fn new(shards: usize) -> Ledger {
         Ledger { receipts_of_shard: vec![0; shards], rows_sent: 0, rows_received: 0 }
     }
 
     /// Takes the receipts out of a batch, and gives its rows.
-    pub fn enter(&mut self, arrived: &RecordBatch) -> Result<RecordBatch> {
+    fn enter(&mut self, arrived: &RecordBatch) -> Result<RecordBatch> {
         let receipts = arrived.column(1).as_primitive::<UInt64Type>();
         let mut rows = arrived.project(&Vec::from_iter(CONTROL_COLUMNS..arrived.num_columns())).map_err(ours)?;
         if receipts.null_count() < receipts.len() {

@@ -105,20 +105,6 @@ impl Shuffler {
         Ok(reports)
     }
 
-    /// A trial: all shards' rows, brought here by datafusion-distributed and not by the cluster's gather.
-    pub async fn gather(&self, shuffle: Shuffle) -> Result<Vec<RecordBatch>> {
-        let mut nodes = shuffle.holders.clone();
-        nodes.sort();
-        nodes.dedup();
-        let task = |holder| nodes.binary_search(holder).expect("the nodes are the holders") as u32;
-        let assignment = Assignment { types: shuffle.types, task_of_shard: shuffle.holders.iter().map(task).collect() };
-        let sent = End { role: Role::Send, request: shuffle.produce, assignment }.operator(self.ends.clone(), vec![]);
-        let all = Arc::new(NetworkCoalesceExec::try_new(sent, nodes.len(), 1).map_err(ours)?);
-        let batches = wiring::start(self, Arc::new(CoalescePartitionsExec::new(all)), &nodes).await.map_err(ours)?;
-        let mut ledger = ends::Ledger::new(shuffle.holders.len());
-        batches.try_collect::<Vec<_>>().await.map_err(ours)?.iter().map(|batch| ledger.enter(batch)).collect()
-    }
-
     fn plan(&self, shuffle: Shuffle, nodes: &[String]) -> Result<Operator> {
         let task = |holder| nodes.binary_search(holder).expect("the nodes are the holders") as u32;
         let assignment = Assignment { types: shuffle.types, task_of_shard: shuffle.holders.iter().map(task).collect() };
