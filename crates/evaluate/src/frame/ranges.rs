@@ -65,9 +65,27 @@ impl RangeTest {
 
     /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
     pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
+        let mut buffer = vec![];
         for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
-            self.passing(index, self.near(index, 0), &mut |run| add(&mut codes[run], radix));
+            let near = self.near(index, 0);
+            if self.is_scattered(index, near.clone()) {
+                let values = self.values.read_block(index, &mut buffer);
+                if self.outside {
+                    add(codes, radix);
+                }
+                let step = if self.outside { radix.wrapping_neg() } else { radix };
+                self.ranges[near].iter().for_each(|range| add_within(codes, values, *range, step));
+            } else {
+                self.passing(index, near, &mut |run| add(&mut codes[run], radix));
+            }
         }
+    }
+
+    /// Whether a block's rows are in and out of a few ranges in no order, so that there are no runs to speak of.
+    fn is_scattered(&self, index: usize, near: Range<usize>) -> bool {
+        let block = &self.values.blocks()[index];
+        let covers = |(low, high): &(i64, i64)| *low <= block.min && block.max <= *high;
+        !block.ascending && (1..=RANGES_TRIED_MAX).contains(&near.len()) && !self.ranges[near].iter().any(covers)
     }
 
     /// The ranges that reach into a block's zone. In a column that ascends, they begin where the last block's ended.
@@ -126,6 +144,14 @@ fn partition_near<T>(items: &[T], guess: usize, before: impl Fn(&T) -> bool) -> 
 vectorised! {
     fn add(codes: &mut [u32], radix: u32) {
         codes.iter_mut().for_each(|code| *code += radix);
+    }
+}
+
+vectorised! {
+    fn add_within(codes: &mut [u32], values: &[i64], range: (i64, i64), step: u32) {
+        for (code, value) in codes.iter_mut().zip(values) {
+            *code = code.wrapping_add(if (range.0..=range.1).contains(value) { step } else { 0 });
+        }
     }
 }
 
