@@ -164,5 +164,15 @@ pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> Scalar
 
 /// The bits at these rows, and false for a row past the end.
 pub(crate) fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
-    test(rows, |row| (row as usize) < bits.len() && bits.value(row as usize))
+    let (words, offset, len) = (bits.values().as_chunks::<4>().0, bits.offset(), bits.len());
+    if len == 0 || words.len() * 32 < offset + len {
+        return test(rows, |row| (row as usize) < len && bits.value(row as usize));
+    }
+    // Vector instructions can gather words, but not in the same loop as they pack bits.
+    let last = words.len() - 1;
+    let picked = map(rows, move |row| {
+        let place = offset + row as usize;
+        u32::from_le_bytes(words[last.min(place / 32)]) >> (place % 32) & u32::from((row as usize) < len)
+    });
+    test(&picked, |bit| bit != 0)
 }
