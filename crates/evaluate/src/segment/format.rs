@@ -56,13 +56,23 @@ pub fn damaged() -> Error {
 }
 
 pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
-    let mut writer = Writer { bytes: vec![], tables: vec![] };
+    let mut writer = Writer { bytes: Vec::with_capacity(room_bytes(terms)), tables: vec![] };
     writer.table(terms);
     let header = Header { types: types.to_vec(), tables: writer.tables };
     let header = postcard::to_stdvec(&header).expect("a header serialises");
     let mut bytes = writer.bytes;
     bytes.extend([&header[..], &(header.len() as u32).to_le_bytes(), MAGIC].concat());
     bytes.into()
+}
+
+/// About what a table will take, and seldom less. A segment that grew by doubling would need three times its size.
+fn room_bytes(table: &StoredTable) -> usize {
+    let codes = table.dimensions.iter().map(|(codes, _)| codes);
+    let packed = table.columns.iter().flat_map(|(_, column)| column.parts()).chain(codes);
+    let packed = packed.map(|packed| packed.parts().1.len() + size_of_val(packed.blocks()));
+    let extents =
+        packed.chain(table.lists.iter().map(|(_, list)| list.len())).map(|bytes| bytes + 2 * CACHE_LINE_BYTES);
+    extents.chain(table.dimensions.iter().map(|(_, dimension)| room_bytes(dimension))).sum()
 }
 
 struct Writer {
