@@ -120,7 +120,10 @@ impl Random {
             return Expr::literal(kind, format!("CAST(NULL AS {ty})"));
         }
         if self.chance(25) {
-            let values = self.several(4..=6, |this| this.value(ty));
+            // A domain that ends on values in the data is where pruning can be off by one.
+            let sampled = !samples.is_empty() && !self.harsh;
+            let ty = if sampled && kind == Kind::Number { Type::Numeric { precision: 20, scale: 6 } } else { ty };
+            let values = self.several(4..=6, |this| if sampled { this.pick(samples).clone() } else { this.value(ty) });
             if let Some(parameter) = self.parameter(ty, values) {
                 return parameter;
             }
