@@ -92,6 +92,24 @@ impl Random {
         }
     }
 
+    /// A column against a parameter whose domain is drawn from that column, which is what terms are pruned by.
+    pub(super) fn threshold(&mut self, scope: &[Operand]) -> Option<Expr> {
+        let Operand { expr, samples } = self.pick(scope).clone();
+        let ty = match expr.kind {
+            _ if self.harsh || samples.is_empty() => return None,
+            Kind::Integer => Type::Integer,
+            Kind::Number => Type::Numeric { precision: 20, scale: 6 },
+            Kind::Date => Type::Date,
+            Kind::Timestamp => Type::Timestamp,
+            Kind::Boolean | Kind::Text => return None,
+        };
+        let values = self.several(4..=6, |this| this.pick(&samples).clone());
+        let mut sides = [expr, self.parameter(ty, values)?];
+        sides.rotate_left(self.between(0..=1));
+        let template = self.pick(&["({x} < {x})", "({x} <= {x})", "({x} > {x})", "({x} >= {x})", "({x} = {x})"]);
+        Some(Expr::call(Kind::Boolean, *template, sides))
+    }
+
     pub(super) fn aggregate(&mut self, scope: &[Operand]) -> Expr {
         let options = if self.as_a_tariff() { SUMS } else { AGGREGATES };
         let (kind, template) = self.weighted(options);

@@ -68,7 +68,7 @@ impl Random {
         let query = self.outermost_query();
         let read: Vec<_> = tables.iter().filter(|table| query.reads(&table.name)).collect();
         let parameters = self.parameters.take().unwrap_or_default();
-        Capture { name: format!("capture_{}", self.seed), classes: self.classes(&read), query, parameters }
+        Capture { name: format!("capture_{}", self.seed), classes: self.classes(&read, &query), query, parameters }
     }
 
     pub fn chance(&mut self, percent: u32) -> bool {

@@ -187,6 +187,9 @@ impl Random {
             let condition = self.mild_condition(&body.scope, 2);
             body.select.filter.push(condition);
         }
+        if self.chance(50) {
+            body.select.filter.extend(self.threshold(&body.scope));
+        }
         if nesting > 0 && self.chance(35) {
             let condition = self.subquery_condition(&body.scope, Some(body.rows), nesting - 1);
             body.select.filter.push(condition);

@@ -12,11 +12,16 @@ use crate::sql::{
 const UNDECLARED_PERCENT: u32 = 4;
 
 impl Random {
-    pub(super) fn classes(&mut self, tables: &[&Table]) -> Vec<Class> {
+    pub(super) fn classes(&mut self, tables: &[&Table], query: &Query) -> Vec<Class> {
+        let text = query.to_string();
         let count = self.weighted(&[(4, 1), (5, 2), (5, 3), (3, 4), (2, 6)]);
         self.several(count..=count, |this| {
             let table = *this.pick(tables);
-            this.class(table)
+            // Mostly on columns that the query reads, since only a change to those can show.
+            let read = table.columns.iter().filter(|column| text.contains(&format!(".{}", column.name)));
+            let read: Vec<_> = read.cloned().collect();
+            let settable = if read.is_empty() || this.chance(25) { &table.columns } else { &read };
+            this.class(table, settable)
         })
     }
 
@@ -36,14 +41,14 @@ impl Random {
         })
     }
 
-    fn class(&mut self, table: &Table) -> Class {
+    fn class(&mut self, table: &Table, settable: &[Column]) -> Class {
         let mut class = Class { table: table.name.clone(), action: Action::Insert, by: None, scope: None };
         let mut set = Vec::new();
         class.action = match self.between(0..=9) {
             0..=1 => return class,
             2..=3 => Action::Delete,
             _ => {
-                set = self.subset(&table.columns, 1..=3);
+                set = self.subset(settable, 1..=3);
                 let domain = |c: &Column| (c.name.clone(), self.chance(18).then(|| self.subset(&c.samples, 1..=4)));
                 Action::Update(set.iter().map(domain).collect())
             }
@@ -65,7 +70,7 @@ impl Random {
         match self.between(0..=2) {
             0 => Class { by: None, ..class.clone() },
             1 => Class { scope: None, ..class.clone() },
-            _ => self.class(table),
+            _ => self.class(table, &table.columns),
         }
     }
 
