@@ -16,9 +16,11 @@
 //! | Module | Job |
 //! |---|---|
 //! | `search` | which sets to try, and which switches cannot matter |
+//! | `envelope` | a bound on many relaxed queries at once, which shows the operators that every explanation needs |
 //! | `evidence` | further columns that tell what each operator held back |
 //! | `report` | the answer's rows, for a person |
 
+mod envelope;
 mod evidence;
 mod report;
 mod search;
@@ -77,10 +79,11 @@ impl Relaxations {
         declaration
     }
 
-    /// The rows of the captured plan that meet a question, without their columns.
+    /// One row if any row of the captured plan meets a question, and otherwise none. Being an aggregate, it lets like
+    /// terms fold even in a query that has none.
     pub fn matching(&self, plan: Plan, question: &Expr) -> Plan {
-        let question = over(question, &plan.columns());
-        unsorted(plan).filter(vec![question]).keep(Vec::new())
+        let (question, found) = (over(question, &plan.columns()), algebra::Fresh::after([&plan]).column(Type::Bool));
+        unsorted(plan).filter(vec![question]).extend(found, true.into()).aggregate(vec![found], Vec::new())
     }
 
     /// All rows of the captured plan, each with a further column for each of these questions.

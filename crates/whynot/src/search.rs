@@ -1,8 +1,9 @@
 //! The sets of operators, from the smallest.
 //!
 //! Relaxing more can lose a row again: a sum grows past what the question allows, or a new row outranks it. So a set
-//! that fails says nothing about any other. Only two things spare a trial: that the set holds an explanation already
-//! found, or that it holds an operator which holds back none of the rows in question.
+//! that fails says nothing about any other. Only three things spare a trial: that the set holds an explanation already
+//! found; that it holds an operator which holds back none of the rows in question; or that it lacks an operator without
+//! which even the `envelope` has no such row.
 
 use std::collections::HashMap;
 
@@ -10,6 +11,7 @@ use algebra::{JoinKind, Plan, Source};
 use exact::{Bounds, Column, Expr, Function, Result};
 
 use crate::Relaxations;
+use crate::envelope::envelope;
 
 /// Operators, by their places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,12 +24,25 @@ impl Set {
         self.0 >> operator & 1 == 1
     }
 
+    pub fn members(self) -> impl Iterator<Item = usize> {
+        (0..u32::BITS as usize).filter(move |operator| self.contains(*operator))
+    }
+
+    pub fn with(self, operator: usize) -> Set {
+        Set(self.0 | 1 << operator)
+    }
+
+    pub fn without(self, operator: usize) -> Set {
+        Set(self.0 & !(1 << operator))
+    }
+
     fn includes(self, other: Set) -> bool {
         self.0 & other.0 == other.0
     }
 }
 
 /// Yields each set that could still be an explanation, no set before its subsets.
+#[derive(Default)]
 pub struct Search {
     /// The largest first.
     untried: Vec<Set>,
@@ -35,10 +50,10 @@ pub struct Search {
 }
 
 impl Search {
-    /// Over the subsets of `suspects`.
-    pub fn among(suspects: Set) -> Search {
+    /// Over the subsets of `suspects` that include all that are `needed`.
+    pub fn among(suspects: Set, needed: Set) -> Search {
         let subsets = std::iter::successors(Some(suspects.0), |set| set.checked_sub(1).map(|below| below & suspects.0));
-        let mut untried: Vec<_> = subsets.map(Set).collect();
+        let mut untried: Vec<_> = subsets.map(Set).filter(|set| set.includes(needed)).collect();
         untried.sort_by_key(|set| std::cmp::Reverse(set.0.count_ones()));
         Search { untried, explanations: Vec::new() }
     }
@@ -76,6 +91,12 @@ impl Relaxations {
     /// The plan as it would be if `EXCEPT` listed the operator.
     pub fn pin(&self, plan: &Plan, pinned: usize) -> Result<Plan> {
         self.set_switches(plan, |operator| (operator == pinned).then_some(false))
+    }
+
+    /// A plan that has a row if this one has any with some subset of `open` relaxed.
+    pub fn envelope(&self, plan: &Plan, open: Set) -> Result<Plan> {
+        let plan = self.set_switches(plan, |operator| (!open.contains(operator)).then_some(false))?;
+        Ok(algebra::prune(envelope(plan).keep(Vec::new())))
     }
 
     fn set_switches(&self, plan: &Plan, setting: impl Fn(usize) -> Option<bool>) -> Result<Plan> {
@@ -143,7 +164,7 @@ mod tests {
 
     #[test]
     fn tries_smaller_sets_first_and_no_superset_of_an_explanation() {
-        let mut search = Search::among(Set(0b1011));
+        let mut search = Search::among(Set(0b1011), Set::EMPTY);
         let mut tried = Vec::new();
         while let Some(set) = search.next() {
             tried.push(set.0);

@@ -39,7 +39,7 @@ fn relax_select(select: &mut Select, chosen: Choice) {
         if let Source::Query(query) = &mut relation.source {
             relax(query, chosen);
         }
-        if relation.join == Join::Left {
+        if !matches!(relation.join, Join::Comma | Join::Inner) {
             relation.on.iter_mut().for_each(|condition| relax_subqueries(condition, chosen));
             continue;
         }

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use language::{Binder, Condition, Declaration, Name, Scenario, WhatIf};
 use provenance::{Classes, Line, Polynomials, Terrain, Way};
 use serde::{Deserialize, Serialize};
-use whynot::{Findings, Relaxations, Report, Search, Set};
+use whynot::{Findings, Relaxations, Report, Set};
 
 use self::trials::Trials;
 use crate::call::Call;
@@ -103,7 +103,7 @@ pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Qu
         rows.push(report.explanation(Set::EMPTY, &findings)?);
     } else {
         let trials = Trials::prepare(&inquiry, &question.whole, &relaxations.declare(declaration)).await?;
-        let mut search = Search::among(trials.suspects);
+        let mut search = trials.search(&inquiry).await?;
         while let Some(set) = search.next() {
             if set != Set::EMPTY
                 && trials.may_explain(&inquiry, set).await?

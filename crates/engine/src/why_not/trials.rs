@@ -10,7 +10,7 @@ use algebra::{Plan, Source};
 use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
 use language::Declaration;
-use whynot::Set;
+use whynot::{Search, Set};
 
 use super::{Inquiry, switches, unless_about_data};
 use crate::dataflow::{Input, Inputs};
@@ -20,7 +20,7 @@ pub(super) struct Trials {
     plan: Plan,
     at_hand: Inputs,
     /// The operators that can change that.
-    pub suspects: Set,
+    suspects: Set,
 }
 
 impl Trials {
@@ -37,13 +37,7 @@ impl Trials {
 
     async fn focused(inquiry: &Inquiry<'_>, plan: Plan, declaration: &Declaration) -> Result<Trials> {
         let relaxations = &inquiry.kept.relaxations;
-        // Asking only whether there is a row lets like terms fold even in a query without an aggregate.
-        let count = algebra::Fresh::after([&plan]).column(exact::Type::Int8);
-        let counted = plan.aggregate(Vec::new(), vec![(count, exact::Aggregate::count_rows())]);
-        let any = Expr::call(exact::Function::Greater, vec![count.into(), Expr::integer(0)])?;
-        let focus =
-            inquiry.kept.polynomials.reader.focus(counted.filter(vec![any]), declaration, &switches(relaxations))?;
-
+        let focus = inquiry.kept.polynomials.reader.focus(plan, declaration, &switches(relaxations))?;
         let (mut plan, mut at_hand) = (focus.residual, Inputs::new());
         for (id, query) in focus.terms {
             let mut held = inquiry.call.engine.node.transit.hold();
@@ -67,10 +61,29 @@ impl Trials {
         Ok(Trials { suspects: relaxations.suspects(&plan, &bounds), plan, at_hand })
     }
 
+    /// The sets that are worth a trial.
+    pub async fn search(&self, inquiry: &Inquiry<'_>) -> Result<Search> {
+        let envelope = |open| inquiry.kept.relaxations.envelope(&self.plan, open);
+        if !self.may_have_row(inquiry, envelope(self.suspects)?).await? {
+            return Ok(Search::default());
+        }
+        let mut needed = Set::EMPTY;
+        for operator in self.suspects.members() {
+            if !self.may_have_row(inquiry, envelope(self.suspects.without(operator))?).await? {
+                needed = needed.with(operator);
+            }
+        }
+        Ok(Search::among(self.suspects, needed))
+    }
+
     /// False only if the set is surely no explanation.
     pub async fn may_explain(&self, inquiry: &Inquiry<'_>, set: Set) -> Result<bool> {
+        self.may_have_row(inquiry, inquiry.kept.relaxations.relax(&self.plan, set)?).await
+    }
+
+    async fn may_have_row(&self, inquiry: &Inquiry<'_>, plan: Plan) -> Result<bool> {
         let has_row = async {
-            let mut batches = inquiry.run(inquiry.kept.relaxations.relax(&self.plan, set)?, &self.at_hand).await?;
+            let mut batches = inquiry.run(plan, &self.at_hand).await?;
             while let Some(batch) = batches.try_next().await? {
                 if batch.rows > 0 {
                     return Ok(true);
