@@ -20,10 +20,10 @@ pub struct Focus {
 impl Polynomials {
     /// Cuts a plan over stored terms, in which only the `open` parameters have yet to be filled in.
     ///
-    /// It may raise errors about data that the plan would not, and miss some that it would.
-    pub fn focus(&self, plan: Plan, declaration: &Declaration, open: &Classes) -> Result<Focus> {
+    /// It may raise errors about data that the plan would not, fewer if it is `cautious`, and miss some that it would.
+    pub fn focus(&self, plan: Plan, declaration: &Declaration, open: &Classes, cautious: bool) -> Result<Focus> {
         let mut shelf = self.shelf.clone();
-        let residual = Cut { declaration, live: open, cautious: true }.split(plan, &mut shelf)?;
+        let residual = Cut { declaration, live: open, cautious }.split(plan, &mut shelf)?;
         let terms = (self.shelf.len()..shelf.len()).map(|id| (id, shelf.get(id).definition.clone())).collect();
         Ok(Focus { terms, residual: optimize(residual, &shelf.sources)? })
     }

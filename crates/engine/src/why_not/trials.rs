@@ -27,17 +27,18 @@ impl Trials {
     pub async fn prepare(inquiry: &Inquiry<'_>, question: &Expr, declaration: &Declaration) -> Result<Trials> {
         let relaxations = &inquiry.kept.relaxations;
         let plan = relaxations.matching(inquiry.plan.clone(), question);
-        match Trials::focused(inquiry, plan.clone(), declaration).await {
-            Err(error) if error.code.is_about_data() || error.code == Code::OUT_OF_MEMORY => {
-                Ok(Trials { plan: algebra::prune(plan), at_hand: Inputs::new(), suspects: relaxations.all() })
+        for cautious in [false, true] {
+            match Trials::focused(inquiry, plan.clone(), declaration, cautious).await {
+                Err(error) if error.code.is_about_data() || error.code == Code::OUT_OF_MEMORY => {}
+                trials => return trials,
             }
-            trials => trials,
         }
+        Ok(Trials { plan, at_hand: Inputs::new(), suspects: relaxations.all() })
     }
 
-    async fn focused(inquiry: &Inquiry<'_>, plan: Plan, declaration: &Declaration) -> Result<Trials> {
+    async fn focused(inquiry: &Inquiry<'_>, plan: Plan, declaration: &Declaration, cautious: bool) -> Result<Trials> {
         let relaxations = &inquiry.kept.relaxations;
-        let focus = inquiry.kept.polynomials.reader.focus(plan, declaration, &switches(relaxations))?;
+        let focus = inquiry.kept.polynomials.reader.focus(plan, declaration, &switches(relaxations), cautious)?;
         let (mut plan, mut at_hand) = (focus.residual, Inputs::new());
         for (id, query) in focus.terms {
             let mut held = inquiry.call.engine.node.transit.hold();

@@ -18,10 +18,15 @@ pub(super) fn depends(plan: &Plan, outer: &[Column]) -> bool {
     plan.contains(&|node| node.exprs().into_iter().any(|expr| reads(expr, outer)))
 }
 
+/// Whether an error may depend on which rows it is evaluated for. That of a constant, not yet computed here, does not.
+pub(super) fn fails_on_rows(expr: &Expr) -> bool {
+    expr.contains(&|part| part.call_can_fail() && !part.columns().is_empty())
+}
+
 /// Whether the plan computes something that may fail. Freed from its outer row, it would also compute that for rows
 /// that belong to no outer row, and raise errors that PostgreSQL does not.
 fn computes_fallibly(plan: &Plan) -> bool {
-    plan.contains(&|node| matches!(node, Plan::Extend { .. }) && node.exprs().into_iter().any(Expr::can_fail))
+    plan.contains(&|node| matches!(node, Plan::Extend { .. }) && node.exprs().into_iter().any(fails_on_rows))
 }
 
 impl Binder<'_> {
@@ -62,7 +67,7 @@ impl Binder<'_> {
         let (mut keys, mut conditions) = (Vec::new(), Vec::new());
         if plain
             && !computes_fallibly(&rows)
-            && !arguments.iter().any(|argument| argument.can_fail())
+            && !arguments.iter().any(|argument| fails_on_rows(argument))
             && let Some(rows) = self.pull(rows.clone(), &outer, &mut conditions)
             && let Some(rows) = self.key_by(rows, &outer, &mut conditions, &mut keys)
         {
@@ -108,7 +113,7 @@ impl Binder<'_> {
                 input.keep(columns)
             }
             Plan::Aggregate { input, mut keys, aggregates, .. }
-                if !keys.is_empty() && !aggregates.iter().any(|(_, aggregate)| aggregate.argument.can_fail()) =>
+                if !keys.is_empty() && !aggregates.iter().any(|(_, aggregate)| fails_on_rows(&aggregate.argument)) =>
             {
                 let mut conditions = Vec::new();
                 let input = self.pull(*input, outer, &mut conditions)?;
@@ -131,7 +136,7 @@ impl Binder<'_> {
         for equality in equalities {
             let key = match equality.right {
                 Expr::Column(column) if inner.contains(&column) => column,
-                other if other.can_fail() => return None,
+                other if fails_on_rows(&other) => return None,
                 other => self.compute(&mut rows, other),
             };
             if !keys.contains(&key) {

@@ -9,7 +9,7 @@ use algebra::{JoinKind, Plan};
 use exact::{Code, Column, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
-use super::decorrelate::depends;
+use super::decorrelate::{depends, fails_on_rows};
 use super::naming::{position, unparenthesized};
 use super::{Argument, Binder, is_null, not, test};
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
@@ -194,10 +194,10 @@ impl Binder<'_> {
         // All of the plans run, and none may fail on account of another's setting.
         let mut can_fail = false;
         rows.walk(&mut |node| {
-            can_fail |= matches!(node, Plan::Aggregate { .. }) && node.exprs().into_iter().any(Expr::can_fail);
+            can_fail |= matches!(node, Plan::Aggregate { .. }) && node.exprs().into_iter().any(fails_on_rows);
             let Plan::Filter { conditions, .. } = node else { return };
             for condition in conditions {
-                can_fail |= condition.can_fail();
+                can_fail |= fails_on_rows(condition);
                 if let Expr::Call { function: Function::Or, args, .. } = condition
                     && let [switch @ Expr::Parameter(index, _), Expr::Call { function: Function::Equal, .. }] =
                         &args[..]
