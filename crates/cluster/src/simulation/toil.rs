@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::SeedableRng;
 use tokio::time::{sleep, timeout};
 
 use super::client::{Job, Work, all_shards};
 use super::world::World;
 use crate::node::Node;
-use crate::{Pace, Shard};
+use crate::{Change, Pace, Place, Shard};
 
 thread_local! {
     /// Each run of a shard, with its node, and a handle that the run holds while it lasts.
@@ -77,4 +78,21 @@ async fn work_whose_coordinator_has_died_stops() {
     world.kill(0);
     sleep(Duration::from_secs(20)).await;
     assert_eq!(still_running(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_declined_is_asked_again_when_the_others_are_silent() {
+    let (world, work) = start().await;
+    let (node, view) = (&work.node, work.node.view());
+    let shard = all_shards(node).into_iter().find(|&shard| Some(view.map.holders(shard)[0]) == view.me).unwrap();
+    // With no room for its copy of one segment, the node does not count itself ready for the shard.
+    world.fill_disk(0);
+    let writer = world.serving(1).unwrap();
+    let write = writer.begin("name", Bytes::new()).await.unwrap();
+    let staged = writer.stage_bytes(write.id(), Place::Shard(shard), "content".into()).await.unwrap();
+    write.commit(vec![staged], |_| Ok(Change::Replace(Bytes::new()))).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert!(!node.repair.has_all_of(&[shard]));
+    world.nodes().into_iter().skip(1).for_each(|other| world.pause(other));
+    assert!(node.gather(work.clone(), &[shard], Pace::Interactive).await.is_ok());
 }
