@@ -177,10 +177,13 @@ impl Steward<'_> {
         Ok(())
     }
 
-    /// The last beats of the nodes that may hold a lease.
+    /// The last beats of the nodes that may hold a lease, and of those that are back but not yet marked up.
     fn live_beats<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a str, &'a Beat)> {
-        let addresses = view.map.up().map(|node| view.map.address(node));
-        addresses.filter_map(|address| Some((address, &self.beats.get(address)?.beat)))
+        view.map.members.values().filter_map(|member| {
+            let heard = self.beats.get(&member.address)?;
+            (member.is_up() || heard.since.elapsed() < view.map.lease())
+                .then_some((member.address.as_str(), &heard.beat))
+        })
     }
 
     /// The revision that every node with a lease has reached.
