@@ -1,0 +1,31 @@
+# Simulating the cluster
+
+**The problem.** The races that matter in commit, collection, repair and gather take a particular order of events,
+and a test with real processes takes half a minute to try one.
+
+**What we do.** `Node` gets its catalog, network and disk as traits, and `crates/cluster/src/simulation` supplies them
+on tokio's paused clock. turmoil was not used: it simulates sockets, and etcd would have needed a stand-in anyway. A run
+covers a minute or more of faults under load and costs about 30 ms. The voters, gRPC and the real store are not in it;
+`crates/whatif/tests/it/cluster.rs` covers those.
+
+    SEEDS=0..100000 cargo test --release -p cluster the_promises
+
+At 71244ae, 75,907 of those seeds were run before the machine was needed for other work. One failed (6524), and is
+fixed in 446bfb4.
+
+**It can fail.** Each of these was planted at 71244ae and run on seeds 0 to 199:
+
+| Planted | Seeds that failed |
+|---|---|
+| A commit on two copies | 109 |
+| Readers' pins ignored by collection | 62 |
+| Copies not confirmed again before the swap | 48 |
+| Collection judges writes newer than its view | 30 |
+| A writer waits 1 s for a silent node, not a lease | 5 |
+
+**What it found** is told in `placement.md`, `gather.md` and `catalog.md`: 1 of the first 100 seeds failed, and about
+10 of the first 2,000. All were refusals, delays or a cluster that did not settle. None was a wrong answer.
+
+**Twice the test was wrong.** It subtracted a reader's holding time from reads that had held nothing, and panicked.
+And its last reads could go to a node that finished retiring at that moment (about 1 run in 700); it now first waits
+for retiring nodes to leave, and fails if they do not.
