@@ -92,6 +92,22 @@ impl Cluster {
         holders.into_iter().map(|node| map.address(node).into()).collect()
     }
 
+    /// The shards that this node holds, each with whether it is the first to be asked for it.
+    pub fn held_shards(&self) -> Vec<(Shard, bool)> {
+        let view = self.node.view();
+        let place = |shard| view.map.holders(shard).iter().position(|&node| Some(node) == view.me);
+        (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)? == 0))).collect()
+    }
+
+    /// Returns when names or placement may have changed since it last returned. For one caller only.
+    pub async fn changed(&self) {
+        self.node.lease.changed.notified().await;
+    }
+
+    pub async fn closed(&self) {
+        self.node.stop.cancelled().await;
+    }
+
     /// How many nodes have not been retired.
     pub fn node_count(&self) -> usize {
         self.node.view().map.node_count()

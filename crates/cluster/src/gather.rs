@@ -42,6 +42,8 @@ use crate::{Error, Handler, Pace, Result, Shard, StatementId, Task};
 /// An order lags when it has taken this many times as long as the median of its siblings, and the floor too.
 const LAG_FACTOR: u32 = 3;
 const LAG_FLOOR: Duration = Duration::from_millis(300);
+/// Long work may have large outputs, so they are combined as they arrive.
+const OUTPUTS_HELD_MAX: usize = 6;
 /// After so many nodes have failed a shard, only its holders are still asked.
 const TRIED_MAX: usize = 5;
 
@@ -176,7 +178,8 @@ impl Gather<'_> {
             let (began, lagging) = (Instant::now(), CancellationToken::new());
             let orders = self.route(shards, &history)?;
             let attempt = |((node, role), shards)| self.attempt(node, role, shards, history.clone(), &lagging);
-            let mut attempts: FuturesUnordered<_> = orders.into_iter().map(attempt).collect();
+            let mut attempts: FuturesUnordered<_> =
+                orders.into_iter().map(attempt).map(FutureExt::left_future).collect();
             let (half, mut lag_at, mut whole) = (attempts.len() / 2, None, Part::default());
             loop {
                 let next = match lag_at.filter(|_| !lagging.is_cancelled()) {
@@ -188,7 +191,13 @@ impl Gather<'_> {
                     Ok(Some(part)) => {
                         let part = part?;
                         whole.receipts.extend(part.receipts);
+                        // What combining left as many as before must not be combined again and again.
+                        let is_few = part.outputs.len() < OUTPUTS_HELD_MAX;
                         whole.outputs.extend(part.outputs);
+                        if self.pace == Pace::Long && is_few && whole.outputs.len() >= OUTPUTS_HELD_MAX {
+                            // Beside the attempts: combining may need what one of them holds until it is polled.
+                            attempts.push(self.combine(std::mem::take(&mut whole)).right_future());
+                        }
                     }
                     Err(_) => lagging.cancel(),
                 }

@@ -37,6 +37,8 @@ const LEASE_USED: f64 = 0.95;
 #[derive(Default)]
 pub(crate) struct Lease {
     cache: Mutex<Cache>,
+    /// Keeps a permit when names or the map may have changed.
+    pub changed: tokio::sync::Notify,
     beats_begun: AtomicU64,
     /// Held during a beat. The number of the last one that succeeded.
     beating: tokio::sync::Mutex<u64>,
@@ -187,6 +189,7 @@ impl Node {
         self.adopt(view, began, &outcome)?;
         if with_state || with_map {
             self.repair.wake();
+            self.lease.changed.notify_one();
         }
         Ok(())
     }
@@ -211,6 +214,7 @@ impl Node {
         if revision > cache.notices.get(&key).map_or(cache.view.revision, |(known, _)| *known) {
             let binding = value.map(|value| Binding::new(&key, revision, value, &self.versions)).transpose()?;
             cache.notices.insert(key, (revision, binding));
+            self.lease.changed.notify_one();
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ pub trait Task: Send + Sync + 'static {
         try_join_all(shards.iter().map(|&shard| self.run(shard))).await
     }
 
-    /// May merge outputs, before they are sent up the tree. The coordinator does not call it.
+    /// May merge outputs, before they are sent up the tree. The coordinator calls it only for long work.
     async fn combine(&self, outputs: Vec<Self::Output>) -> Result<Vec<Self::Output>> {
         Ok(outputs)
     }

@@ -26,7 +26,7 @@ const MAX_WAITING_SHUFFLES: usize = 256;
 
 #[derive(Clone)]
 pub struct Options {
-    /// Where queries spill.
+    /// Where queries spill. It is emptied at the start.
     pub scratch: PathBuf,
     /// The only local folders under which `COPY … FROM` may read.
     pub import_folders: Vec<PathBuf>,
@@ -97,6 +97,10 @@ impl Engine {
         let cores = (options.memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
         // The shares leave an eighth for the program, its connections, and what is not counted.
         let share = |sixteenths: usize| options.memory_bytes / 16 * sixteenths;
+        // A node that was killed may have left spilled rows behind.
+        if options.scratch.exists() {
+            std::fs::remove_dir_all(&options.scratch).map_err(crate::errors::from_io)?;
+        }
         let node = Node {
             cores,
             lanes: Lanes::new(cores)?,
@@ -112,6 +116,7 @@ impl Engine {
             Engine { cluster, node: Arc::new(node), gather_limit_rows: Settings::default().gather_limit_rows() };
         engine.cluster.serve(Arc::new(Requests(engine.clone())));
         engine.cluster.mount(engine.shuffler().routes());
+        tokio::spawn(crate::warm::keep_warm(engine.clone()));
         Ok(engine)
     }
 

@@ -25,6 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Plans are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
+/// A new thread has a cold stack and heap, and scenarios may come minutes apart.
+const KEEP_THREADS_FOR: Duration = Duration::from_secs(24 * 3600);
 /// How far a stream runs ahead of its reader, in items.
 const READ_AHEAD: usize = 2;
 /// In each lane. A statement has a job for each of the node's shards.
@@ -105,6 +107,7 @@ impl Lane {
         let runtime = Builder::new_multi_thread()
             .worker_threads(max_jobs.max(cores))
             .thread_name(name)
+            .thread_keep_alive(KEEP_THREADS_FOR)
             .thread_stack_size(STACK_BYTES)
             .on_thread_start(move || lower_priority(niceness))
             .enable_all()

@@ -25,6 +25,7 @@ mod tables;
 mod tasks;
 mod transaction;
 mod views;
+mod warm;
 mod why_not;
 
 pub use call::Canceller;

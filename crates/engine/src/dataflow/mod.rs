@@ -70,7 +70,7 @@ impl Engine {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub(crate) async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
         let staged = self.stage(plan, &inputs, Goal::Answer)?;
-        let (last, mut route) = self.run_to_last(staged.stages, inputs, executor).await?;
+        let (last, mut route) = self.run_to_last(staged.stages, inputs, executor, |step| step).await?;
         let (batches, trace) = last.stream().await?;
         route.traces.push(trace);
         Ok(Flow { batches, route })
@@ -86,12 +86,13 @@ impl Engine {
         mut stages: Vec<Stage>,
         mut inputs: Inputs,
         executor: Executor,
+        schedule: fn(Step) -> Step,
     ) -> Result<(Step, Route)> {
         let mut route = Route { nodes: 1, traces: vec![] };
         stages.reverse();
         loop {
             let Stage { plan, runs } = stages.pop().expect("a plan has a last stage");
-            let step = Step::new(self.clone(), plan, &inputs, executor);
+            let step = schedule(Step::new(self.clone(), plan, &inputs, executor));
             if stages.is_empty() {
                 return Ok((step, route));
             }

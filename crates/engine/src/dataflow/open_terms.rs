@@ -1,6 +1,6 @@
 //! Segments of terms that stay open between scenarios, with the dictionaries that they have decoded.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,62 +9,81 @@ use evaluate::Terms;
 use exact::Result;
 use parking_lot::Mutex;
 
-/// An open segment keeps its file's space on disk, also once its capture is dropped.
-const MAX_IDLE: Duration = Duration::from_secs(600);
-/// Segments grow after they are opened, so their sizes are added up again this often.
-const TRIM_EVERY: Duration = Duration::from_secs(1);
+/// For segments that no capture lists: a running capture reads its own again and again.
+const MAX_IDLE: Duration = Duration::from_secs(5);
 
 pub(crate) struct OpenTerms {
     limit_bytes: usize,
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     open: HashMap<Segment, Open>,
-    trimmed: Instant,
+    bytes: usize,
 }
 
 struct Open {
     content: Bytes,
     terms: Terms,
+    bytes: usize,
     used: Instant,
 }
 
 impl OpenTerms {
     pub fn new(limit_bytes: usize) -> OpenTerms {
-        OpenTerms { limit_bytes, state: Mutex::new(State { open: HashMap::new(), trimmed: Instant::now() }) }
+        OpenTerms { limit_bytes, state: Mutex::default() }
     }
 
     /// `content` is what the store has just verified. If it is not what was opened, the file has been replaced.
     pub fn get(&self, segment: Segment, content: Bytes) -> Result<Terms> {
         let now = Instant::now();
         let mut state = self.state.lock();
-        if now - state.trimmed > TRIM_EVERY {
-            state.trim(self.limit_bytes, now);
-        }
         if let Some(open) = state.open.get_mut(&segment).filter(|open| open.content.as_ptr() == content.as_ptr()) {
             open.used = now;
             return Ok(open.terms.clone());
         }
         let terms = Terms::open(content.clone())?;
-        state.open.insert(segment, Open { content, terms: terms.clone(), used: now });
+        let open = Open { content, terms: terms.clone(), bytes: terms.size_bytes(), used: now };
+        state.bytes += open.bytes;
+        state.bytes -= state.open.insert(segment, open).map_or(0, |replaced| replaced.bytes);
+        if state.bytes > self.limit_bytes {
+            state.trim(self.roomy_bytes());
+        }
         Ok(terms)
+    }
+
+    /// For a segment that nobody has asked for yet, and which must not push out one that somebody has.
+    pub fn get_if_room(&self, segment: Segment, content: Bytes) -> Result<Option<Terms>> {
+        let has_room = self.state.lock().bytes < self.roomy_bytes();
+        has_room.then(|| self.get(segment, content)).transpose()
+    }
+
+    fn roomy_bytes(&self) -> usize {
+        self.limit_bytes / 8 * 7
+    }
+
+    /// Closes the segments that are neither `listed` nor in use.
+    pub fn close_others(&self, listed: &HashSet<Segment>) {
+        self.state.lock().retain(|segment, open| listed.contains(segment) || open.used.elapsed() < MAX_IDLE);
     }
 }
 
 impl State {
     /// Keeps the most recently used that fit.
-    fn trim(&mut self, limit_bytes: usize, now: Instant) {
-        let mut sizes: Vec<_> = self.open.values().map(|open| (open.used, open.terms.size_bytes())).collect();
+    fn trim(&mut self, limit_bytes: usize) {
+        let mut sizes: Vec<_> = self.open.values().map(|open| (open.used, open.bytes)).collect();
         sizes.sort_unstable_by(|a, b| b.cmp(a));
         let mut bytes = 0;
-        let first_dropped = sizes.into_iter().find(|(used, size)| {
+        let first_dropped = sizes.into_iter().find(|(_, size)| {
             bytes += size;
-            bytes > limit_bytes || now - *used > MAX_IDLE
+            bytes > limit_bytes
         });
-        if let Some((dropped, _)) = first_dropped {
-            self.open.retain(|_, open| open.used > dropped);
-        }
-        self.trimmed = now;
+        self.retain(|_, open| first_dropped.is_none_or(|(dropped, _)| open.used > dropped));
+    }
+
+    fn retain(&mut self, keep: impl Fn(&Segment, &Open) -> bool) {
+        self.open.retain(|segment, open| keep(segment, open));
+        self.bytes = self.open.values().map(|open| open.bytes).sum();
     }
 }

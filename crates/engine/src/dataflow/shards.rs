@@ -40,7 +40,11 @@ pub(crate) struct Output {
 }
 
 impl ShardTask {
-    pub(super) fn new(step: Step, combine: Option<Plan>, source: Source) -> ShardTask {
+    pub(super) fn new(step: Step, mut combine: Option<Plan>, source: Source) -> ShardTask {
+        // An executor may leave an additive aggregate's groups apart, but here merging them is the whole point.
+        if let Some(Plan::Aggregate { additive, .. }) = &mut combine {
+            *additive = false;
+        }
         ShardTask { step, combine, source }
     }
 
@@ -138,6 +142,7 @@ impl cluster::Task for ShardTask {
         let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
         // Partial results are in memory and need no spilling, so the fast executor serves for any stage.
         let step = Step::new(self.step.engine.clone(), plan.clone(), &inputs, Executor::Fast);
+        let step = if self.step.priority == Priority::Bulk { step.in_background() } else { step };
         let (rows, _) = step.collect(&[]).await.map_err(to_cluster)?;
         Ok(vec![Output { rows, trace: whole.trace }])
     }

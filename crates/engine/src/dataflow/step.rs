@@ -60,6 +60,11 @@ impl Step {
         Step { engine, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority }
     }
 
+    /// The same step, for work that no analyst waits for.
+    pub fn in_background(self) -> Step {
+        Step { priority: Priority::Bulk, ..self }
+    }
+
     pub fn lane(&self) -> &Lane {
         self.engine.node.lanes.of(self.priority)
     }

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::step::{Step, StepRequest};
 use super::{Executor, Inputs};
 use crate::Engine;
-use crate::lanes::Priority;
 use crate::relation::{Format, Relation};
 use crate::staging::{Staging, Written};
 use crate::tasks::{Job, Request};
@@ -53,9 +52,9 @@ impl Engine {
     ) -> Result<Stored> {
         let goal = if storing.whole { Goal::Answer } else { Goal::Store };
         let staged = self.stage(plan, &inputs, goal)?;
-        let (step, _) = self.run_to_last(staged.stages, inputs, executor).await?;
+        let (step, _) = self.run_to_last(staged.stages, inputs, executor, Step::in_background).await?;
         let (types, budget_bytes) = (step.types(), storing.budget_bytes);
-        let job = Store::new(Step { priority: Priority::Bulk, ..step }, storing);
+        let job = Store::new(step, storing);
         let written = match staged.distribution {
             Distribution::Whole => job.write(None).await?,
             Distribution::Sharded { .. } => Store::merge(self.spread(job, &self.shards()).await?).remove(0).written,

@@ -67,6 +67,11 @@ impl Terms {
         blocks * size_of::<packed::Block>() + dimension_bytes(terms)
     }
 
+    /// Decodes now what would otherwise be decoded on first use.
+    pub fn prepare(&self) -> Result<()> {
+        self.frame(&[]).map(drop)
+    }
+
     /// The columns at these positions, a few thousand rows at a time.
     pub fn decode(&self, positions: &[usize]) -> impl Iterator<Item = Result<Batch>> + Send + use<> {
         let name = |(id, &position): (usize, &usize)| (position, Column { id: id as u32, ty: self.types()[position] });

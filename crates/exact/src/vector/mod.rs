@@ -197,7 +197,8 @@ impl Vector {
             Data::Narrow { values, .. } => size_of_val(&values[..]),
             Data::Wide(values) => size_of_val(&values[..]),
             Data::Scaled(scaled) => scaled.fixed.size_bytes() + scaled.places.size_bytes(),
-            Data::Text(texts) => texts.get_buffer_memory_size(),
+            // Not the buffers' sizes: slices share them, and so do all the columns of one message.
+            Data::Text(texts) => size_of_val(&texts.views()[..]) + texts.total_buffer_bytes_used(),
             Data::Values(values) => values.iter().map(Value::size_bytes).sum(),
         };
         size_of::<Vector>() + data + self.nulls.as_ref().map_or(0, |_| self.len / 8)

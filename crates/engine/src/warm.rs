@@ -1,0 +1,101 @@
+//! Making captures ready before anyone asks.
+//!
+//! In a large cluster most scenarios are the first that their node sees for a capture, so the first must be as quick as
+//! any. Whenever names change, each node therefore opens what it would need of each capture: the whole relations, and
+//! the terms of the shards for which it is asked first. (Its other copies are verified by the cluster's repair.) It
+//! also lets go of what no capture lists any more, since an open segment keeps its memory and its space on disk.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use cluster::{Segment, Shard, Snapshot};
+use exact::Result;
+
+use crate::Engine;
+use crate::catalog::{Entry, Kind};
+use crate::errors::from_cluster;
+use crate::lanes::Priority;
+
+const PASS_GAP: Duration = Duration::from_millis(200);
+/// For what failed, and what has fallen idle.
+const PASS_EVERY: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+struct Warmer {
+    /// With whether this node is the first to be asked.
+    shards: Vec<(Shard, bool)>,
+    /// By manifest: the segments that this node may be asked to read.
+    warm: HashMap<Segment, Vec<Segment>>,
+}
+
+/// Returns when the cluster is closed.
+pub(crate) async fn keep_warm(engine: Engine) {
+    let mut warmer = Warmer::default();
+    let passes = async {
+        loop {
+            if let Err(error) = warmer.pass(&engine).await {
+                tracing::debug!(%error, "the captures could not be listed");
+            }
+            tokio::time::sleep(PASS_GAP).await;
+            _ = tokio::time::timeout(PASS_EVERY, engine.cluster.changed()).await;
+        }
+    };
+    tokio::select! {
+        () = passes => {}
+        () = engine.cluster.closed() => {}
+    }
+}
+
+impl Warmer {
+    async fn pass(&mut self, engine: &Engine) -> Result<()> {
+        let shards = engine.cluster.held_shards();
+        if shards != self.shards {
+            *self = Warmer { shards, warm: HashMap::new() };
+        }
+        let mut captures = vec![];
+        for (_, snapshot) in engine.cluster.list().await.map_err(from_cluster)? {
+            captures.extend((Entry::of(&snapshot)?.kind() == Kind::Capture).then_some(snapshot));
+        }
+        self.warm.retain(|id, _| captures.iter().any(|capture| capture.id() == *id));
+        captures.retain(|capture| !self.warm.contains_key(&capture.id()));
+
+        let held: Vec<_> = self.shards.iter().map(|(shard, _)| *shard).collect();
+        let first: Vec<_> = self.shards.iter().filter_map(|(shard, is_first)| is_first.then_some(*shard)).collect();
+        let mut listed: HashSet<_> = self.warm.values().flatten().copied().collect();
+        for capture in &captures {
+            listed.extend(segments(capture, &held)?);
+        }
+        engine.node.open_terms.close_others(&listed);
+
+        // Every capture's whole relations come before any one's shards: they serve the everyday scenarios.
+        for capture in &captures {
+            // A failure shows again below.
+            _ = open(engine, segments(capture, &[])?).await;
+        }
+        for capture in &captures {
+            match open(engine, segments(capture, &first)?).await {
+                Ok(()) => _ = self.warm.insert(capture.id(), segments(capture, &held)?),
+                Err(error) => tracing::debug!(%error, "a capture stays cold for now"),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Those of the whole relations, and those of these shards.
+fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
+    let entry = Entry::of(capture)?;
+    let wanted = entry.relations.iter().filter(|relation| relation.is_whole() || !shards.is_empty());
+    Ok(wanted.flat_map(|relation| relation.segments_for(shards)).collect())
+}
+
+async fn open(engine: &Engine, segments: Vec<Segment>) -> Result<()> {
+    for segment in segments {
+        let content = engine.cluster.read(&segment).await.map_err(from_cluster)?;
+        if let Some(terms) = engine.node.open_terms.get_if_room(segment, content)? {
+            // Not on the bulk lane, where a scenario that needs the same terms would wait for a starved thread.
+            engine.node.lanes.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
+        }
+    }
+    Ok(())
+}
