@@ -8,7 +8,7 @@ use cluster::{Change, Snapshot, Staged, Write};
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use language::{Argument, Binder};
+use language::{Argument, Binder, Coordinate};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -23,13 +23,17 @@ pub(crate) struct Call {
     pub user: Arc<User>,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
+    /// Where a sweep or a search has got to.
+    pub point: Arc<[Coordinate]>,
     pub notices: Notices,
     pub interrupt: Interrupt,
 }
 
 impl Call {
     pub fn binder<'a>(&'a self, scope: &'a Scope) -> Binder<'a> {
-        Binder::new(scope, &self.arguments)
+        let mut binder = Binder::new(scope, &self.arguments);
+        binder.move_to(self.point.to_vec());
+        binder
     }
 
     pub fn notice(&self, message: impl Into<String>) {

@@ -1,4 +1,4 @@
-//! What names stand for. Tables and captures share one space of names.
+//! What names stand for. Tables, captures and scenarios share one space of names.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -39,6 +39,8 @@ pub(crate) enum Body {
         summary: Summary,
     },
     Capture(Box<Capture>),
+    /// Its statements, as written.
+    Scenario(String),
 }
 
 /// What is noted in the catalog about a write while it runs.
@@ -52,11 +54,16 @@ pub(crate) struct Note {
 pub enum Kind {
     Table,
     Capture,
+    Scenario,
 }
 
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Kind::Table { "table" } else { "capture" })
+        f.write_str(match self {
+            Kind::Table => "table",
+            Kind::Capture => "capture",
+            Kind::Scenario => "scenario",
+        })
     }
 }
 
@@ -81,6 +88,7 @@ impl Entry {
         match self.body {
             Body::Table { .. } => Kind::Table,
             Body::Capture(_) => Kind::Capture,
+            Body::Scenario(_) => Kind::Scenario,
         }
     }
 
@@ -95,7 +103,7 @@ impl Entry {
     /// Whether `user` may drop or replace it as a `kind`.
     pub fn check_removable(&self, kind: Kind, user: &User) -> Result<()> {
         self.expect(kind)?;
-        if user.role == Role::Administrator || (kind == Kind::Capture && self.owner == user.name) {
+        if user.role == Role::Administrator || (kind != Kind::Table && self.owner == user.name) {
             return Ok(());
         }
         Err(Error::new(Code::NOT_PERMITTED, format!("must be owner of {kind} {}", self.table.name))
@@ -175,6 +183,12 @@ impl Engine {
             if let Some(view) = self.view(&name).await? {
                 scope.views.insert(name, view);
             } else if let Some(found) = self.find(&name).await? {
+                if found.entry.kind() == Kind::Scenario {
+                    let hint =
+                        format!("Ask a capture under it: WHAT IF (SCENARIO {}) SELECT …", language::quote(&name));
+                    return Err(Error::new(Code::new(b"42809"), format!("\"{name}\" is a scenario, and has no rows"))
+                        .with_hint(hint));
+                }
                 scope.stored.insert(name, found);
             }
         }

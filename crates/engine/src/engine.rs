@@ -130,7 +130,7 @@ impl Engine {
 
     /// All tables and committed captures, by name.
     pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = self.entries().await?.into_iter();
+        let entries = self.entries().await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
         Ok(entries
             .map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() })
             .collect())

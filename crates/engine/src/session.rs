@@ -11,7 +11,7 @@ use crate::call::{Call, Canceller, Interrupt};
 use crate::catalog::{Kind, Scope};
 use crate::transaction::{State, Transaction};
 use crate::{Description, Engine, Notices, Outcome, Rows, load, query, tables};
-use crate::{ask, capture, why_not};
+use crate::{ask, capture, explore, scenarios, why_not};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct User {
@@ -76,6 +76,7 @@ impl Session {
         let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
         let scope = self.engine().scope(statement.relations()).await?;
+        let statement = self.engine().with_scenarios(statement, &scope, self.state.settings().scenario()).await?;
         let mut binder = Binder::new(&scope, &arguments);
         let fields = match &statement.command {
             Command::Select { explain, what_if, select } => {
@@ -92,6 +93,9 @@ impl Session {
             Command::WhyNot { what_if, capture, condition } => {
                 why_not::Question::bind(&mut binder, &scope, what_if.as_ref(), capture, condition)?;
                 Some(whynot::fields())
+            }
+            Command::Explore { what_if, how, select } => {
+                Some(explore::describe(&mut binder, &scope, &what_if.clone().unwrap_or_default(), how, select)?)
             }
             Command::DescribeCapture(_) => Some(ask::describe::fields()),
             Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
@@ -131,8 +135,15 @@ impl Session {
                 let settings = self.state.settings().clone();
                 let interrupt = Interrupt::new(&self.canceller, settings.statement_timeout());
                 let (engine, user) = (self.engine(), self.user.clone());
-                let call =
-                    Call { engine, user, settings, arguments: arguments.into(), notices: notices.clone(), interrupt };
+                let call = Call {
+                    engine,
+                    user,
+                    settings,
+                    arguments: arguments.into(),
+                    point: Arc::default(),
+                    notices: notices.clone(),
+                    interrupt,
+                };
                 return call.interrupt.guard(run(&call, statement)).await;
             }
         };
@@ -153,7 +164,10 @@ impl Session {
                 (true, true)
             }
             Command::CreateCapture(create) => (!create.explain, false),
-            Command::DropCaptures { .. } | Command::User(_) => (true, false),
+            Command::DropCaptures { .. }
+            | Command::CreateScenario(_)
+            | Command::DropScenarios { .. }
+            | Command::User(_) => (true, false),
             _ => (false, false),
         };
         match self.transaction() {
@@ -197,11 +211,17 @@ fn cpu_seconds() -> Result<String> {
 
 /// Runs a statement that reads or writes what is stored.
 async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
-    let scope = &call.engine.scope(statement.relations()).await?;
+    let scope = &Arc::new(call.engine.scope(statement.relations()).await?);
+    let statement = call.engine.with_scenarios(statement, scope, call.settings.scenario()).await?;
     match &statement.command {
         Command::CreateTable(create) => tables::create(call, create).await,
         Command::DropTables { names, if_exists } => tables::drop(call, Kind::Table, names, *if_exists).await,
         Command::DropCaptures { names, if_exists } => tables::drop(call, Kind::Capture, names, *if_exists).await,
+        Command::CreateScenario(create) => scenarios::create(call, create).boxed().await,
+        Command::DropScenarios { names, if_exists } => tables::drop(call, Kind::Scenario, names, *if_exists).await,
+        Command::Explore { what_if, how, select } => {
+            explore::answer(call, scope, what_if.as_ref(), how, select).boxed().await.map(Outcome::Rows)
+        }
         Command::Insert(insert) => load::insert(call, scope, insert).await,
         Command::CopyFrom(copy) => load::copy(call, scope, copy).await,
         Command::CopyTo(CopyTo { what_if, select, options }) => {

@@ -46,6 +46,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("max_identifier_length", "63", Accepts::Nothing),
     ("merge_limit_terms", "400000", Accepts::Count),
     ("row_security", "on", Accepts::Anything),
+    ("scenario", "", Accepts::Anything),
     ("search_path", "\"$user\", public", Accepts::Anything),
     ("server_encoding", "UTF8", Accepts::Nothing),
     ("server_version", "15.0", Accepts::Nothing),
@@ -121,6 +122,11 @@ impl Settings {
         };
         self.changed.insert(name, shown);
         Ok(())
+    }
+
+    /// The named scenario under which captures are asked.
+    pub fn scenario(&self) -> Option<&str> {
+        self.changed.get("scenario").map(String::as_str).filter(|name| !name.is_empty())
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

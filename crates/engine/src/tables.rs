@@ -1,4 +1,4 @@
-//! Creating tables, and dropping tables and captures.
+//! Creating tables, and dropping whatever has a name.
 
 use algebra::Distribution;
 use cluster::{Change, Snapshot};

@@ -22,6 +22,7 @@ const CAPTURES: Columns = &[
     ("terms", Type::Int8),
     ("bytes", Type::Int8),
 ];
+const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const TABLES: Columns = &[
     ("name", Type::Text),
     ("distribution", Type::Text),
@@ -57,6 +58,7 @@ impl Engine {
     pub(crate) async fn view(&self, name: &str) -> Result<Option<(Table, Input)>> {
         let (columns, rows) = match name {
             "whatif.captures" => (CAPTURES, self.captures().await?),
+            "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
             "whatif.nodes" => (NODES, self.nodes().await?),
             "whatif.health" => (HEALTH, vec![self.health().await?]),
@@ -86,6 +88,11 @@ impl Engine {
             }
         }
         Ok(rows)
+    }
+
+    async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {
+        let row = |entry: &Entry| Some([&entry.table.name, &entry.owner, entry.scenario_text()?].map(text).to_vec());
+        Ok(self.entries().await?.iter().filter_map(|entry| row(entry)).collect())
     }
 
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {

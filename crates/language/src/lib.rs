@@ -3,6 +3,7 @@
 //! [`parse`] turns text into [`Statement`]s without knowing any table. The caller fetches the relations that a
 //! statement [mentions](Statement::relations), and a [`Binder`] then resolves names and types by PostgreSQL's rules.
 
+mod axis;
 mod bind;
 mod declaration;
 mod limits;
@@ -13,7 +14,9 @@ mod scenario;
 mod statement;
 mod syntax;
 mod table;
+mod what_if;
 
+pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{Argument, Binder, Relations};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use parse::parse;
@@ -21,8 +24,8 @@ pub use query::{Field, Query};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{Change, Edit, Scenario};
 pub use statement::{
-    Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateTable, Format, Layout, Statement, Transaction,
-    UserAction, UserChange,
+    Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration, Format, Layout,
+    Statement, Transaction, UserAction, UserChange,
 };
 pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote};
 pub use table::{Table, TableColumn};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::syntax::Allow;
-use crate::{Condition, Insert, Name, Select, Table, WhatIf};
+use crate::{Axis, Condition, Insert, Name, Select, Table, WhatIf};
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -29,6 +29,17 @@ pub enum Command {
     DropCaptures {
         names: Vec<Name>,
         if_exists: bool,
+    },
+    CreateScenario(CreateScenario),
+    DropScenarios {
+        names: Vec<Name>,
+        if_exists: bool,
+    },
+    /// `[WHAT IF (…)] COMPARE …`, `SWEEP …` or `SEEK …`
+    Explore {
+        what_if: Option<WhatIf>,
+        how: Exploration,
+        select: Select,
     },
     /// `[EXPLAIN] [WHAT IF (…)] SELECT …`
     Select {
@@ -67,6 +78,27 @@ pub enum Command {
     Discard {
         all: bool,
     },
+}
+
+/// `CREATE [OR REPLACE] SCENARIO name AS (…)`
+#[derive(Clone, Debug)]
+pub struct CreateScenario {
+    pub name: Name,
+    pub or_replace: bool,
+    /// The statements as written, in their parentheses.
+    pub text: String,
+    pub what_if: WhatIf,
+}
+
+/// Under which scenarios one `SELECT` is asked, and what is made of the answers.
+#[derive(Clone, Debug)]
+pub enum Exploration {
+    /// `COMPARE [STEPWISE] [BY (column, …)] select`
+    Compare { keys: Option<Vec<Name>>, is_stepwise: bool },
+    /// `SWEEP axis, … select`
+    Sweep(Vec<Axis>),
+    /// `SEEK axis SO THAT (select) = target`
+    Seek { axis: Axis, target: Select },
 }
 
 /// `CREATE USER name [WITH] PASSWORD '…' [ADMINISTRATOR | ANALYST]`, and likewise `ALTER` and `DROP`.
@@ -163,7 +195,12 @@ impl Statement {
     /// schema is `schema.x`. The tables that `WHAT IF` changes are not among them: each capture knows its own.
     pub fn relations(&self) -> BTreeSet<String> {
         match &self.command {
-            Command::Select { select, .. } | Command::CopyTo(CopyTo { select, .. }) => select.relations(),
+            Command::Explore { how: Exploration::Seek { target, .. }, select, .. } => {
+                &select.relations() | &target.relations()
+            }
+            Command::Select { select, .. }
+            | Command::Explore { select, .. }
+            | Command::CopyTo(CopyTo { select, .. }) => select.relations(),
             Command::CreateCapture(create) => create.relations(),
             Command::CopyFrom(CopyFrom { table: name, .. })
             | Command::Insert(Insert { table: name, .. })
@@ -171,6 +208,29 @@ impl Statement {
             | Command::WhyNot { capture: name, .. }
             | Command::ShowPolynomial { capture: name, .. } => BTreeSet::from([name.text.clone()]),
             _ => BTreeSet::new(),
+        }
+    }
+}
+
+impl Command {
+    /// Its `WHAT IF`, or the lack of one, if it is a command that may have one.
+    pub fn what_if(&self) -> Option<&Option<WhatIf>> {
+        match self {
+            Command::Select { what_if, .. }
+            | Command::Explore { what_if, .. }
+            | Command::WhyNot { what_if, .. }
+            | Command::CopyTo(CopyTo { what_if, .. }) => Some(what_if),
+            _ => None,
+        }
+    }
+
+    pub fn set_what_if(&mut self, new: WhatIf) {
+        match self {
+            Command::Select { what_if, .. }
+            | Command::Explore { what_if, .. }
+            | Command::WhyNot { what_if, .. }
+            | Command::CopyTo(CopyTo { what_if, .. }) => *what_if = Some(new),
+            _ => unreachable!("the command has no WHAT IF"),
         }
     }
 }

@@ -7,11 +7,8 @@ use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
-use exact::{Code, Error, Result};
 use sqlparser::ast::{self, Visit, Visitor};
 use sqlparser::tokenizer::Span;
-
-use crate::Declaration;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Name {
@@ -38,24 +35,34 @@ pub struct Insert {
 
 /// The statements of `WHAT IF (…)`.
 #[derive(Clone, Debug, Default)]
-pub struct WhatIf(pub(crate) Arc<Vec<Step>>);
+pub struct WhatIf(pub(crate) Arc<[Arc<Step>]>);
 
 #[derive(Debug)]
 pub(crate) struct Step {
+    pub text: String,
     pub position: u32,
-    /// The table, or the parameter.
+    /// The table, the parameter or the scenario.
     pub target: Name,
     pub alias: Option<Name>,
     pub verb: Verb,
+    /// The named scenario that it comes from. Its `position` is then that of the name, and others mean nothing.
+    pub scenario: Option<String>,
 }
 
 /// An absent value is `DEFAULT`.
 #[derive(Debug)]
 pub(crate) enum Verb {
-    Update { set: Vec<(Name, Option<ast::Expr>)>, condition: Option<ast::Expr> },
-    Delete { condition: Option<ast::Expr> },
+    Update {
+        set: Vec<(Name, Option<ast::Expr>)>,
+        condition: Option<ast::Expr>,
+    },
+    Delete {
+        condition: Option<ast::Expr>,
+    },
     Insert(Insert),
     Set(Option<ast::Expr>),
+    /// `SCENARIO name`, which has to be written out before it is bound.
+    Scenario,
 }
 
 /// The lines of `ALLOW (…)`.
@@ -193,48 +200,5 @@ impl Condition {
         }
         let conjuncts = crate::bind::naming::run(&self.0, &ast::BinaryOperator::And).into_iter();
         conjuncts.map(|conjunct| (conjunct.to_string(), Condition(Arc::new(conjunct.clone())))).collect()
-    }
-}
-
-impl WhatIf {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Refuses a statement whose table or parameter none of the captures that are asked knows.
-    pub fn check_known(&self, asked: &[&Declaration]) -> Result<()> {
-        match self.0.iter().find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) {
-            Some(step) => Err(step.unknown()),
-            None => Ok(()),
-        }
-    }
-}
-
-impl Step {
-    fn is_known_to(&self, declaration: &Declaration) -> bool {
-        match self.verb {
-            Verb::Set(_) => declaration.parameters.iter().any(|parameter| parameter.name == self.target.text),
-            _ => declaration.tables.contains_key(&self.target.text),
-        }
-    }
-
-    fn unknown(&self) -> Error {
-        let name = &self.target.text;
-        let line = match &self.verb {
-            Verb::Update { set, .. } => {
-                let columns: Vec<_> = set.iter().map(|(column, _)| quote(&column.text)).collect();
-                format!("UPDATE {} SET {}", quote(name), columns.join(", "))
-            }
-            Verb::Delete { .. } => format!("DELETE FROM {}", quote(name)),
-            Verb::Insert(_) => format!("INSERT INTO {}", quote(name)),
-            Verb::Set(_) => format!("SET ${name} <type> DEFAULT <value>"),
-        };
-        let message = match self.verb {
-            Verb::Set(_) => format!("no capture that is asked has a parameter ${name}"),
-            _ => format!("no capture that is asked reads table \"{name}\""),
-        };
-        Error::new(Code::UNDECLARED, message)
-            .with_hint(format!("Ask a capture whose query uses it, made with ALLOW ({line})."))
-            .at(self.target.position)
     }
 }

@@ -76,6 +76,7 @@ fn kind(command: &Command) -> &'static str {
     match command {
         Command::Select { what_if: Some(_), .. } => "what_if",
         Command::Select { .. } | Command::CopyTo(_) => "select",
+        Command::Explore { .. } => "explore",
         Command::WhyNot { .. } => "why_not",
         Command::CreateCapture(_) => "capture",
         Command::CopyFrom(_) | Command::Insert(_) => "load",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Code, Error, Expr, Result, Value};
+use exact::{Code, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
 use super::Binder;
@@ -16,6 +16,15 @@ pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Resul
     Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
 }
 
+/// A constant that stands on its own, with the type that `SELECT` would give it.
+pub(crate) fn free_constant(written: &ast::Expr) -> Result<(Value, Type)> {
+    Binder::new(&BTreeMap::new(), &[]).within(Scope::default(), Clause::Plain("a range"), |binder| {
+        let expr = binder.expr(written)?;
+        let ty = expr.ty();
+        Ok((binder.constant(expr)?, ty))
+    })
+}
+
 impl Binder<'_> {
     /// Whole rows, as they are to be stored.
     pub fn insert(&mut self, insert: &Insert) -> Result<Vec<Vec<Value>>> {
@@ -27,7 +36,7 @@ impl Binder<'_> {
     pub fn scenario(&mut self, what_if: &WhatIf, declaration: &Declaration) -> Result<Scenario> {
         let mut scenario = Scenario::default();
         for step in what_if.0.iter() {
-            let here = |error: Error| error.at(step.position);
+            let here = |error| step.blame(error);
             if let Verb::Set(value) = &step.verb {
                 scenario.parameters.extend(self.setting(&step.target, value.as_ref(), declaration).map_err(here)?);
             } else if let Some(table) = declaration.tables.get(&step.target.text) {
@@ -78,7 +87,7 @@ impl Binder<'_> {
             }
             Verb::Delete { condition } => Edit::Delete { condition: self.edit_condition(condition.as_ref())? },
             Verb::Insert(insert) => Edit::Insert { rows: self.inserted_rows(insert, table)? },
-            Verb::Set(_) => unreachable!("a SET changes no table"),
+            Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         })
     }
 

@@ -33,14 +33,14 @@ use std::collections::BTreeMap;
 use algebra::{Fresh, Plan};
 use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 
-pub(crate) use self::change::column_default;
+pub(crate) use self::change::{column_default, free_constant};
 use self::query::Rows;
 use self::relax::Relaxing;
 use self::scope::{Clause, Frame, Scope};
 use self::subquery::Subquery;
 pub(crate) use self::types::stored_column;
 use crate::limits::{MAX_COPIED_PARTS, too_complex};
-use crate::{Condition, Field, Name, Parameter, Query, Select, Table};
+use crate::{Condition, Coordinate, Field, Name, Parameter, Query, Select, Table};
 
 /// Where the binder finds tables, captures and views, by the names that [`crate::Statement::relations`] gives.
 pub trait Relations {
@@ -67,6 +67,8 @@ pub enum Argument {
 pub struct Binder<'a> {
     relations: &'a dyn Relations,
     arguments: &'a [Argument],
+    /// The inputs of a sweep or a search.
+    point: Vec<Coordinate>,
     /// The type that each argument's first use gave it.
     inferred: Vec<Option<Type>>,
     /// Whether some argument is pending, so that nothing can be computed yet.
@@ -101,6 +103,7 @@ impl<'a> Binder<'a> {
         Binder {
             relations,
             arguments,
+            point: Vec::new(),
             inferred: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             parameters: None,
@@ -113,6 +116,11 @@ impl<'a> Binder<'a> {
             mentions: Vec::new(),
             spent: Spent::default(),
         }
+    }
+
+    /// From now on, each `$name` stands for its value at this point.
+    pub fn move_to(&mut self, point: Vec<Coordinate>) {
+        self.point = point;
     }
 
     pub fn query(&mut self, select: &Select) -> Result<Query> {

@@ -58,12 +58,15 @@ impl Binder<'_> {
     fn placeholder(&mut self, name: &str, position: u32) -> Result<Operand> {
         let unknown = || Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"));
         let bare = name.strip_prefix('$').ok_or_else(unknown)?;
+        if let Some(input) = self.point.iter().find(|input| input.name.eq_ignore_ascii_case(bare)) {
+            return Ok(Expr::Literal(input.value.clone(), input.ty).into());
+        }
         let Ok(number) = bare.parse::<usize>() else {
             let Some(parameters) = &self.parameters else {
                 return Err(match self.frame().clause {
                     Clause::Scenario => {
                         Error::new(Code::UNDECLARED, format!("a scenario's statement cannot read {name}"))
-                            .with_hint("No line of ALLOW admits it. Write the value itself.")
+                            .with_hint("No line of ALLOW admits it. Write the value itself, or SWEEP it.")
                     }
                     _ => unknown().with_hint("A named parameter can stand only in the query of a capture."),
                 });

@@ -2,6 +2,7 @@
 
 mod capture;
 mod dialect;
+mod explore;
 mod session;
 mod table;
 mod tokens;
@@ -21,7 +22,7 @@ use self::dialect::Ours;
 use self::tokens::{is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
-use crate::syntax::start;
+use crate::syntax::{Step, start};
 use crate::{Command, Condition, Name, Select, Statement, WhatIf};
 
 /// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
@@ -32,6 +33,11 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 /// A capture's query, from its own text.
 pub(crate) fn query(text: &str) -> Result<ast::Query> {
     with_reader(text, |reader| Ok(Arc::into_inner(reader.select()?.0).expect("it has just been made")))
+}
+
+/// A named scenario's statements, from its own text.
+pub(crate) fn steps(text: &str) -> Result<Vec<Step>> {
+    with_reader(text, |reader| reader.lines(Reader::step))
 }
 
 fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
@@ -72,10 +78,14 @@ impl<'a> Reader<'a> {
             let or_replace = self.words(&["or", "replace"]);
             if self.word("capture") {
                 return self.create_capture(explain, or_replace).map(Command::CreateCapture);
+            } else if !explain && self.word("scenario") {
+                return self.create_scenario(or_replace);
             } else if !explain && !or_replace && self.word("table") {
                 return self.create_table().map(Command::CreateTable);
             }
-            return Err(self.unsupported_since(position).with_hint("Tables and captures can be created."));
+            return Err(self
+                .unsupported_since(position)
+                .with_hint("Tables, captures, scenarios and users can be created."));
         }
         let what_if = self.what_if()?;
         if self.at_query() {
@@ -84,8 +94,10 @@ impl<'a> Reader<'a> {
             return Err(self.unexpected("SELECT, WHAT IF or CREATE CAPTURE"));
         } else if self.words(&["why", "not"]) {
             return self.why_not(what_if);
+        } else if let Some(command) = self.exploration(&what_if)? {
+            return Ok(command);
         } else if what_if.is_some() {
-            return Err(self.unexpected("SELECT or WHY NOT"));
+            return Err(self.unexpected("SELECT, WHY NOT, COMPARE, SWEEP or SEEK"));
         }
 
         if self.word("drop") {
@@ -110,15 +122,20 @@ impl<'a> Reader<'a> {
     }
 
     fn drop(&mut self, position: u32) -> Result<Command> {
-        let tables = self.word("table");
-        if !tables && !self.word("capture") {
-            return Err(self.unsupported_since(position).with_hint("Tables and captures can be dropped."));
-        }
+        let Some(kind) = self.one_of(&["table", "capture", "scenario"]) else {
+            return Err(self
+                .unsupported_since(position)
+                .with_hint("Tables, captures, scenarios and users can be dropped."));
+        };
         let if_exists = self.words(&["if", "exists"]);
         let names = self.list(Self::relation)?;
         // Nothing depends on a table or a capture, so both mean the same.
         self.one_of(&["cascade", "restrict"]);
-        Ok(if tables { Command::DropTables { names, if_exists } } else { Command::DropCaptures { names, if_exists } })
+        Ok(match kind {
+            "table" => Command::DropTables { names, if_exists },
+            "capture" => Command::DropCaptures { names, if_exists },
+            _ => Command::DropScenarios { names, if_exists },
+        })
     }
 
     fn why_not(&mut self, what_if: Option<WhatIf>) -> Result<Command> {

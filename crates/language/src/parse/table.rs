@@ -230,3 +230,12 @@ pub(super) fn select_from(relation: &ast::ObjectName, columns: &[Name]) -> Selec
     }
     Select(Arc::from(query))
 }
+
+/// `SELECT value`.
+pub(super) fn select_value(value: ast::Expr) -> Select {
+    let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1").and_then(|mut p| p.parse_query());
+    let mut query = template.expect("the template is valid");
+    let ast::SetExpr::Select(select) = query.body.as_mut() else { unreachable!("the template is a SELECT") };
+    select.projection = vec![ast::SelectItem::UnnamedExpr(value)];
+    Select(query.into())
+}

@@ -12,13 +12,14 @@ use crate::{Insert, Name, WhatIf};
 
 impl Reader<'_> {
     pub(super) fn what_if(&mut self) -> Result<Option<WhatIf>> {
-        if !self.words(&["what", "if"]) {
-            return Ok(None);
-        }
-        Ok(Some(WhatIf(Arc::new(self.lines(Self::step)?))))
+        self.words(&["what", "if"]).then(|| self.steps()).transpose()
     }
 
-    fn step(&mut self) -> Result<Step> {
+    pub(super) fn steps(&mut self) -> Result<WhatIf> {
+        Ok(WhatIf(self.lines(Self::step)?.into_iter().map(Arc::new).collect()))
+    }
+
+    pub(super) fn step(&mut self) -> Result<Step> {
         let position = self.position();
         let (target, alias, verb) = if self.word("update") {
             let (table, alias) = self.target()?;
@@ -43,14 +44,16 @@ impl Reader<'_> {
                 self.expect(Token::Eq)?;
             }
             (parameter, None, Verb::Set(self.value()?))
+        } else if self.word("scenario") {
+            (self.relation()?, None, Verb::Scenario)
         } else {
             for verb in ["with", "merge", "truncate"] {
                 self.refuse_in_scenario(verb)?;
             }
-            return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO or SET"));
+            return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO, SET or SCENARIO"));
         };
         self.refuse_in_scenario("returning")?;
-        Ok(Step { position, target, alias, verb })
+        Ok(Step { text: self.text_since(position).to_owned(), position, target, alias, verb, scenario: None })
     }
 
     fn refuse_in_scenario(&self, word: &str) -> Result<()> {

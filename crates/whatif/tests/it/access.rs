@@ -41,7 +41,11 @@ fn an_analyst_can_ask_and_capture_but_not_load_or_drop_what_is_anothers() {
     ada.execute("WHAT IF (UPDATE plans SET rate = 1) SELECT * FROM revenue").unwrap();
     ada.execute("CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls); DROP CAPTURE own")
         .unwrap();
+    administrator.execute("CREATE SCENARIO free AS (UPDATE plans SET rate = 0)").unwrap();
+    ada.execute("CREATE SCENARIO own AS (SCENARIO free); SET scenario = own; TABLE revenue; DROP SCENARIO own")
+        .unwrap();
     for sql in [
+        "CREATE OR REPLACE SCENARIO free AS ()",
         "DROP CAPTURE revenue",
         "DROP TABLE calls",
         "COPY calls FROM '/etc/passwd'",

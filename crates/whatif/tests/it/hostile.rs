@@ -31,6 +31,10 @@ const STATEMENTS: &str = "
     INSERT INTO scratch (a, b) VALUES (1.005, 'abc'), (2, NULL)
     COPY (SELECT * FROM plans) TO STDOUT (FORMAT csv, HEADER true, DELIMITER ';')
     EXPLAIN WHAT IF (SET $min_seconds = 2) SELECT region FROM revenue
+    CREATE OR REPLACE SCENARIO cut AS (UPDATE plans SET rate = rate * 0.9; SET $min_seconds = 2); DESCRIBE CAPTURE rated
+    WHAT IF (SCENARIO cut; DELETE FROM customers) COMPARE STEPWISE BY (region, month) SELECT * FROM revenue
+    WHAT IF (UPDATE plans SET rate = $x WHERE family = $f) SWEEP $x FROM 0 TO 0.2 STEP 0.1, $f IN ('iot', 'x') TABLE rated
+    WHAT IF (SET $min_seconds = $x) SEEK $x FROM 1 TO 9 SO THAT (SELECT sum(calls) FROM revenue) = 100
     SHOW POLYNOMIAL revenue WHERE region = 'Capital' LIMIT 3
     BEGIN; SAVEPOINT a; SET LOCAL application_name = 'x'; ROLLBACK TO a; SHOW ALL; COMMIT
     CREATE USER ada PASSWORD 'SCRAM-SHA-256$4096:AA==$AA==:AA==' ANALYST";

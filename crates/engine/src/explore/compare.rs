@@ -1,0 +1,142 @@
+//! `COMPARE`: two answers side by side, their rows paired by key.
+//!
+//! A difference counts an absent row, or a NULL, as zero. So the differences of a column add up to the change in its
+//! sum; and `STEPWISE`, which compares each run of the first statements with the one before, gives differences that add
+//! up to the whole scenario's.
+
+use std::cmp::Ordering;
+
+use exact::{Code, Error, Numeric, Result, Type, Value};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::{EitherOrBoth, Itertools};
+use language::{Field, Name};
+
+use super::{Subject, collect};
+use crate::Batches;
+use crate::dataflow::batch_of;
+use crate::lanes::Priority;
+
+/// Both answers are held in memory, as single values.
+const VALUES_MAX: usize = 1_000_000;
+
+type Row = Vec<Value>;
+
+/// The places of a result's columns.
+#[derive(Clone)]
+struct Roles {
+    keys: Vec<usize>,
+    /// The others, each with whether it has a difference.
+    measures: Vec<(usize, bool)>,
+}
+
+impl Roles {
+    fn new(fields: &[Field], named: Option<&[Name]>) -> Result<Roles> {
+        let is_exact_number = |place: usize| fields[place].ty.is_integer() || fields[place].ty.is_numeric();
+        let place = |name: &Name| {
+            fields.iter().position(|field| field.name == name.text).ok_or_else(|| {
+                Error::new(Code::UNKNOWN_COLUMN, format!("the result has no column \"{}\"", name.text))
+                    .at(name.position)
+            })
+        };
+        let keys: Vec<_> = match named {
+            Some(names) => names.iter().map(place).try_collect()?,
+            None => (0..fields.len()).filter(|&place| !is_exact_number(place)).collect(),
+        };
+        let measures = (0..fields.len()).filter(|place| !keys.contains(place));
+        Ok(Roles { measures: measures.map(|place| (place, is_exact_number(place))).collect(), keys })
+    }
+
+    fn order(&self, a: &Row, b: &Row) -> Ordering {
+        self.keys.iter().map(|&key| a[key].compare(&b[key])).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    fn sorted(&self, mut rows: Vec<Row>) -> Result<Vec<Row>> {
+        rows.sort_unstable_by(|a, b| self.order(a, b));
+        if rows.iter().tuple_windows().any(|(a, b)| self.order(a, b).is_eq()) {
+            return Err(Error::new(Code::CARDINALITY, "two rows have the same key, so they cannot be paired")
+                .with_hint("Name the columns that tell rows apart: COMPARE BY (a, b) SELECT …"));
+        }
+        Ok(rows)
+    }
+
+    /// The two rows side by side, after what `row` has.
+    fn pair(&self, pair: EitherOrBoth<&Row>, mut row: Row) -> Row {
+        let (before, after) = pair.clone().left_and_right();
+        let value = |side: Option<&Row>, place: usize| side.map_or(Value::Null, |row| row[place].clone());
+        row.extend(self.keys.iter().map(|&key| value(after.or(before), key)));
+        for &(place, has_difference) in &self.measures {
+            let values = [value(before, place), value(after, place)];
+            let [was, is] = values.each_ref().map(|value| value.to_numeric().unwrap_or(Numeric::new(0, 0)));
+            row.extend(values.into_iter().chain(has_difference.then(|| Value::Numeric(is.plus(&was.negated())))));
+        }
+        row.push(text(match pair {
+            EitherOrBoth::Left(_) => "vanished",
+            EitherOrBoth::Right(_) => "appeared",
+            EitherOrBoth::Both(a, b) if a.iter().zip(b).all(|(a, b)| a.compare(b).is_eq()) => "same",
+            EitherOrBoth::Both(..) => "changed",
+        }));
+        row
+    }
+}
+
+pub(super) fn fields(own: &[Field], keys: Option<&[Name]>, is_stepwise: bool) -> Result<Vec<Field>> {
+    let roles = Roles::new(own, keys)?;
+    let field = |name: &str, ty| Field { name: name.to_owned(), ty };
+    let (mut fields, sides) = match is_stepwise {
+        true => (vec![field("step", Type::Int4), field("statement", Type::Text)], ["before", "after"]),
+        false => (vec![], ["baseline", "scenario"]),
+    };
+    fields.extend(roles.keys.iter().map(|&key| own[key].clone()));
+    for (Field { name, ty }, has_difference) in roles.measures.iter().map(|&(place, has)| (&own[place], has)) {
+        fields.extend(sides.map(|side| field(&format!("{name}_{side}"), *ty)));
+        fields.extend(has_difference.then(|| field(&format!("{name}_difference"), Type::Numeric)));
+    }
+    fields.push(field("change", Type::Text));
+    Ok(fields)
+}
+
+pub(super) async fn answer(
+    subject: Subject,
+    keys: Option<&[Name]>,
+    is_stepwise: bool,
+    fields: &[Field],
+) -> Result<Batches> {
+    let roles = Roles::new(&subject.call.binder(&subject.scope).query(&subject.select)?.fields, keys)?;
+    let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
+    // How many of the statements each comparison applies, and what its rows begin with.
+    let statements = subject.what_if.texts();
+    let steps: Vec<(usize, Row)> = match is_stepwise {
+        true => statements.zip(1..).map(|(own, step)| (step, vec![Value::Int(step as i64), text(own)])).collect(),
+        false => vec![(statements.count(), vec![])],
+    };
+    let baseline = side(&subject, &roles, 0).await?;
+    let next = move |(mut steps, before): (std::vec::IntoIter<(usize, Row)>, Vec<Row>)| {
+        let (subject, roles, types) = (subject.clone(), roles.clone(), types.clone());
+        async move {
+            let Some((count, head)) = steps.next() else { return Ok(None) };
+            let after = side(&subject, &roles, count).await?;
+            let pairing = async move {
+                let pairs = before.iter().merge_join_by(&after, |a, b| roles.order(a, b));
+                let rows: Vec<_> = pairs.map(|pair| roles.pair(pair, head.clone())).collect();
+                Ok(Some((batch_of(&types, &rows), (steps, after))))
+            };
+            subject.call.engine.node.lanes.of(Priority::Scan).spawn(pairing).await
+        }
+    };
+    Ok(stream::try_unfold((steps.into_iter(), baseline), next).into_stream().boxed())
+}
+
+/// The answer after the first `count` statements, in the order of its keys.
+async fn side(subject: &Subject, roles: &Roles, count: usize) -> Result<Vec<Row>> {
+    let too_many = || {
+        Error::new(Code::LIMIT_EXCEEDED, format!("COMPARE takes results of at most {VALUES_MAX} values"))
+            .with_hint("Filter or group the rows in its SELECT.")
+    };
+    let rows = subject.ask(&subject.what_if.first(count), &subject.select, vec![]).await?;
+    let (rows, roles) = (collect(rows, VALUES_MAX, too_many).await?, roles.clone());
+    subject.call.engine.node.lanes.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
+}
+
+fn text(text: &str) -> Value {
+    Value::Text(text.into())
+}

@@ -1,0 +1,122 @@
+//! `COMPARE`, `SWEEP` and `SEEK`: one `SELECT`, asked under several scenarios.
+//!
+//! Each of those is an ordinary question, admitted and answered by [`crate::ask`], so it is as exact as any other and
+//! fails as any other would. They all see the same captures, since the statement's scope holds on to them.
+
+mod compare;
+mod seek;
+mod sweep;
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Result, Value};
+use futures::TryStreamExt;
+use language::{Axis, Binder, Coordinate, Exploration, Field, Select, Ticks, WhatIf};
+
+use crate::call::Call;
+use crate::catalog::Scope;
+use crate::{Rows, ask};
+
+/// How many of a statement's questions are under way at a time. Other clients' questions queue among them.
+const QUESTIONS_AT_ONCE: usize = 8;
+
+#[derive(Clone)]
+struct Subject {
+    call: Call,
+    scope: Arc<Scope>,
+    what_if: WhatIf,
+    select: Select,
+}
+
+pub(crate) async fn answer(
+    call: &Call,
+    scope: &Arc<Scope>,
+    what_if: Option<&WhatIf>,
+    how: &Exploration,
+    select: &Select,
+) -> Result<Rows> {
+    let what_if = what_if.cloned().unwrap_or_default();
+    let fields = describe(&mut call.binder(scope), scope, &what_if, how, select)?;
+    let subject = Subject { call: call.clone(), scope: scope.clone(), what_if, select: select.clone() };
+    let batches = match how {
+        Exploration::Compare { keys, is_stepwise } => {
+            compare::answer(subject, keys.as_deref(), *is_stepwise, &fields).await?
+        }
+        Exploration::Sweep(axes) => sweep::answer(subject, axes)?,
+        Exploration::Seek { axis, target } => seek::answer(subject, axis, target, &fields).await?,
+    };
+    Ok(Rows { fields, batches: call.interrupt.clone().guard_stream(batches), tag: None })
+}
+
+/// Checks the statement, at the first point if it has axes, and gives its columns.
+pub(crate) fn describe(
+    binder: &mut Binder,
+    scope: &Scope,
+    what_if: &WhatIf,
+    how: &Exploration,
+    select: &Select,
+) -> Result<Vec<Field>> {
+    let axes = match how {
+        Exploration::Compare { .. } => &[][..],
+        Exploration::Sweep(axes) => axes,
+        Exploration::Seek { axis, target } => {
+            seek::check_number(&binder.query(target)?.fields)?;
+            std::slice::from_ref(axis)
+        }
+    };
+    let ticks = ticks(scope, what_if, axes)?;
+    binder.move_to(ticks.iter().map(|ticks| ticks.at(0)).collect());
+    let own = binder.query(select)?.fields;
+    ask::scenarios(binder, scope, Some(what_if))?;
+    let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field { name, ty });
+    match how {
+        Exploration::Compare { keys, is_stepwise } => compare::fields(&own, keys.as_deref(), *is_stepwise),
+        Exploration::Sweep(_) => Ok(inputs.chain(own).collect()),
+        Exploration::Seek { .. } => seek::check_number(&own).map(|()| seek::fields(inputs)),
+    }
+}
+
+fn ticks(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
+    let declarations: Vec<_> = scope.captures().map(|(.., capture)| &capture.declaration).collect();
+    axes.iter().map(|axis| axis.ticks(what_if.scale_assigned(&axis.name.text, &declarations))).collect()
+}
+
+impl Subject {
+    async fn ask(&self, what_if: &WhatIf, select: &Select, point: Vec<Coordinate>) -> Result<Rows> {
+        // One question leads straight to the next, and other connections share this thread.
+        tokio::task::yield_now().await;
+        let call = Call { point: point.into(), ..self.call.clone() };
+        ask::select(&call, &self.scope, Some(what_if), select, false).await
+    }
+}
+
+/// All the rows, unless they have more than `values_max` values.
+async fn collect(mut rows: Rows, values_max: usize, too_many: impl FnOnce() -> Error) -> Result<Vec<Vec<Value>>> {
+    let mut all = vec![];
+    while let Some(batch) = rows.batches.try_next().await? {
+        if (all.len() + batch.rows) * batch.columns.len().max(1) > values_max {
+            return Err(too_many());
+        }
+        all.extend((0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()));
+    }
+    Ok(all)
+}
+
+/// Says at which point an error arose.
+fn blame(point: &[Coordinate]) -> impl Fn(Error) -> Error + use<> {
+    let point = point.to_vec();
+    move |error| match error.code {
+        Code::UNDECLARED => at(&point, error),
+        code if code.is_about_data() => at(&point, error),
+        _ => error,
+    }
+}
+
+fn at(point: &[Coordinate], error: Error) -> Error {
+    let place: Vec<_> = point.iter().map(shown).collect();
+    Error { message: format!("{}, at {}", error.message, place.join(", ")), ..error }
+}
+
+fn shown(Coordinate { name, value, ty }: &Coordinate) -> String {
+    format!("${name} = {}", value.to_text(*ty).as_deref().unwrap_or("NULL"))
+}

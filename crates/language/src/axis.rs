@@ -1,0 +1,102 @@
+//! The inputs that `SWEEP` and `SEEK` vary: `$f FROM 0.7 TO 0.9 STEP 0.01`, or `$plan IN (3, 7)`.
+
+use exact::{Code, Error, Numeric, Result, Type, Value};
+
+use crate::Name;
+
+#[derive(Clone, Debug)]
+pub struct Axis {
+    /// Without the `$`.
+    pub name: Name,
+    pub(crate) extent: Extent,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Extent {
+    List(Vec<Value>, Type),
+    /// Whole numbers if all three are written as integers.
+    Range {
+        from: Numeric,
+        to: Numeric,
+        step: Option<Numeric>,
+        is_whole: bool,
+    },
+}
+
+/// An input's value at one point. A statement reads it as `$name`, as it would read a literal.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Coordinate {
+    pub name: String,
+    pub value: Value,
+    pub ty: Type,
+}
+
+/// An axis's values, which all have one type. A range may have far too many to list.
+#[derive(Clone, Debug)]
+pub struct Ticks {
+    pub name: String,
+    pub ty: Type,
+    pub count: u64,
+    values: Spacing,
+}
+
+#[derive(Clone, Debug)]
+enum Spacing {
+    Listed(Vec<Value>),
+    /// In units of the type's last place.
+    Even {
+        first: i128,
+        step: i128,
+    },
+}
+
+impl Axis {
+    /// A range without a `STEP` goes in units of `column_scale` places, or else of the last place that it is written with.
+    pub fn ticks(&self, column_scale: Option<u16>) -> Result<Ticks> {
+        let name = self.name.text.clone();
+        let (from, to, step, is_whole) = match &self.extent {
+            Extent::List(values, ty) => {
+                return Ok(Ticks {
+                    name,
+                    ty: *ty,
+                    count: values.len() as u64,
+                    values: Spacing::Listed(values.clone()),
+                });
+            }
+            Extent::Range { from, to, step, is_whole } => (from, to, step, *is_whole),
+        };
+        let step = step.clone().unwrap_or_else(|| Numeric::new(1, column_scale.unwrap_or(from.scale.max(to.scale))));
+        let scale = from.scale.max(to.scale).max(step.scale);
+        let invalid =
+            |why: &str| Error::new(Code::BAD_ARGUMENT, format!("the range of ${name} {why}")).at(self.name.position);
+        let digits = |number: &Numeric| {
+            let digits = i64::try_from(number.plus(&Numeric::new(0, scale)).digits);
+            digits.map(i128::from).map_err(|_| invalid("has too many digits"))
+        };
+        let (first, last, step) = (digits(from)?, digits(to)?, digits(&step)?);
+        if step <= 0 || last < first {
+            return Err(invalid("is empty").with_hint("Go from the lesser value to the greater, by a positive step."));
+        }
+        let count = u64::try_from((last - first) / step + 1).map_err(|_| invalid("has too many values"))?;
+        let largest = first.abs().max(last.abs()).max(1);
+        let ty = match scale {
+            0 if is_whole && largest <= i32::MAX.into() => Type::Int4,
+            0 if is_whole => Type::Int8,
+            _ => Type::decimal(Some((largest.ilog10() + 1).max(scale.into())), scale),
+        };
+        Ok(Ticks { name, ty, count, values: Spacing::Even { first, step } })
+    }
+}
+
+impl Ticks {
+    pub fn at(&self, index: u64) -> Coordinate {
+        let value = match &self.values {
+            Spacing::Listed(values) => values[index as usize].clone(),
+            Spacing::Even { first, step } => match first + step * i128::from(index) {
+                digits if self.ty.is_integer() => Value::Int(digits as i64),
+                digits => Value::Numeric(Numeric::new(digits, self.ty.scale())),
+            },
+        };
+        Coordinate { name: self.name.clone(), value, ty: self.ty }
+    }
+}

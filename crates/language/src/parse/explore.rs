@@ -1,0 +1,104 @@
+//! Named scenarios, `COMPARE`, `SWEEP` and `SEEK`.
+
+use exact::{Code, Error, Numeric, Result, Type, Value};
+use sqlparser::tokenizer::Token;
+
+use super::{Reader, table};
+use crate::axis::Extent;
+use crate::{Axis, Command, CreateScenario, Exploration, Select, WhatIf};
+
+impl Reader<'_> {
+    pub(super) fn create_scenario(&mut self, or_replace: bool) -> Result<Command> {
+        let name = self.relation()?;
+        self.expect_word("as")?;
+        let (first, position) = (self.parser.index(), self.position());
+        let what_if = self.steps()?;
+        if self.placeholders_since(first)? > 0 {
+            let hint = "It is kept as it is written, so write the values into it.";
+            return Err(Error::unsupported("a bound parameter in a named scenario").with_hint(hint).at(position));
+        }
+        Ok(Command::CreateScenario(CreateScenario {
+            name,
+            or_replace,
+            text: self.text_since(position).to_owned(),
+            what_if,
+        }))
+    }
+
+    /// Nothing, and nothing taken, if the statement is none of the three.
+    pub(super) fn exploration(&mut self, what_if: &Option<WhatIf>) -> Result<Option<Command>> {
+        let (how, select) = match self.one_of(&["compare", "sweep", "seek"]) {
+            Some("compare") => self.compare()?,
+            Some("sweep") => (Exploration::Sweep(self.axes()?), self.select()?),
+            Some(_) => self.goal()?,
+            None => return Ok(None),
+        };
+        Ok(Some(Command::Explore { what_if: what_if.clone(), how, select }))
+    }
+
+    fn compare(&mut self) -> Result<(Exploration, Select)> {
+        let is_stepwise = self.word("stepwise");
+        let keys = self.word("by").then(|| self.enclosed(Self::name)).transpose()?;
+        Ok((Exploration::Compare { keys, is_stepwise }, self.select()?))
+    }
+
+    fn axes(&mut self) -> Result<Vec<Axis>> {
+        let axes = self.list(Self::axis)?;
+        let mut names = std::collections::BTreeSet::new();
+        match axes.iter().find(|axis| !names.insert(&axis.name.text)) {
+            Some(Axis { name, .. }) => {
+                Err(Error::new(Code::DUPLICATE_COLUMN, format!("${} is swept twice", name.text)).at(name.position))
+            }
+            None => Ok(axes),
+        }
+    }
+
+    fn goal(&mut self) -> Result<(Exploration, Select)> {
+        let axis = self.axis()?;
+        if matches!(axis.extent, Extent::List(..)) {
+            let hint = "Give a range, FROM a TO b, or SWEEP the list.";
+            return Err(Error::unsupported("SEEK over a list").with_hint(hint).at(axis.name.position));
+        }
+        self.expect_word("so")?;
+        self.expect_word("that")?;
+        self.expect(Token::LParen)?;
+        let select = self.select()?;
+        self.expect(Token::RParen)?;
+        self.expect(Token::Eq)?;
+        Ok((Exploration::Seek { axis, target: table::select_value(self.expr()?) }, select))
+    }
+
+    fn axis(&mut self) -> Result<Axis> {
+        let name = self.parameter()?;
+        if self.word("in") {
+            let members = self.enclosed(Self::constant)?;
+            let ty = members.iter().try_fold(members[0].1, |ty, (_, other)| ty.common(*other)).ok_or_else(|| {
+                Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text))
+                    .at(name.position)
+            })?;
+            let values = members.iter().map(|(value, own)| value.cast(*own, ty)).collect::<Result<_>>()?;
+            return Ok(Axis { name, extent: Extent::List(values, ty) });
+        }
+        let mut is_whole = true;
+        let from = self.number_after("from", &mut is_whole)?;
+        let to = self.number_after("to", &mut is_whole)?;
+        let step = self.at_word("step").then(|| self.number_after("step", &mut is_whole)).transpose()?;
+        Ok(Axis { name, extent: Extent::Range { from, to, step, is_whole } })
+    }
+
+    fn number_after(&mut self, word: &str, is_whole: &mut bool) -> Result<Numeric> {
+        self.expect_word(word)?;
+        let position = self.position();
+        let (value, ty) = self.constant()?;
+        *is_whole &= ty.is_integer();
+        value.to_numeric().ok_or_else(|| {
+            Error::new(Code::TYPE_MISMATCH, "a range is one of numbers")
+                .with_hint("List other values: IN (…).")
+                .at(position)
+        })
+    }
+
+    fn constant(&mut self) -> Result<(Value, Type)> {
+        crate::bind::free_constant(&self.expr()?)
+    }
+}

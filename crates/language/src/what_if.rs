@@ -1,0 +1,125 @@
+//! What can be done with a scenario's statements before they are bound.
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Result, Type};
+use sqlparser::ast;
+
+use crate::syntax::{Step, Verb};
+use crate::{Declaration, Name, WhatIf, quote};
+
+impl WhatIf {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Each statement, as written.
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|step| step.text.as_str())
+    }
+
+    pub fn first(&self, count: usize) -> WhatIf {
+        WhatIf(self.0[..count].into())
+    }
+
+    /// With `SCENARIO name` before its own statements.
+    pub fn after(&self, name: Name) -> WhatIf {
+        let (text, position) = (format!("SCENARIO {}", quote(&name.text)), name.position);
+        let step = Step { text, position, target: name, alias: None, verb: Verb::Scenario, scenario: None };
+        WhatIf([Arc::new(step)].into_iter().chain(self.0.iter().cloned()).collect())
+    }
+
+    /// The name in its first `SCENARIO` line.
+    pub fn first_use(&self) -> Option<&Name> {
+        self.0.iter().find(|step| step.is_use()).map(|step| &step.target)
+    }
+
+    /// With the statements of `text`, a named scenario's, in the place of its first `SCENARIO` line.
+    pub fn with_first_use_written_out(&self, text: &str) -> Result<WhatIf> {
+        let place = self.0.iter().position(|step| step.is_use()).expect("it has a SCENARIO line");
+        let Name { text: name, position } = &self.0[place].target;
+        let moved = crate::parse::steps(text)?.into_iter().map(|step| {
+            let target = Name { position: *position, ..step.target };
+            Arc::new(Step { position: *position, target, scenario: Some(name.clone()), ..step })
+        });
+        Ok(WhatIf(self.0[..place].iter().cloned().chain(moved).chain(self.0[place + 1..].iter().cloned()).collect()))
+    }
+
+    /// The places of the number column, or parameter, that is given the input `$name` just as it is.
+    pub fn scale_assigned(&self, input: &str, asked: &[&Declaration]) -> Option<u16> {
+        let mut types = self.0.iter().flat_map(|step| asked.iter().filter_map(|own| step.type_assigned(input, own)));
+        types.find(|ty| ty.is_integer() || matches!(ty, Type::Decimal { .. })).map(Type::scale)
+    }
+
+    /// Refuses a statement whose table or parameter none of the captures that are asked knows. A named scenario serves
+    /// many captures, so its statements were checked only when it was made.
+    pub fn check_known(&self, asked: &[&Declaration]) -> Result<()> {
+        let mut own = self.0.iter().filter(|step| step.scenario.is_none() && !step.is_use());
+        match own.find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) {
+            Some(step) => Err(step.unknown()),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Step {
+    fn is_use(&self) -> bool {
+        matches!(self.verb, Verb::Scenario)
+    }
+
+    /// Points an error in it at something that the client has sent.
+    pub(crate) fn blame(&self, error: Error) -> Error {
+        let Some(scenario) = &self.scenario else { return error.at(self.position) };
+        Error {
+            message: format!("{}, in scenario \"{scenario}\"", error.message),
+            position: Some(self.position),
+            ..error
+        }
+    }
+
+    fn type_assigned(&self, input: &str, declaration: &Declaration) -> Option<Type> {
+        let is_input = |value: &Option<ast::Expr>| {
+            matches!(value, Some(ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }))
+                if name[1..].eq_ignore_ascii_case(input))
+        };
+        match &self.verb {
+            Verb::Set(value) if is_input(value) => {
+                declaration.parameters.iter().find(|parameter| parameter.name == self.target.text).map(|own| own.ty)
+            }
+            Verb::Update { set, .. } => {
+                let (column, _) = set.iter().find(|(_, value)| is_input(value))?;
+                let table = declaration.tables.get(&self.target.text)?;
+                Some(table.columns[table.position(column).ok()?].ty)
+            }
+            _ => None,
+        }
+    }
+
+    fn is_known_to(&self, declaration: &Declaration) -> bool {
+        match self.verb {
+            Verb::Set(_) => declaration.parameters.iter().any(|parameter| parameter.name == self.target.text),
+            _ => declaration.tables.contains_key(&self.target.text),
+        }
+    }
+
+    fn unknown(&self) -> Error {
+        let name = &self.target.text;
+        let line = match &self.verb {
+            Verb::Update { set, .. } => {
+                let columns: Vec<_> = set.iter().map(|(column, _)| quote(&column.text)).collect();
+                format!("UPDATE {} SET {}", quote(name), columns.join(", "))
+            }
+            Verb::Delete { .. } => format!("DELETE FROM {}", quote(name)),
+            Verb::Insert(_) => format!("INSERT INTO {}", quote(name)),
+            Verb::Set(_) => format!("SET ${name} <type> DEFAULT <value>"),
+            Verb::Scenario => unreachable!("a capture need not know a scenario's name"),
+        };
+        let message = match self.verb {
+            Verb::Set(_) => format!("no capture that is asked has a parameter ${name}"),
+            _ => format!("no capture that is asked reads table \"{name}\""),
+        };
+        Error::new(Code::UNDECLARED, message)
+            .with_hint(format!("Ask a capture whose query uses it, made with ALLOW ({line})."))
+            .at(self.target.position)
+    }
+}

@@ -1,0 +1,171 @@
+//! Named scenarios, `COMPARE`, `SWEEP` and `SEEK`, against reruns on PostgreSQL.
+
+use bench::{Answer, Connection, Service};
+use larkspur::{Capture, Generator, Workload};
+use oracle::Oracle;
+
+use crate::WHATIF;
+use crate::hostile::load_larkspur;
+
+/// Between them they change values, make rows appear, and make rows vanish.
+const STATEMENTS: [&str; 4] = [
+    "UPDATE plans SET rate = rate * 0.93 WHERE family <> 'iot'",
+    "UPDATE customers SET plan_id = 7 WHERE segment = 'student'",
+    "SET $min_seconds = 12",
+    "DELETE FROM customers WHERE region = 'Region 2'",
+];
+const TOTAL: &str = "SELECT sum(revenue) FROM revenue";
+
+struct Pair {
+    ours: Connection,
+    theirs: Connection,
+    revenue: Capture,
+    service: Service,
+    _oracle: Oracle,
+}
+
+impl Pair {
+    fn start(nodes: usize) -> Pair {
+        let (service, oracle) = (Service::start(WHATIF, nodes).unwrap(), Oracle::start().unwrap());
+        let (mut ours, mut theirs) = (service.connect(0).unwrap(), Connection::to_oracle(&oracle).unwrap());
+        let (workload, generator) = (Workload::larkspur(), Generator::new(5000, 3));
+        load_larkspur(&mut ours, &workload, &generator);
+        for table in &workload.tables {
+            let rows = ours.execute(&format!("SELECT * FROM {}", table.name)).unwrap().golden_rows();
+            let csv: String = rows.iter().map(|row| row.join(",") + "\n").collect();
+            theirs.execute(&table.create_plain(&generator)).unwrap();
+            theirs.copy(&table.name.to_string(), csv.as_bytes()).unwrap().unwrap();
+        }
+        theirs.execute("ANALYZE").unwrap();
+        Pair { ours, theirs, revenue: workload.capture("revenue").unwrap().clone(), service, _oracle: oracle }
+    }
+
+    /// PostgreSQL's answer to `select`, where `revenue` is the report after the statements, and `earlier` after the first
+    /// `done` of them.
+    fn rerun(&mut self, statements: &[impl ToString], done: usize, select: &str) -> Answer {
+        let statements: Vec<_> = statements.iter().map(ToString::to_string).collect();
+        let [earlier, whole] = [&statements[..done], &statements].map(|statements| self.revenue.rerun(statements));
+        let (first, rest) = whole.changes.split_at(earlier.changes.len());
+        let script = format!(
+            "BEGIN; {}; CREATE TEMP TABLE earlier AS {}; {}; CREATE TEMP TABLE revenue AS {}; {select}; ROLLBACK",
+            first.join(";"),
+            earlier.query,
+            rest.join(";"),
+            whole.query
+        );
+        self.theirs.execute(&script).unwrap()
+    }
+
+    fn assert_rows(&mut self, sql: &str, expected: &[Answer]) {
+        let expected: Vec<_> = expected.iter().flat_map(Answer::golden_rows).collect();
+        assert_eq!(self.ours.execute(sql).unwrap().golden_rows(), expected, "{sql}");
+    }
+
+    fn refusal(&mut self, sql: &str) -> String {
+        self.ours.run(sql).unwrap().expect_err(sql).code
+    }
+
+    fn compare(&mut self) {
+        let paired = |head: &str| {
+            format!(
+                "SELECT {head} region, month, a.calls, b.calls, coalesce(b.calls, 0) - coalesce(a.calls, 0),
+                        a.revenue, b.revenue, coalesce(b.revenue, 0) - coalesce(a.revenue, 0),
+                        CASE WHEN a.calls IS NULL THEN 'appeared' WHEN b.calls IS NULL THEN 'vanished'
+                             WHEN (a.calls, a.revenue) = (b.calls, b.revenue) THEN 'same' ELSE 'changed' END
+                 FROM earlier a FULL JOIN revenue b USING (region, month) ORDER BY region, month"
+            )
+        };
+        let what_if = format!("WHAT IF ({})", STATEMENTS.join("; "));
+        let whole = self.rerun(&STATEMENTS, 0, &paired(""));
+        for change in ["appeared", "vanished", "changed"] {
+            assert!(whole.golden_rows().iter().any(|row| row[8] == change), "no row has {change}");
+        }
+        self.assert_rows(&format!("{what_if} COMPARE SELECT * FROM revenue"), &[whole]);
+        let steps = [1, 2, 3, 4].map(|step| {
+            let head = format!("{step}, $text${}$text$,", STATEMENTS[step - 1]);
+            self.rerun(&STATEMENTS[..step], step - 1, &paired(&head))
+        });
+        self.assert_rows(&format!("{what_if} COMPARE STEPWISE BY (region, month) SELECT * FROM revenue"), &steps);
+        assert_eq!(self.refusal("COMPARE BY (region) SELECT * FROM revenue"), "21000");
+    }
+
+    fn sweep(&mut self) {
+        let statements = "UPDATE plans SET rate = rate * $f WHERE family = $family; SET $min_seconds = $s";
+        let select = "SELECT region, sum(revenue) / $s FROM revenue GROUP BY 1 ORDER BY 1";
+        let mut expected = vec![];
+        for (f, family, s) in itertools::iproduct!(["0.75", "0.90", "1.05"], ["'iot'", "'family'"], ["9", "10"]) {
+            let fill = |text: &str| text.replace("$family", family).replace("$f", f).replace("$s", s);
+            let select = fill(&select.replace("SELECT", "SELECT $f, $family, $s,").replace("BY 1", "BY region"));
+            expected.push(self.rerun(&fill(statements).split("; ").collect::<Vec<_>>(), 0, &select));
+        }
+        let axes = "$f FROM 0.75 TO 1.1 STEP 0.15, $family IN ('iot', 'family'), $s FROM 9 TO 10";
+        self.assert_rows(&format!("WHAT IF ({statements}) SWEEP {axes} {select}"), &expected);
+        let bad = |statement, axis| format!("WHAT IF ({statement}) SWEEP {axis} {TOTAL}");
+        assert_eq!(self.refusal(&bad("SET $min_seconds = $s", "$s FROM 29 TO 31")), "WI001");
+        assert_eq!(self.refusal(&bad("UPDATE plans SET rate = rate / $d", "$d FROM -1 TO 1")), "22012");
+        assert_eq!(self.refusal(&bad("UPDATE plans SET rate = $r", "$r FROM 0 TO 1")), "53400");
+    }
+
+    fn seek(&mut self) {
+        let (statement, target) = ("UPDATE plans SET rate = $r WHERE plan_id < 50", "SELECT 0.95 * sum(revenue) FROM");
+        let seek = |range, goal| format!("WHAT IF ({statement}) SEEK $r {range} SO THAT ({TOTAL}) = {goal}");
+        let found =
+            self.ours.execute(&seek("FROM 0 TO 1", format!("({target} revenue)"))).unwrap().golden_rows().remove(0);
+        assert_eq!(found[0], "nearest");
+        // Its neighbours at the column's precision are further off.
+        let [below, there, above] = ["- 0.000001", "", "+ 0.000001"].map(|step| {
+            let select = format!("SELECT sum(revenue), abs(sum(revenue) - ({target} earlier)) FROM revenue");
+            self.rerun(&[statement.replace("$r", &format!("{} {step}", found[1]))], 0, &select).golden_rows().remove(0)
+        });
+        assert_eq!(there[0], found[2]);
+        let is_nearest = format!("SELECT {} <= least({}, {})", there[1], below[1], above[1]);
+        assert_eq!(self.theirs.execute(&is_nearest).unwrap().scalar(), Some("t"));
+
+        let mut verdict = |sql: String| self.ours.execute(&sql).unwrap().golden_rows().remove(0)[..2].join(" ");
+        assert_eq!(verdict(seek("FROM 0 TO 1", found[2].clone())), format!("exact {}", found[1]));
+        assert_eq!(verdict(seek("FROM 0.5 TO 1", found[2].clone())), "unreachable 0.500000");
+        let valley = seek("FROM -1.0 TO 1.0", "0".into()).replace("rate = $r", "rate = abs($r)");
+        assert_eq!(verdict(valley), "not_monotone 0.0");
+    }
+
+    fn name(&mut self) {
+        let [cut, students, minimum, leave] = STATEMENTS;
+        self.ours
+            .execute(&format!("CREATE SCENARIO cut AS ({leave}); CREATE SCENARIO plan AS (SCENARIO cut; {students})"))
+            .unwrap();
+        self.ours.execute(&format!("CREATE OR REPLACE SCENARIO cut AS ({cut}; {minimum})")).unwrap();
+        assert_eq!(self.refusal("CREATE OR REPLACE SCENARIO cut AS (SCENARIO plan)"), "42P19");
+        assert_eq!(self.refusal("CREATE SCENARIO typo AS (DELETE FROM customer)"), "WI001");
+        self.service.restart(0).unwrap();
+        self.service.connect(0).unwrap();
+        self.ours = self.service.connect(self.service.node_count() - 1).unwrap();
+
+        let stacked = [self.rerun(&[cut, minimum, students], 0, TOTAL)];
+        self.assert_rows(&format!("WHAT IF (SCENARIO plan) {TOTAL}"), &stacked);
+        self.assert_rows(&format!("SET scenario = plan; {TOTAL}"), &stacked);
+        let further = [self.rerun(&[cut, minimum, students, leave], 0, TOTAL)];
+        self.assert_rows(&format!("WHAT IF ({leave}) {TOTAL}"), &further);
+        // Tables are not changed, and neither is a capture by a parameter that it lacks.
+        self.ours.execute("SELECT * FROM plans; SELECT * FROM rated; DROP SCENARIO cut").unwrap();
+        assert_eq!(self.refusal(TOTAL), "42P01");
+        assert_eq!(self.ours.execute("SELECT name FROM whatif.scenarios").unwrap().golden_rows(), [["plan"]]);
+    }
+}
+
+fn agrees_with_postgresql(nodes: usize) {
+    let mut pair = Pair::start(nodes);
+    pair.compare();
+    pair.sweep();
+    pair.seek();
+    pair.name();
+}
+
+#[test]
+fn on_one_node() {
+    agrees_with_postgresql(1);
+}
+
+#[test]
+fn on_twelve_nodes() {
+    agrees_with_postgresql(12);
+}
