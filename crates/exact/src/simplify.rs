@@ -16,7 +16,10 @@ impl Expr {
     }
 }
 
-fn call(function: Function, args: Vec<Expr>, ty: Type) -> Result<Expr> {
+fn call(function: Function, mut args: Vec<Expr>, ty: Type) -> Result<Expr> {
+    if function == Function::NullIf && args.iter().any(|arg| arg.literal() == Some(&Value::Null)) {
+        return args.swap_remove(0).cast(ty);
+    }
     if function.is_strict() && args.iter().any(|arg| arg.literal() == Some(&Value::Null)) {
         return Ok(Expr::null(ty));
     }
@@ -31,7 +34,7 @@ fn call(function: Function, args: Vec<Expr>, ty: Type) -> Result<Expr> {
     }
 }
 
-/// Whether the call depends on settings in PostgreSQL, whose planner therefore leaves it, and all around it, to the rows.
+/// Whether the call depends on settings in PostgreSQL, whose planner then folds neither it nor what is around it.
 pub(crate) fn is_stable(function: &Function, args: &[Expr], ty: Type) -> bool {
     let prints_a_time = || args.iter().any(|arg| matches!(arg.ty(), Type::Date | Type::Timestamp | Type::Timestamptz));
     match function {

@@ -138,7 +138,8 @@ impl Reference {
             // The outer query still sees the table as it was before the statement.
             Statement::Update { table, .. } | Statement::Delete { table, .. } | Statement::Insert { table, .. } => {
                 format!(
-                    "WITH new AS ({statement} RETURNING *) SELECT {verdicts} FROM new LEFT JOIN {table} old USING (row_number)"
+                    "WITH new AS ({statement} RETURNING *) \
+                     SELECT {verdicts} FROM new LEFT JOIN {table} old USING (row_number)"
                 )
             }
         };

@@ -5,14 +5,14 @@
 
 use exact::{Expr, Function, Type, Value};
 
-use super::{split, test};
+use super::{not, split, test};
 
 /// A list this long is hashed, for the price of two calls.
 const MIN_HASHED_MEMBERS: usize = 9;
 
 pub(super) fn in_order_of_cost(condition: Expr) -> Expr {
     let mut conjuncts = Vec::new();
-    split(condition, &mut conjuncts);
+    split(with_denials_apart(condition), &mut conjuncts);
     let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::Call { function: Function::Equal, .. });
     if conjuncts.iter().any(Expr::can_fail) {
         // The planner sets equalities aside to reason about them, and puts them back last.
@@ -24,6 +24,19 @@ pub(super) fn in_order_of_cost(condition: Expr) -> Expr {
         *guard = test(Function::Coalesce, vec![std::mem::replace(guard, false.into()), false.into()]);
     }
     Expr::all(conjuncts)
+}
+
+/// Writes each conjunct `NOT (a OR b)`, which `NOT IN` is too, as `NOT a AND NOT b`.
+fn with_denials_apart(condition: Expr) -> Expr {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => Expr::all(args.into_iter().map(with_denials_apart)),
+        Expr::Call { function: Function::Not, ref args, .. }
+            if let Expr::Call { function: Function::Or, args: denied, .. } = &args[0] =>
+        {
+            Expr::all(denied.iter().cloned().map(not).map(with_denials_apart))
+        }
+        other => other,
+    }
 }
 
 /// In halves of a function call, which is what each member of an `IN` list counts for.
@@ -43,7 +56,12 @@ fn cost(expr: &Expr) -> usize {
         Function::Cast if is_widening(args[0].ty(), *ty) => 0,
         _ => 2,
     };
-    own + args.iter().map(cost).sum::<usize>()
+    // Our kernels take an integer beside a numeric as it is, where PostgreSQL calls a cast.
+    let is_cast = |arg: &&Expr| arg.ty().is_integer() && arg.literal().is_none();
+    let is_mixed =
+        !matches!(function, Function::Round | Function::Truncate) && args.iter().any(|arg| arg.ty().is_numeric());
+    let casts = if is_mixed { args.iter().filter(is_cast).count() } else { 0 };
+    own + 2 * casts + args.iter().map(cost).sum::<usize>()
 }
 
 fn is_widening(from: Type, to: Type) -> bool {

@@ -84,7 +84,7 @@ impl Dialect for Ours {
         } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
             Expr::IsNotDistinctFrom
         } else {
-            return None;
+            return list_led_by_subquery(parser, left).transpose();
         };
         // The left side has to be copied, which takes stack in proportion to its depth.
         if !super::is_shallow(left) {
@@ -92,6 +92,25 @@ impl Dialect for Ours {
         }
         Some(parser.parse_subexpr(precedence).map(|right| make(Box::new(left.clone()), Box::new(right))))
     }
+}
+
+/// `[NOT] IN ((SELECT …), …)`, which the general parser takes for a subquery and then stumbles over the comma.
+fn list_led_by_subquery(parser: &mut Parser, left: &Expr) -> Result<Option<Expr>, ParserError> {
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let ahead: [_; 5] = parser.peek_tokens_ref().map(|next| &next.token);
+    let negated = is(ahead[0], Keyword::NOT);
+    let [word, Token::LParen, Token::LParen, first, ..] = ahead[usize::from(negated)..] else { return Ok(None) };
+    if !is(word, Keyword::IN) || !is(first, Keyword::SELECT) || !super::is_shallow(left) {
+        return Ok(None);
+    }
+    parser.maybe_parse(|parser| {
+        (0..2 + usize::from(negated)).for_each(|_| parser.advance_token());
+        let mut list = vec![parser.parse_expr()?];
+        parser.expect_token(&Token::Comma)?;
+        list.extend(parser.parse_comma_separated(Parser::parse_expr)?);
+        parser.expect_token(&Token::RParen)?;
+        Ok(Expr::InList { expr: Box::new(left.clone()), list, negated })
+    })
 }
 
 /// Whether a word that starts an operand names a column or a table, rather than a function, a type or a construct.
