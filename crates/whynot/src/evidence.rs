@@ -8,10 +8,10 @@
 
 use algebra::{Fresh, JoinKind, Plan, Source, Sources, join_keys};
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
-use language::{Declaration, Operator, OperatorKind};
+use language::{Action, Declaration, Operator, OperatorKind};
 use serde::{Deserialize, Serialize};
 
-use crate::Relaxations;
+use crate::{Purpose, Relaxations};
 
 /// A column serves as a table's key if it has this share of the distinct values of the one with the most.
 const KEY_SHARE: f64 = 0.8;
@@ -47,12 +47,19 @@ pub(crate) struct Gathering<'a> {
     operators: &'a [Operator],
     declaration: &'a Declaration,
     tables: &'a Sources,
+    purpose: Purpose,
     fresh: Fresh,
 }
 
 impl<'a> Gathering<'a> {
-    pub fn new(plan: &Plan, operators: &'a [Operator], declaration: &'a Declaration, tables: &'a Sources) -> Self {
-        Gathering { operators, declaration, tables, fresh: Fresh::after([plan]) }
+    pub fn new(
+        plan: &Plan,
+        operators: &'a [Operator],
+        declaration: &'a Declaration,
+        tables: &'a Sources,
+        purpose: Purpose,
+    ) -> Self {
+        Gathering { operators, declaration, tables, purpose, fresh: Fresh::after([plan]) }
     }
 
     /// The plan with a column for each clue after its own.
@@ -150,6 +157,12 @@ impl<'a> Gathering<'a> {
         let key = self.key_of(compared.as_ref().map_or(&test, |(value, _)| value), &rows);
         let subject = compared.filter(|(value, _)| self.operators[operator].subject.is_some() && is_showable(value));
 
+        let is_free = |value: &Expr| self.operators[operator].kind == OperatorKind::Having || self.varies(value, &rows);
+        let (key, subject) = match self.purpose {
+            Purpose::Baseline => (key, subject),
+            Purpose::Scenarios => (None, subject.filter(|(value, _)| is_free(value))),
+        };
+
         let switch = condition.args()[0].clone();
         let passes = Expr::from(self.compute(&mut rows, call(Function::Same, vec![test, true.into()], Type::Bool)));
         rows = rows.filter(vec![Expr::any([switch.clone(), passes.clone()])]);
@@ -165,6 +178,19 @@ impl<'a> Gathering<'a> {
             }
         }
         rows
+    }
+
+    /// Whether it is a column that scenarios can set, which terms hold anyway as part of a variable.
+    fn varies(&self, value: &Expr, rows: &Plan) -> bool {
+        rows.contains(&|node| {
+            let Plan::Scan { source: Source::Named(table), columns } = node else { return false };
+            let Some((position, _)) = columns.iter().find(|(_, column)| *value == Expr::Column(*column)) else {
+                return false;
+            };
+            let mut classes = self.declaration.classes.iter().filter(|class| class.table == *table);
+            classes
+                .any(|class| matches!(&class.action, Action::Update(set) if set.iter().any(|(at, _)| at == position)))
+        })
     }
 
     /// The key of the table that an expression reads first, if the rows still have it.

@@ -35,6 +35,15 @@ use evidence::{Clue, Gathering};
 pub use report::{Report, fields};
 pub use search::{Search, Set};
 
+/// Which questions a plan is to serve.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purpose {
+    /// Those without a scenario. It has every clue, and the declared parameters at their defaults.
+    Baseline,
+    /// Any. It has only the clues that make no term larger.
+    Scenarios,
+}
+
 /// What a capture keeps in order to be asked why not, besides the polynomials of the plan that comes with it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relaxations {
@@ -49,10 +58,24 @@ pub struct Relaxations {
 
 impl Relaxations {
     /// Also gives the plan to capture.
-    pub fn new(relaxable: Relaxable, declaration: &Declaration, tables: &Sources) -> (Relaxations, Plan) {
-        let Relaxable { plan, operators, source: wording } = relaxable;
+    pub fn new(
+        relaxable: Relaxable,
+        declaration: &Declaration,
+        tables: &Sources,
+        purpose: Purpose,
+    ) -> (Relaxations, Plan) {
+        let Relaxable { mut plan, operators, source: wording } = relaxable;
         let (first_switch, width) = (declaration.parameters.len(), plan.columns().len());
-        let (plan, clues) = Gathering::new(&plan, &operators, declaration, tables).finish(plan);
+        if purpose == Purpose::Baseline {
+            let mut default = |part: &Expr| match part {
+                Expr::Parameter(index, ty) => {
+                    Some(Expr::Literal(declaration.parameters.get(*index)?.default.clone(), *ty))
+                }
+                _ => None,
+            };
+            plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut default)));
+        }
+        let (plan, clues) = Gathering::new(&plan, &operators, declaration, tables, purpose).finish(plan);
         (Relaxations { operators, wording, first_switch, width, clues }, plan)
     }
 

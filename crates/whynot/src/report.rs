@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use exact::{Expr, Fold, Result, Type, Value};
 use language::{Field, Operator, OperatorKind, Parameter, string_literal};
 
-use crate::evidence::About;
+use crate::evidence::{About, Clue};
 use crate::{Findings, Relaxations, Set};
 
 pub fn fields() -> Vec<Field> {
@@ -33,7 +33,14 @@ struct Ends<'a> {
 
 impl Report<'_> {
     /// The row for a set whose relaxed query has a matching row. If the set is empty, the row was never missing.
-    pub fn explanation(&self, set: Set, findings: &Findings) -> Result<Vec<Value>> {
+    ///
+    /// Under a scenario there are fewer clues, and what the same set shows `before` it fills in.
+    pub fn explanation(
+        &self,
+        set: Set,
+        findings: &Findings,
+        before: Option<(&Relaxations, Findings)>,
+    ) -> Result<Vec<Value>> {
         let (row, rank) = findings.first.as_ref().expect("the query has a matching row");
         let mut relaxed: Vec<_> =
             self.relaxations.operators.iter().enumerate().filter(|(at, _)| set.contains(*at)).collect();
@@ -43,7 +50,17 @@ impl Report<'_> {
         let names: Vec<_> = operators.iter().map(|operator| json_string(&operator.name)).collect();
         let sentences = relaxed.iter().flat_map(|(at, operator)| match operator.kind {
             OperatorKind::Limit => vec![self.about_limit(operator, *rank)],
-            _ => self.about_condition(*at, operator, findings),
+            _ => {
+                let own = clues_of(*at, self.relaxations, findings);
+                let mut sentences = self.about_condition(operator, &own);
+                let earlier = before.as_ref().map(|(relaxations, findings)| clues_of(*at, relaxations, findings));
+                if let Some(earlier) = earlier.filter(|earlier| earlier.len() > own.len()) {
+                    let mut more = self.about_condition(operator, &earlier);
+                    more[0].insert_str(0, "  Without the scenario, ");
+                    sentences.extend(more);
+                }
+                sentences
+            }
         });
         let (verdict, detail) = match set {
             Set::EMPTY => ("present", "The row is in the result.".to_owned()),
@@ -73,9 +90,7 @@ impl Report<'_> {
         }
     }
 
-    fn about_condition(&self, at: usize, operator: &Operator, findings: &Findings) -> Vec<String> {
-        let clues = self.relaxations.clues.iter().zip(&findings.clues);
-        let own: Vec<_> = clues.filter(|(clue, value)| clue.operator == at && !value.is_null()).collect();
+    fn about_condition(&self, operator: &Operator, own: &[(&Clue, &Value)]) -> Vec<String> {
         let ends = |wanted: fn(&About) -> bool| {
             let end = |fold| own.iter().find(|(clue, _)| clue.fold == fold && wanted(&clue.about));
             let ((clue, least), (_, greatest)) = (end(Fold::Min)?, end(Fold::Max)?);
@@ -152,6 +167,11 @@ impl Report<'_> {
             members.map(|((_, key), value)| format!("{}: {value}", json_string(key))).collect::<Vec<_>>().join(", ")
         )
     }
+}
+
+/// An operator's clues that have a value.
+fn clues_of<'a>(operator: usize, of: &'a Relaxations, findings: &'a Findings) -> Vec<(&'a Clue, &'a Value)> {
+    of.clues.iter().zip(&findings.clues).filter(|(clue, value)| clue.operator == operator && !value.is_null()).collect()
 }
 
 impl Ends<'_> {

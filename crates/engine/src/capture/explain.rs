@@ -30,7 +30,7 @@ struct Estimate {
 /// Estimates for each class if it were the only one, and for all of them. `WHY NOT` comes on top of that.
 pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> Result<Rows> {
     let mut estimates = estimates(definition, tables)?;
-    if let Some(relaxed) = Relaxed::of(definition, tables) {
+    if let Some(relaxed) = Relaxed::of(definition, tables, whynot::Purpose::Scenarios) {
         estimates.push(why_not(&relaxed.plan, &relaxed, tables, "WHY NOT".into())?);
         estimates.extend(pins(call, &relaxed, tables)?);
     }

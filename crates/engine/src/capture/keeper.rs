@@ -19,7 +19,7 @@ use crate::dataflow::{Executor, Input, Inputs, Stored, Storing};
 const NOTICE_STEP: f32 = 0.1;
 
 /// The relations of a capture that is being made.
-pub(super) struct Shelves<'a> {
+pub(crate) struct Shelves<'a> {
     call: &'a Call,
     write: &'a Write,
     tables: Inputs,

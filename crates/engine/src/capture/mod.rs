@@ -20,9 +20,9 @@ use crate::call::Call;
 use crate::catalog::{Body, Entry, Found, Kind, Scope};
 use crate::dataflow::{Input, Inputs, Stored, facts};
 use crate::errors::from_cluster;
-use crate::why_not::{Relaxed, WhyNot};
+use crate::why_not::WhyNot;
 pub(crate) use explain::{classes, size_fields};
-use keeper::Shelves;
+pub(crate) use keeper::Shelves;
 
 /// What a capture's manifest holds besides its relations.
 #[derive(Serialize, Deserialize)]
@@ -122,8 +122,7 @@ async fn provision<'a>(
     let declaration = &definition.declaration;
 
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
-    let relaxed = Relaxed::of(definition, tables);
-    let terms_done = if relaxed.is_some() { 0.4 } else { 0.85 };
+    let terms_done = if definition.why_not.is_some() { 0.4 } else { 0.85 };
     shelves.begin("terms", 0.0..terms_done);
     let polynomials =
         Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await.map_err(blame(false))?;
@@ -133,12 +132,9 @@ async fn provision<'a>(
     let polynomials = shelves.close(polynomials.tables(), polynomials);
 
     let mut why_not = None;
-    if let Some(relaxed) = relaxed {
+    if definition.why_not.is_some() {
         shelves.begin("terms for WHY NOT", terms_done..0.85);
-        let polynomials = Polynomials::capture(relaxed.subject(tables), &mut shelves).await.map_err(blame(true))?;
-        call.notice(format!("{} terms for WHY NOT", polynomials.levels().map(|(_, terms)| terms).sum::<u64>()));
-        let polynomials = shelves.close(polynomials.tables(), polynomials);
-        why_not = Some(WhyNot { relaxations: relaxed.relaxations, polynomials });
+        why_not = Some(WhyNot::capture(call, definition, tables, &mut shelves).await.map_err(blame(true))?);
     }
 
     shelves.begin("variables", 0.85..1.0);

@@ -4,54 +4,23 @@
 //! and leaves the switches open. Each set of operators then gets a quick trial (`trials`), and one that passes is run in
 //! full, since it explains the row only if its whole query runs.
 
+mod keep;
 mod trials;
 
 use algebra::Plan;
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
-use language::{Binder, Condition, Declaration, Name, Scenario, WhatIf};
-use provenance::{Classes, Line, Polynomials, Terrain, Way};
-use serde::{Deserialize, Serialize};
-use whynot::{Findings, Relaxations, Report, Set};
+use language::{Binder, Condition, Name, Scenario, WhatIf};
+use provenance::{Terrain, Valuation, Way};
+use whynot::{Findings, Report, Set};
 
+use self::keep::Kept;
+pub(crate) use self::keep::{Relaxed, WhyNot};
 use self::trials::Trials;
 use crate::call::Call;
-use crate::capture::Shelved;
 use crate::catalog::{Found, Scope};
 use crate::dataflow::{Executor, Inputs};
 use crate::{Batches, Rows, ask};
-
-/// What a capture that declares `WHY NOT` keeps for it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct WhyNot {
-    pub relaxations: Relaxations,
-    pub polynomials: Shelved<Polynomials>,
-}
-
-/// The relaxable query, ready to be captured.
-pub(crate) struct Relaxed {
-    pub relaxations: Relaxations,
-    pub plan: Plan,
-    /// With the switches.
-    pub declaration: Declaration,
-    pub switches: Classes,
-}
-
-impl Relaxed {
-    pub fn of(definition: &language::Definition, tables: &algebra::Sources) -> Option<Relaxed> {
-        let (relaxations, plan) = Relaxations::new(definition.why_not.clone()?, &definition.declaration, tables);
-        let (declaration, switches) = (relaxations.declare(&definition.declaration), switches(&relaxations));
-        Some(Relaxed { relaxations, plan, declaration, switches })
-    }
-
-    pub fn subject<'a>(&'a self, tables: &'a algebra::Sources) -> provenance::Subject<'a> {
-        provenance::Subject { plan: &self.plan, declaration: &self.declaration, tables, always: &self.switches }
-    }
-}
-
-fn switches(relaxations: &Relaxations) -> Classes {
-    relaxations.switches().map(Line::Parameter).collect()
-}
 
 /// A question, checked.
 pub(crate) struct Question {
@@ -79,16 +48,21 @@ impl Question {
 
 pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Question) -> Result<Rows> {
     let (found, capture) = scope.capture(name)?;
-    let Some(kept) = &capture.why_not else {
+    let Some(why_not) = &capture.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
             .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
     };
     let valuation = ask::admit(call, found, &capture.admission(&question.scenario)?).await?;
-    let terrain =
-        Terrain { long_scan_terms: call.settings.long_scan_terms(), shards: call.engine.cluster.shard_count().into() };
-    let plan = kept.polynomials.reader.route(&valuation, Way::Direct, terrain)?.plan;
-    let inquiry = Inquiry { call, found, kept, plan };
-    let (relaxations, declaration) = (&kept.relaxations, &capture.declaration);
+    let (declaration, unchanged) = (&capture.declaration, Valuation::baseline(&capture.declaration));
+    let baseline = why_not.baseline.as_ref().map(|kept| Inquiry::new(call, found, kept, &unchanged)).transpose()?;
+    let (inquiry, baseline) = match (&why_not.scenarios, baseline) {
+        (_, Some(baseline)) if valuation == unchanged => (baseline, None),
+        (kept, baseline) => {
+            let kept = kept.as_ref().expect("a capture that admits a change keeps polynomials for scenarios");
+            (Inquiry::new(call, found, kept, &valuation)?, baseline)
+        }
+    };
+    let relaxations = &inquiry.kept.relaxations;
     let report = Report {
         relaxations,
         fields: &capture.fields,
@@ -100,7 +74,7 @@ pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Qu
     let findings = inquiry.findings(Set::EMPTY, &question.whole).await?;
     let mut rows = Vec::new();
     if findings.has_row() {
-        rows.push(report.explanation(Set::EMPTY, &findings)?);
+        rows.push(report.explanation(Set::EMPTY, &findings, None)?);
     } else {
         let trials = Trials::prepare(&inquiry, &question.whole, &relaxations.declare(declaration)).await?;
         let mut search = trials.search(&inquiry).await?;
@@ -111,7 +85,12 @@ pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Qu
                 && findings.has_row()
             {
                 search.explained_by(set);
-                rows.push(report.explanation(set, &findings)?);
+                let mut before = None;
+                if let Some(baseline) = &baseline {
+                    let findings = unless_about_data(baseline.findings(set, &question.whole).await)?;
+                    before = findings.map(|findings| (&baseline.kept.relaxations, findings));
+                }
+                rows.push(report.explanation(set, &findings, before)?);
             }
         }
     }
@@ -133,12 +112,18 @@ fn unless_about_data<T>(outcome: Result<T>) -> Result<Option<T>> {
 struct Inquiry<'a> {
     call: &'a Call,
     found: &'a Found,
-    kept: &'a WhyNot,
+    kept: &'a Kept,
     /// Over stored terms, with the switches open.
     plan: Plan,
 }
 
-impl Inquiry<'_> {
+impl<'a> Inquiry<'a> {
+    fn new(call: &'a Call, found: &'a Found, kept: &'a Kept, valuation: &Valuation) -> Result<Inquiry<'a>> {
+        let (long_scan_terms, shards) = (call.settings.long_scan_terms(), call.engine.cluster.shard_count().into());
+        let route = kept.polynomials.reader.route(valuation, Way::Direct, Terrain { long_scan_terms, shards })?;
+        Ok(Inquiry { call, found, kept, plan: route.plan })
+    }
+
     /// Runs a plan over the stored terms and those `at_hand`.
     async fn run(&self, plan: Plan, at_hand: &Inputs) -> Result<Batches> {
         let mut inputs =

@@ -12,7 +12,8 @@ use futures::TryStreamExt;
 use language::Declaration;
 use whynot::{Search, Set};
 
-use super::{Inquiry, switches, unless_about_data};
+use super::keep::switches;
+use super::{Inquiry, unless_about_data};
 use crate::dataflow::{Input, Inputs};
 
 pub(super) struct Trials {
