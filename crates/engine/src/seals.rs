@@ -18,7 +18,7 @@ pub(crate) struct Seals(Mutex<Vec<Seal>>);
 impl Seals {
     pub async fn read(&self, cluster: &Cluster, segment: &Segment) -> Result<Bytes> {
         let content = cluster.read(segment).await.map_err(from_cluster)?;
-        self.0.lock().push(cluster.seal(segment));
+        self.0.lock().extend(segment.is_mapped().then(|| cluster.seal(segment)));
         Ok(content)
     }
 
@@ -28,9 +28,13 @@ impl Seals {
         Ok(path)
     }
 
+    pub fn are_intact(&self) -> bool {
+        self.0.lock().iter().all(Seal::is_intact)
+    }
+
     /// The error is one on which a gather turns to another copy.
     pub fn vouch<T>(&self, outcome: Result<T>) -> Result<T> {
-        if self.0.lock().iter().all(Seal::is_intact) {
+        if self.are_intact() {
             return outcome;
         }
         Err(Error::new(Code::IO, "a segment was damaged while it was being read")

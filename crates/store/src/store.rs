@@ -19,6 +19,13 @@ const MAP_FROM_BYTES: u64 = 64 << 10;
 /// How many damaged files are kept for an operator to look at.
 const QUARANTINED_MAX: usize = 8;
 
+impl SegmentId {
+    /// Whether what [`Store::read`] gives is the file itself, and so changes if that is damaged.
+    pub fn is_mapped(&self) -> bool {
+        self.bytes >= MAP_FROM_BYTES
+    }
+}
+
 /// The segments in one folder. A missing or damaged segment is `None`; errors are the disk's.
 #[derive(Clone)]
 pub struct Store(Arc<Folders>);
@@ -129,11 +136,11 @@ impl Store {
             return Ok(Some(content));
         }
         let Some(file) = self.open_verified(id)? else { return Ok(None) };
-        let content = if id.bytes < MAP_FROM_BYTES {
-            read_aligned(&file, id.bytes as usize)?
-        } else {
+        let content = if id.is_mapped() {
             // SAFETY: we never write to or shorten a published segment, and removing it leaves the mapping whole.
             Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? })
+        } else {
+            read_aligned(&file, id.bytes as usize)?
         };
         let stamp = Stamp::of(&file.metadata()?);
         match self.0.verified.lock().get_mut(id) {

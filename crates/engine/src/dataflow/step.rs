@@ -28,6 +28,8 @@ const INTERACTIVE_GENERAL_ROWS: u64 = 50_000;
 const BATCH_ROWS: usize = 8192;
 /// How many segments are fetched or verified at once.
 const OPENING: usize = 8;
+/// How often a stage is run while files keep being damaged under it.
+const READINGS_MAX: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct Step {
@@ -45,6 +47,8 @@ enum Opened {
     Parquet(Vec<PathBuf>),
     Scan(execute::Scan),
 }
+
+type AllOpened = BTreeMap<Source, Opened>;
 
 pub(super) enum Started {
     Fast(Answer),
@@ -149,15 +153,7 @@ impl Step {
 
     /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
     pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
-        let (mut opened, seals) = (BTreeMap::new(), Seals::default());
-        for (source, input) in self.inputs.iter() {
-            opened.insert(
-                source.clone(),
-                self.open(input, shards, &seals).await.or_else(|error| seals.vouch(Err(error)))?,
-            );
-        }
-        let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
-        opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
+        let (mut opened, mut seals) = self.open_all(shards).await?;
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
             _ => None,
@@ -171,7 +167,8 @@ impl Step {
                 None => self.lane().turn(false).await?,
             };
             let evaluating = move |cancel: &_| evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
-            match seals.vouch(self.lane().compute(turn, evaluating).await) {
+            match self.lane().compute(turn, evaluating).await {
+                _ if !seals.are_intact() => (opened, seals) = self.open_all(shards).await?,
                 Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
                     tracing::debug!(%error, "the fast executor leaves a stage to the general one");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
@@ -179,13 +176,34 @@ impl Step {
                 answer => return answer.map(Started::Fast),
             }
         }
-        let step = self.clone();
-        let planning = async move {
+        Ok(Started::General(stream::once(self.clone().general(shards.to_vec(), opened, seals)).try_flatten().boxed()))
+    }
+
+    /// Begins again, on fresh copies, if a file turns out to be damaged before any row has left.
+    async fn general(self, shards: Vec<Shard>, mut opened: AllOpened, mut seals: Seals) -> Result<execute::Batches> {
+        let mut readings = 1;
+        loop {
             let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
-            // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
-            step.engine.node.general.run(&step.plan, &inputs, 1).map(|batches| batches.inspect(move |_| _ = &step))
-        };
-        Ok(Started::General(seals.vouch_for_all(stream::once(planning).try_flatten()).boxed()))
+            let mut batches = stream::iter([self.engine.node.general.run(&self.plan, &inputs, 1)]).try_flatten().fuse();
+            let first = batches.next().await;
+            if seals.are_intact() || readings == READINGS_MAX {
+                // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
+                return Ok(seals.vouch_for_all(stream::iter(first).chain(batches)).inspect(move |_| _ = &self).boxed());
+            }
+            readings += 1;
+            (opened, seals) = self.open_all(&shards).await?;
+        }
+    }
+
+    async fn open_all(&self, shards: &[Shard]) -> Result<(AllOpened, Seals)> {
+        let (mut opened, seals) = (AllOpened::new(), Seals::default());
+        for (source, input) in self.inputs.iter() {
+            let input = self.open(input, shards, &seals).await.or_else(|error| seals.vouch(Err(error)))?;
+            opened.insert(source.clone(), input);
+        }
+        let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
+        opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
+        Ok((opened, seals))
     }
 
     async fn open(&self, input: &Input, shards: &[Shard], seals: &Seals) -> Result<Opened> {
