@@ -38,6 +38,10 @@ def two_down(stage, rng):
     _strike(stage, rng, rng.choices(OUTAGES, k=2))
 
 
+def two_damaged_disks(stage, rng):
+    _strike(stage, rng, rng.choices([faults.flipped_bits, faults.cut_off_files], k=2))
+
+
 def loss_during_repair(stage, rng):
     """A second copy of a shard goes while the first is being made again."""
     first, second, _ = stage.cluster.holders_of_one_shard(rng)
@@ -179,4 +183,4 @@ DECK = [
     forgetful_voter_without_spares,
     forgetful_voter_and_a_long_absence,
 ]
-BY_NAME = {episode.__name__: episode for episode in DECK}
+BY_NAME = {episode.__name__: episode for episode in [*DECK, two_damaged_disks]}
