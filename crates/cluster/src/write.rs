@@ -38,6 +38,8 @@ const SMALL_BYTES_MAX: usize = 64 << 10;
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the steward would otherwise do.
 const TIDY_FOR: Duration = Duration::from_secs(2);
+/// What the voters' leader may take to give a voter up and let a learner catch up.
+const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
 const TURNS: usize = 16;
 
 /// The writes that this node coordinates.
@@ -297,8 +299,18 @@ impl Node {
 
     /// Comes before a swap, so that nothing is shown that could be forgotten, and again before it is acknowledged.
     pub async fn await_margin(&self, patience: Duration) -> Result<()> {
-        let lacking = |_| Error::Unreachable("too few of the catalog's voters are reachable to make a change".into());
-        timeout(patience, self.catalog.with_margin()).await.map_err(lacking)
+        let hopeless = async {
+            sleep(patience / 4).await;
+            // A catalog that answers has a leader, which is replacing the lost voters.
+            if matches!(timeout(patience - patience / 4, self.refresh()).await, Ok(Ok(_))) {
+                sleep(VOTER_REPLACED_WITHIN).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.catalog.with_margin() => Ok(()),
+            () = hopeless => Err(Error::Unreachable("too few of the catalog's voters are reachable to make a change".into())),
+        }
     }
 
     /// Oldest first. A write counts as running until every node knows its result.
