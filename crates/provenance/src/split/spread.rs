@@ -17,11 +17,13 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 use super::Splitter;
 use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piece_of, is_ring_operation};
 use super::region::Region;
-use crate::build::{choose, is_null, not, only_if};
+use crate::build::{choose, is_null, not, only_if, substituted};
 use crate::estimate::Knowledge;
 
 /// The most monomials into which one product is multiplied out.
 const MAX_MONOMIALS: usize = 16;
+/// The most branches into which an expression is copied to bring its `CASE`s to the outside.
+const MAX_BRANCHES: usize = 12;
 
 #[derive(Default)]
 pub struct Spread {
@@ -134,6 +136,7 @@ impl<'r, 's> Spreader<'r, 's> {
             Expr::Call { function: Function::Case, args, .. } if self.kind(expr) == Kind::Mixed => {
                 return self.case_total(args, fold);
             }
+            _ if let Some(args) = self.case_outermost(expr) => return self.case_total(&args, fold),
             _ => {}
         }
         let polynomial = self.expand(expr, false)?;
@@ -148,6 +151,29 @@ impl<'r, 's> Spreader<'r, 's> {
             total = combine(Function::Add, total, combine(Function::Multiply, Some(coefficient), constant)?)?;
         }
         Ok(total.expect("a polynomial has a monomial"))
+    }
+
+    /// `CASE WHEN c THEN a ELSE b END * x` as the arguments of `CASE WHEN c THEN a * x ELSE b * x END`, whose branches
+    /// can be multiplied out.
+    fn case_outermost(&self, expr: &Expr) -> Option<Vec<Expr>> {
+        let mut cases = vec![];
+        self.find_cases(expr, &mut cases);
+        let branches = cases.iter().map(|case| case.args().len().div_ceil(2)).fold(1, usize::saturating_mul);
+        let case = cases.first().filter(|_| branches <= MAX_BRANCHES)?;
+        let arm = |(index, arg): (usize, &Expr)| match is_condition(index, case.args()) {
+            true => arg.clone(),
+            false => substituted(expr, case, arg),
+        };
+        Some(case.args().iter().enumerate().map(arm).collect())
+    }
+
+    /// The mixed `CASE`s that only sums, products and other such `CASE`s stand above.
+    fn find_cases<'e>(&self, expr: &'e Expr, cases: &mut Vec<&'e Expr>) {
+        let is_case = matches!(expr, Expr::Call { function: Function::Case, .. });
+        if (is_case || is_ring_operation(expr)) && self.kind(expr) == Kind::Mixed {
+            cases.extend(is_case.then_some(expr));
+            expr.args().iter().for_each(|arg| self.find_cases(arg, cases));
+        }
     }
 
     /// All of a term's rows take the same branch, once the conditions are constant.
