@@ -10,7 +10,8 @@
 //! | `segment` | the bytes: bit-packed columns, and the encoder that finds the dimensions |
 //! | `table` | factored rows in memory |
 //! | `frame` | factored rows with work still to be done on each, and the hoisting that shrinks that work |
-//! | `join`, `aggregate`, `run` | the operators |
+//! | `numbering`, `ranks`, `index` | from keys to small numbers, for dictionaries, groups and joins |
+//! | `join`, `aggregate`, `sort`, `run` | the operators |
 
 /// Compiles a loop for each width of vector instructions, and picks among them when the program runs.
 ///

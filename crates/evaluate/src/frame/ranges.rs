@@ -11,7 +11,8 @@ use crate::segment::{BLOCK_ROWS, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
-const BLOCKS_AHEAD: usize = 2;
+/// A search asks for the bits of a block this many before it reads them.
+const BLOCKS_AHEAD: usize = 4;
 const SIEVE_SLOTS: usize = 1 << 15;
 
 /// Inclusive, ascending and apart.

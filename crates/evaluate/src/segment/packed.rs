@@ -210,7 +210,9 @@ fn word(stripe: &[u8; STRIPE_BYTES], lane: usize) -> u32 {
 fn unpack_row(plane: &Plane, row: usize) -> impl Fn(usize) -> u32 {
     let (width, empty) = (plane.len(), &[0; STRIPE_BYTES]);
     let (stripe, shift) = (row * width / 32, (row * width % 32) as u32);
-    let (low, high) = (plane.get(stripe).unwrap_or(empty), plane.get(stripe + 1).unwrap_or(empty));
+    // Unless the values spill into the next stripe, it is not worth a cache miss.
+    let next = stripe + usize::from(shift as usize + width > 32);
+    let (low, high) = (plane.get(stripe).unwrap_or(empty), plane.get(next).unwrap_or(empty));
     let mask = ((1_u64 << width) - 1) as u32;
     move |lane| (word(low, lane) >> shift | word(high, lane) << 1 << (31 - shift)) & mask
 }

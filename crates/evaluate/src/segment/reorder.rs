@@ -6,15 +6,15 @@
 //!
 //! But where a plain column ascends, as an id does, its order is what makes it small, and what lets a scenario find a
 //! few listed ids without reading the rest. That order survives within each bucket, and each bucket must be searched.
-//! So then the buckets are as few as keep the slots well inside the second-level cache.
+//! So then the buckets are as few as keep the slots inside the second-level cache.
 
 use super::column::StoredColumn;
 use super::format::StoredTable;
 use super::packed::{Packed, Packer};
 
-/// The sums of this many codes take 8 KiB, and of that many 640 KiB.
+/// The sums of this many codes take 8 KiB, and of that many 1.25 MiB.
 const BUCKET_CODES: usize = 512;
-const ASCENDING_BUCKET_CODES: usize = 40 << 10;
+const ASCENDING_BUCKET_CODES: usize = 80 << 10;
 /// The sums of this many are in the first-level cache in any order.
 const FEW_CODES: usize = 3 * BUCKET_CODES;
 /// Each bucket in the making holds a block of 8 KiB.
