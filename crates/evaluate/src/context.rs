@@ -60,11 +60,12 @@ pub struct Context<'a> {
     pub trace: Trace,
     limits: Limits<'a>,
     claimed_bytes: usize,
+    held_bytes: usize,
 }
 
 impl<'a> Context<'a> {
     pub fn new(plan: &Plan, limits: Limits<'a>) -> Context<'a> {
-        Context { fresh: Fresh::after([plan]), trace: Trace::default(), limits, claimed_bytes: 0 }
+        Context { fresh: Fresh::after([plan]), trace: Trace::default(), limits, claimed_bytes: 0, held_bytes: 0 }
     }
 
     pub fn check_cancel(&self) -> Result<()> {
@@ -74,15 +75,28 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
-    /// Accounts for rows that are about to be held. Nothing is given back, so the bound is on all that a run ever
-    /// holds: a plan that comes near it is better served by an executor that can spill.
+    /// Accounts for rows that are about to be made. A plan that comes near the bound is better served by an executor
+    /// that can spill, so the account is rough, and errs on the high side.
     pub fn claim(&mut self, rows: usize, columns: usize) -> Result<()> {
         self.claimed_bytes = self.claimed_bytes.saturating_add(rows.saturating_mul(columns.max(1) * VALUE_BYTES));
         // Rows are numbered in 32 bits, which this bound on the bytes guarantees.
-        if self.claimed_bytes > self.limits.memory_bytes.min(u32::MAX as usize) {
+        if self.claimed_bytes.saturating_add(self.held_bytes) > self.limits.memory_bytes.min(u32::MAX as usize) {
             return Err(Error::new(Code::OUT_OF_MEMORY, "the plan is too large to evaluate in memory"));
         }
         self.check_cancel()
+    }
+
+    /// Does the work for one segment. What that claims is given back afterwards, unless it is [held](Context::hold).
+    pub fn for_segment(&mut self, work: impl FnOnce(&mut Context) -> Result<()>) -> Result<()> {
+        let before = self.claimed_bytes;
+        work(self).map(|()| self.claimed_bytes = before)
+    }
+
+    /// Keeps a table while other frames are worked on.
+    pub fn hold(&mut self, table: Table, tables: &mut Vec<Table>) -> Result<()> {
+        self.held_bytes += table.rows * (table.columns.len() + table.dimensions.len()).max(1) * VALUE_BYTES;
+        tables.push(table);
+        self.claim(0, 0)
     }
 
     pub fn concat(&mut self, tables: Vec<Table>, columns: &Columns) -> Result<Table> {

@@ -96,8 +96,7 @@ impl Run<'_> {
                     if *additive && aggregation.parts_are_rows() {
                         return sink(part.into(), context);
                     }
-                    parts.push(part);
-                    Ok(())
+                    context.hold(part, &mut parts)
                 })?;
                 if parts.is_empty() {
                     return Ok(());
@@ -144,14 +143,16 @@ impl Run<'_> {
             if frame.rows == rows || frame.rows > FEW_ROWS {
                 return sink(frame, context);
             }
-            frame.settle(needed, context).map(|table| picked.push(table))
+            frame.settle(needed, context).and_then(|table| context.hold(table, &mut picked))
         })?;
         if picked.is_empty() { Ok(()) } else { sink(self.context.concat(picked, needed)?.into(), &mut self.context) }
     }
 
     fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {
         let mut tables = vec![];
-        self.frames(plan, needed, &mut |frame, context| frame.settle(needed, context).map(|table| tables.push(table)))?;
+        self.frames(plan, needed, &mut |frame, context| {
+            frame.settle(needed, context).and_then(|table| context.hold(table, &mut tables))
+        })?;
         self.context.concat(tables, needed)
     }
 
@@ -163,7 +164,7 @@ impl Run<'_> {
             match part {
                 Part::Terms(terms) => {
                     self.context.trace.terms_read += terms.rows() as u64;
-                    sink(terms.frame(&columns)?, &mut self.context)?;
+                    self.context.for_segment(|context| sink(terms.frame(&columns)?, context))?;
                 }
                 Part::Rows(batch) => {
                     let vectors = columns.iter().map(|(position, column)| (*column, batch.columns[*position].clone()));

@@ -99,7 +99,15 @@ impl Frame {
     }
 
     pub fn add_stored(&mut self, column: Column, stored: &StoredColumn) {
-        self.plain.push((column, stored.constant().map_or_else(|| Plain::Stored(stored.clone()), Plain::Memory)));
+        if let Some(constant) = stored.constant() {
+            self.plain.push((column, Plain::Memory(constant)));
+        } else if column.ty == Type::Bool && stored.valid.is_none() && stored.values.holds_codes(2) {
+            // A truth is its own code, and as a dimension it can be hoisted over and grouped by.
+            let truths = Vector::booleans([false, true].into_iter().collect(), None);
+            self.add_dimension(stored.values.clone().into(), Table::flat(2, [(column, truths)]));
+        } else {
+            self.plain.push((column, Plain::Stored(stored.clone())));
+        }
     }
 
     pub fn add_dimension(&mut self, codes: Codes, table: Table) -> usize {

@@ -140,6 +140,17 @@ fn an_additive_aggregate_is_left_in_parts() {
 }
 
 #[test]
+fn memory_is_given_back_after_each_segment() {
+    let mut shop = Shop::new();
+    let by_amount =
+        Plan::Aggregate { input: Box::new(shop.orders()), keys: vec![shop.amount], aggregates: vec![], additive: true };
+    let plan = by_amount.aggregate(vec![], vec![(shop.fresh.column(Type::Int8), Aggregate::count_rows())]);
+    let segment = shop.inputs[&Source::Terms(0)][0].clone();
+    let inputs = Inputs::from([(Source::Terms(0), vec![segment; 50])]);
+    evaluate::run(&plan, &inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 20 }).unwrap();
+}
+
+#[test]
 fn a_run_declines_when_too_large_and_stops_when_canceled() {
     let mut shop = Shop::new();
     let product = shop.orders().join(JoinKind::Inner, shop.orders().renumbered(&mut shop.fresh), vec![]);
