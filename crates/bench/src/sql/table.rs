@@ -6,6 +6,9 @@ use itertools::Itertools;
 
 use super::{Expr, Kind};
 
+/// Keeps a statement under whatif's limit on its length.
+const MAX_ROWS_AN_INSERT: usize = 5_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Type {
     Boolean,
@@ -84,7 +87,7 @@ impl Table {
     }
 
     pub fn inserts(&self) -> impl Iterator<Item = String> {
-        self.rows.chunks(self.rows.len().div_ceil(self.loads).max(1)).map(|rows| {
+        self.rows.chunks(self.rows.len().div_ceil(self.loads).clamp(1, MAX_ROWS_AN_INSERT)).map(|rows| {
             let rows = rows.iter().map(|row| format!("({})", row.join(", ")));
             format!("INSERT INTO {} VALUES {}", self.name, rows.format(", "))
         })

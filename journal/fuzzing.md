@@ -1,0 +1,93 @@
+# Holding whatif to PostgreSQL
+
+`whatif-bench fuzz --seed S --cases N` makes a case from each seed: tables, a query, classes and twenty scenarios. The
+plain query, the baseline and each scenario are compared with a PostgreSQL rerun in names, types, values, order and the
+class of the error. PostgreSQL also decides, from the rows that each statement really changes, whether `WI001` is due.
+A difference is shrunk to a script, and once fixed is kept in `crates/whatif/tests/golden`.
+
+## Results
+
+One node, `--seed 100000 --cases 5100`, with the fixes of e40e29c: 101,600 scenarios and **no difference**.
+
+| Scenarios | Verdict |
+|---|---|
+| 56,766 | the same rows |
+| 31,520 | the same answer, without rows |
+| 6,430 | an error of the same class |
+| 6,714 | `WI001`, as was due |
+| 16 | equal by value, with other trailing zeros |
+| 41 | a statement fails in PostgreSQL, and we report an error of another class from the same scenario |
+| 105 | we failed where another of PostgreSQL's plans could |
+| 8 | PostgreSQL failed on a value that the answer does not need |
+
+**Refused:** 9 of the 5,100 captures (0.18%), all for a subquery written both in `GROUP BY` and outside it, and no
+scenario. Of the answers with rows, 3,645 came by the factorised route, 375 by correction, and 10,242 had a stage on the
+general executor.
+
+Those seeds had shown bugs 8 to 11 below, so they are not a fresh sample. On fresh ones (`--seed 200000`), 101,480
+scenarios had no difference and 0.22% of captures were refused. One of those cases did not load: the fuzzer's own
+`INSERT` passed the limit of 2 MiB on a statement, so it now sends at most 5,000 rows at a time.
+
+Five nodes, `--nodes 5 --seed 10000 --cases 1500`, a little before c1f49da landed: 29,920 scenarios and no difference.
+
+## The bugs
+
+| | Found | What was wrong | Script |
+|---|---|---|---|
+| 1 | first run | A union of whole and sharded rows had no input for the first shard (`XX000`). It was fixed meanwhile. | `union_of_replicated_and_sharded` |
+| 2 | seed 1279 | **A wrong answer.** The optimiser dropped `id IS NOT NULL` because the column had no NULLs when captured, though a class could set it. 44e8cfe. | `null_test_on_a_column_that_changes` |
+| 3 | 271, 2125 | We folded `to_char` and casts of dates to text, so a value too long failed with no row to get it. PostgreSQL does not fold them. 44e8cfe, aa8b6b5. | `stable_function_on_no_row` |
+| 4 | 1173 | A value that can fail was computed on one side of a product whose other side was empty, and the capture failed. aa8b6b5. | `failing_value_over_an_empty_product` |
+| 5 | 664 | `- -2147483648` overflowed; it is a `bigint`. aa8b6b5. | `twice_negated_literal` |
+| 6 | 1189 | `WHERE a / b > 1 AND b <> 0` in a statement divided by zero, and a NULL guard did not guard. c08fdae. | `cheap_guard_written_last` |
+| 7 | 1641 | A subquery repeated outside `GROUP BY` was called invalid SQL. It is now refused by name, not computed. c1f49da. | `subquery_repeated_in_group_by` |
+| 8, 9 | 100515, 101685 | Our copy of PostgreSQL's costs left out casts of integers, and took `NOT IN` for one conjunct. e40e29c. | `cost_of_conjuncts` |
+| 10 | 103033 | `nullif` of a NULL parameter was not folded, so a division beside it ran. e40e29c. | `nullif_of_a_null_parameter` |
+| 11 | 104163 | `IN ((SELECT …), x)` was a syntax error. e40e29c. | `list_led_by_a_subquery` |
+
+The generator changed between them, so a seed replays its bug only at the commit before the fix.
+
+## Errors that depend on the plan
+
+Ignoring every case in which only one side fails would hide the typical mistake of a capture: computing on rows that
+the query never reaches (bug 4). So PostgreSQL is asked further questions, which `fuzz/plans.rs` describes. They are
+necessary conditions and not proofs, so the excused cases are counted apart, and `--picky` shrinks them to be read.
+
+Reading them found bug 6. I had assumed that a statement's conjuncts may run in any order, and excused them. But
+PostgreSQL sorts them by cost, the same way every time. Statements now get no excuse, which then showed bugs 8 and 9.
+
+Two differences were the judge's own. It held `varchar` and `text` to be different types, where the promise covers names
+and values and whatif has one type for text; they now count as one. And a stand-in renamed a column without an alias.
+
+Still unlike PostgreSQL: of several errors in one scenario we do not always report the first statement's.
+
+## Planted bugs
+
+Six bugs were put into one build, each behind a switch, and never committed. Each got seeds 0 to 599, as in CI.
+
+| Planted | Differences in 11,900 scenarios |
+|---|---|
+| `DELETE` also removes rows for which its condition is NULL | 265 |
+| Scopes are not checked | 290 |
+| Half a cent rounds towards zero, in one kernel | 196 |
+| A statement is not tried on the rows that the query filters out | 32 |
+| Terms are pruned with `>` for `>=` at the end of a parameter's domain | 1 |
+| A correction keeps a group whose last row has gone | 0; and 9 in seeds 600 to 1,999 |
+
+The pruning bug at first survived 600 cases: parameters seldom met a value in the data. They are now drawn from the
+column that they are compared with (cd23e35). The last two lines show that CI's slice is too short for the rarer routes.
+After a change to those, run thousands of cases.
+
+## Making cases worth running
+
+At first 1,503 of 3,300 requests had rows; milder conditions raised that to 2,055. About a third of the answers are
+still empty. Small tables are always merged and read directly, so cases draw the settings that choose a route, and the
+routes are counted from `EXPLAIN WHAT IF`. Even so only 16 of 29,860 scenarios were corrected. With *tariffs* (sums of
+products over key joins, and statements that pick one row) it was 197 of 49,880.
+
+## TPC-H
+
+`whatif-bench tpch --scale 1`, at abfe175: all 22 plain queries, 22 baselines and 88 scenarios equal PostgreSQL's. The
+machine's 32 cores had a load of about 100, and each statement ran once, so the times are rough. The median scenario took
+10 ms, 55 times less than our own plain query. The worst (q18, q17, q4) gained almost nothing. The median capture took
+2.9 times the plain query, and the worst (q11) 17 times. The tests run scale 0.01, on one node and on five.
