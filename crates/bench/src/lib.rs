@@ -1,6 +1,7 @@
 //! Checks from outside. Everything here speaks only the PostgreSQL protocol to a built `whatif`, and shares no code
 //! with what it checks.
 
+mod campaign;
 mod connection;
 pub mod fuzz;
 pub mod golden;
@@ -12,6 +13,7 @@ pub mod sql;
 pub mod tpch;
 pub mod why_not;
 
+pub use campaign::Campaign;
 pub use connection::{Connection, Login};
 pub use outcome::{Agreement, Answer, Failure, Outcome};
 pub use service::{Service, free_ports};

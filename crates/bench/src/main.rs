@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bench::load::{self, Pattern, Summary, Target};
-use bench::{Login, Service, fuzz, tpch, why_not};
+use bench::{Campaign, Login, Service, fuzz, tpch, why_not};
 use clap::{Args, Parser};
 use larkspur::Generator;
 
@@ -15,7 +15,7 @@ enum Command {
     /// Holds random queries and scenarios to PostgreSQL.
     Fuzz(FuzzFlags),
     /// Holds the explanations of random missing rows to brute force on PostgreSQL.
-    WhyNot(WhyNotFlags),
+    WhyNot(CampaignFlags),
     /// Captures TPC-H's queries, holds their scenarios to PostgreSQL, and times each step.
     Tpch(TpchFlags),
     /// Fills a running service with Larkspur's tables and captures.
@@ -37,44 +37,49 @@ struct ServiceFlags {
 }
 
 #[derive(Args)]
-struct FuzzFlags {
+struct CampaignFlags {
     #[command(flatten)]
     service: ServiceFlags,
     /// The first case's seed. `--seed S --cases 1` replays one.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Each case has a capture and twenty scenarios.
+    /// Each case has a capture, and twenty scenarios or up to thirty-two missing rows.
     #[arg(long, default_value_t = 1000)]
     cases: u64,
     /// Each thread has a service of its own.
     #[arg(long, default_value_t = 4)]
     threads: usize,
+    /// Where each finding is written, as a script that is named by its seed.
+    #[arg(long, default_value = "target/findings")]
+    findings: PathBuf,
+}
+
+impl CampaignFlags {
+    fn campaign(&self) -> Campaign {
+        let (binary, nodes) = (self.service.binary.clone(), self.service.nodes);
+        Campaign { binary, nodes, threads: self.threads, seeds: self.seed..self.seed + self.cases }
+    }
+
+    /// Writes a finding's script, and prints its path and its first line.
+    fn keep(&self, name: &str, script: &str) -> Result<PathBuf> {
+        let path = self.findings.join(name);
+        std::fs::create_dir_all(&self.findings)?;
+        std::fs::write(&path, script)?;
+        println!("{} {}", path.display(), script.lines().next().unwrap_or_default());
+        Ok(path)
+    }
+}
+
+#[derive(Args)]
+struct FuzzFlags {
+    #[command(flatten)]
+    campaign: CampaignFlags,
     /// Also shrink refusals, differences in trailing zeros, and outcomes that depend on the plan.
     #[arg(long)]
     picky: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
-    /// Where each finding is written, as SEED.sql and SEED.slt.
-    #[arg(long, default_value = "target/findings")]
-    findings: PathBuf,
-}
-
-#[derive(Args)]
-struct WhyNotFlags {
-    #[command(flatten)]
-    service: ServiceFlags,
-    /// The first case's seed.
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
-    /// Each case has a capture and up to thirty-two questions.
-    #[arg(long, default_value_t = 1000)]
-    cases: u64,
-    #[arg(long, default_value_t = 4)]
-    threads: usize,
-    /// Where each difference is written, as why-not-SEED.sql.
-    #[arg(long, default_value = "target/findings")]
-    findings: PathBuf,
 }
 
 #[derive(Args)]
@@ -186,31 +191,19 @@ fn main() -> Result<()> {
     }
 }
 
-fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
-    let FuzzFlags { service: ServiceFlags { binary, nodes }, seed, cases, threads, picky, max_alike, findings } = flags;
-    let options = fuzz::Options { binary, nodes, threads, seeds: seed..seed + cases, picky, max_alike };
-    let report = fuzz::run(&options, |finding| {
-        let path = findings.join(format!("{}.sql", finding.seed));
-        std::fs::create_dir_all(&findings)?;
-        std::fs::write(&path, &finding.psql_script)?;
-        std::fs::write(path.with_extension("slt"), &finding.sqllogictest_script)?;
-        println!("{} {}", path.display(), finding.psql_script.lines().next().unwrap_or_default());
-        Ok(())
+fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike }: FuzzFlags) -> Result<()> {
+    let report = fuzz::run(&fuzz::Options { campaign: flags.campaign(), picky, max_alike }, |finding| {
+        let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;
+        Ok(std::fs::write(path.with_extension("slt"), &finding.sqllogictest_script)?)
     })?;
     println!("{report}");
     ensure!(report.differences() == 0, "whatif differs from PostgreSQL");
     Ok(())
 }
 
-fn run_why_not(flags: WhyNotFlags) -> Result<()> {
-    let WhyNotFlags { service: ServiceFlags { binary, nodes }, seed, cases, threads, findings } = flags;
-    let tally =
-        why_not::run(&why_not::Options { binary, nodes, threads, seeds: seed..seed + cases }, |seed, script| {
-            let path = findings.join(format!("why-not-{seed}.sql"));
-            std::fs::create_dir_all(&findings)?;
-            println!("{} {}", path.display(), script.lines().next().unwrap_or_default());
-            Ok(std::fs::write(path, script)?)
-        })?;
+fn run_why_not(flags: CampaignFlags) -> Result<()> {
+    let keep = |seed, script: String| flags.keep(&format!("why-not-{seed}.sql"), &script).map(drop);
+    let tally = why_not::run(&flags.campaign(), keep)?;
     println!("{:>8} {:>8}", "plain", "WHAT IF");
     tally.iter().for_each(|(verdict, [plain, what_if])| println!("{plain:>8} {what_if:>8}  {verdict:?}"));
     ensure!(!tally.contains_key(&why_not::Verdict::Difference), "whatif differs from brute force");

@@ -13,8 +13,6 @@ mod trial;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 pub use case::{Case, Request};
@@ -24,12 +22,10 @@ use parking_lot::Mutex;
 use trial::{Check, Trial};
 pub use trial::{Step, WAYS};
 
+use crate::Campaign;
+
 pub struct Options {
-    pub binary: PathBuf,
-    /// The size of each thread's service.
-    pub nodes: usize,
-    pub threads: usize,
-    pub seeds: Range<u64>,
+    pub campaign: Campaign,
     /// Whether refusals, trailing zeros and outcomes that depend on the plan are shrunk too.
     pub picky: bool,
     /// After this many findings with one verdict at one step, more are only counted.
@@ -56,10 +52,10 @@ pub struct Report {
 /// Runs every seed, and passes each finding to `found` as soon as it is shrunk.
 pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> Result<Report> {
     let oracle = Oracle::start()?;
-    let (seeds, report) = (Mutex::new(options.seeds.clone()), Mutex::new(Report::default()));
-    let work = || {
-        let mut trial = Trial::new(&options.binary, options.nodes, &oracle)?;
-        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+    let (campaign, report) = (&options.campaign, Mutex::new(Report::default()));
+    campaign.deal(|seeds| {
+        let mut trial = Trial::new(&campaign.binary, campaign.nodes, &oracle)?;
+        for seed in seeds {
             let case = Case::new(seed);
             let checks = trial.run(&case).with_context(|| format!("seed {seed}"))?;
             let shown = report.lock().record(seed, checks, options);
@@ -67,11 +63,7 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
                 found(finding(&mut trial, seed, case, check)?)?;
             }
         }
-        anyhow::Ok(())
-    };
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..options.threads).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a fuzzing thread panicked"))
+        Ok(())
     })?;
     Ok(report.into_inner())
 }

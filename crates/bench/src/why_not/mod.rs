@@ -6,8 +6,6 @@ mod brute;
 mod operators;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
@@ -18,21 +16,13 @@ use self::brute::Brute;
 use crate::fuzz::Case;
 use crate::random::Random;
 use crate::sql::Statement;
-use crate::{Answer, Connection, Outcome, Service};
+use crate::{Answer, Campaign, Connection, Outcome, Service};
 
 /// Further operators are pinned with `EXCEPT`.
 const MAX_FREE_OPERATORS: usize = 6;
 const SCENARIOS_A_CASE: usize = 3;
 const QUESTIONS_A_SCENARIO: usize = 8;
 const SETTINGS: &str = "SET statement_timeout = '2s'; SET client_min_messages = error";
-
-pub struct Options {
-    pub binary: PathBuf,
-    /// The size of each thread's service.
-    pub nodes: usize,
-    pub threads: usize,
-    pub seeds: Range<u64>,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
@@ -51,25 +41,21 @@ pub enum Verdict {
 pub type Tally = BTreeMap<Verdict, [u64; 2]>;
 
 /// Runs every seed, and passes each difference to `found` with its seed, as a script for psql.
-pub fn run(options: &Options, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<Tally> {
+pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<Tally> {
     let oracle = Oracle::start()?;
-    let (seeds, tally) = (Mutex::new(options.seeds.clone()), Mutex::new(Tally::new()));
-    let work = || {
-        let service = Service::start(&options.binary, options.nodes)?;
+    let tally = Mutex::new(Tally::new());
+    campaign.deal(|seeds| {
+        let service = Service::start(&campaign.binary, campaign.nodes)?;
         let mut postgres = Connection::to_oracle(&oracle)?;
         postgres.execute(SETTINGS)?;
-        for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let mut trial = Trial::new(seed, service.connect(seed as usize % options.nodes)?, &tally);
+        for seed in seeds {
+            let mut trial = Trial::new(seed, service.connect(seed as usize % campaign.nodes)?, &tally);
             let context = || format!("seed {seed}\n{}", service.log_tail());
             if let Some(difference) = trial.run(&mut postgres).with_context(context)? {
                 found(seed, format!("-- {}\n{};\n", difference.replace('\n', "\n-- "), trial.script.join(";\n")))?;
             }
         }
-        anyhow::Ok(())
-    };
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..options.threads).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a fuzzing thread panicked"))
+        Ok(())
     })?;
     Ok(tally.into_inner())
 }

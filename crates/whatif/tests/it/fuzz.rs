@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
+use bench::Campaign;
 use bench::fuzz::{self, Options, WAYS};
 
 use crate::WHATIF;
 
 fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>) {
-    let options = Options { binary: WHATIF.into(), nodes, threads, seeds, picky: false, max_alike: 1 };
+    let campaign = Campaign { binary: WHATIF.into(), nodes, threads, seeds };
+    let options = Options { campaign, picky: false, max_alike: 1 };
     let report = fuzz::run(&options, |finding| {
         println!("seed {}:\n{}", finding.seed, finding.psql_script);
         Ok(())

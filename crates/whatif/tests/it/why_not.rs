@@ -1,13 +1,14 @@
 //! A slice of the fuzzer for `WHY NOT`. `whatif-bench why-not` runs any other seeds.
 
-use bench::why_not::{self, Options, Verdict};
+use bench::Campaign;
+use bench::why_not::{self, Verdict};
 
 use crate::WHATIF;
 
 #[test]
 fn explanations_are_those_of_brute_force() {
-    let options = Options { binary: WHATIF.into(), nodes: 1, threads: 4, seeds: 0..150 };
-    let tally = why_not::run(&options, |seed, script| {
+    let campaign = Campaign { binary: WHATIF.into(), nodes: 1, threads: 4, seeds: 0..150 };
+    let tally = why_not::run(&campaign, |seed, script| {
         println!("seed {seed}:\n{script}");
         Ok(())
     });
