@@ -7,7 +7,7 @@ mod rows;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, StringViewArray};
+use arrow::array::StringViewArray;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 
 pub use self::builder::Builder;

@@ -37,16 +37,7 @@ impl Vector {
         self.take_or_any(rows)
     }
 
-    /// As [`Vector::take`], but a row past the end, such as `u32::MAX`, gives NULL.
-    pub fn take_or_null(&self, rows: &[u32]) -> Vector {
-        let len = self.len;
-        let present = NullBuffer::new(lanes::test(rows, move |row| (row as usize) < len));
-        if present.null_count() == rows.len() {
-            return Vector::constant(Value::Null, self.ty, rows.len());
-        }
-        self.take_or_any(rows).masked(Some(&present))
-    }
-
+    /// A row past the end gives an arbitrary value, so the caller must know that there is none.
     fn take_or_any(&self, rows: &[u32]) -> Vector {
         let data = match &self.data {
             Data::Constant(_) => self.data.clone(),

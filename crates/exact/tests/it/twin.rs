@@ -136,9 +136,9 @@ proptest! {
         let ty = *TYPES.choose(rng).unwrap();
         let values = generate::values(rng, ty, 70);
         let vector = generate::vector(rng, &values, ty);
-        let rows: Vec<u32> = (0..90).map(|_| if rng.random() { rng.random_range(0..70) } else { u32::MAX }).collect();
-        let taken: Vec<Value> = rows.iter().map(|row| values.get(*row as usize).cloned().unwrap_or(Value::Null)).collect();
-        let parts = [vector.take_or_null(&rows), Vector::constant(Value::Null, ty, 1), Vector::constant(values[0].clone(), ty, 1)];
+        let rows: Vec<u32> = (0..90).map(|_| rng.random_range(0..70)).collect();
+        let taken: Vec<Value> = rows.iter().map(|row| values[*row as usize].clone()).collect();
+        let parts = [vector.take(&rows), Vector::constant(Value::Null, ty, 1), Vector::constant(values[0].clone(), ty, 1)];
         assert_eq!(all(&Vector::concat(&parts, ty)), [taken, vec![Value::Null, values[0].clone()]].concat());
 
         let (mut builder, mut hashes) = (Builder::new(ty, 8), vec![0; 70]);
