@@ -80,7 +80,8 @@ adds to the search for listed ids:
 
 That looks like little, and we first left it out. But a node of a cluster has four shards, not eight, so each has twice
 the slots, 2.4 MB, and they overflow the cache. With `SHARDS = 4`, the calls took 51.7 ms before and 37.1 ms after
-b4d65b4, which also let a segment hold a whole such shard.
+b4d65b4, which also let a segment hold a whole such shard. That commit chose 40 thousand. Since listed calls had the
+less room to spare, 3917c62 went to 80 thousand: one bucket on a lone node, and two in a cluster, which was not timed.
 
 ## Bits, not bytes
 
@@ -119,3 +120,28 @@ Variants of Larkspur's revenue at b4d65b4, in ms. The budget is in the heading.
 
 Where each value has its own number of places, as in the second and third, sums are neither packed nor corrected,
 because the places that a sum shows cannot be subtracted. The last is opaque by nature.
+
+The fourth was a gap in the rewrite: a `CASE` was multiplied out only if it was outermost. 3dc34e5 brings it there, and
+`cut_prices` fell to 2.6 ms. But `everything` rose to 599, because the evaluator never gave memory back between segments,
+declined, and left it to DataFusion. With 536f6cf it takes 100 ms. It and `touch_every_term` remain far over budget.
+
+## A warm benchmark flatters
+
+Asked back to back, every scenario of Larkspur is within its budget. The acceptance check asks once a second, with
+DuckDB running in between, and the same scenarios then take from 1.5 ms more to twice as long. A profile of the slow
+runs has the same shape as that of the fast ones, and no page faults, so we suspect cold caches and busy neighbours.
+Medians in ms; the machine's load average was over 100 on 32 cores throughout, and we have no run on a quiet one.
+
+| Scenario | Needs | Back to back (7b3247b) | Checked (b4d65b4) | Checked (3917c62) |
+|---|---|---|---|---|
+| `revenue.cut_prices` | 200× | 0.9 | 2.1, 503× | 3.1, 527× |
+| `revenue.everything` | 50× | 15.0 | 27.2, **38×** | 31.3, **44×** |
+| `move_listed_customers` | 100× | 5.6 | 9.3, 105× | 11.7, **76×** |
+| `win_back_and_move` | 100× | 4.7 | 7.9, 118× | 8.8, **99×** |
+| `refund_listed_calls` | 100× | 5.4 | 10.7, **86×** | 10.2, **87×** |
+| `touch_every_term` | 20× | 42.3 | 47.2, 23× | 55.2, **19×** |
+| `invoices.bigger_bundles` | 50× | 8.2 | 10.3, 127× | 10.4, 136× |
+
+## Two commits under each other's messages
+
+By a mix-up of stashes, a0e83de holds the changes that 3ef0977 describes, and 3ef0977 those of a0e83de.
