@@ -248,6 +248,8 @@ fn compared(test: &Expr) -> Option<(Expr, About)> {
     let unbounded = About::Subject { low: None, high: None };
     match (function, &args[..]) {
         (Function::Not, [inner]) => Some((compared(inner)?.0, unbounded)),
+        // What it holds back is the constant itself.
+        (Function::NotEqual, _) => None,
         (Function::In(_), [value]) => Some((value.clone(), unbounded)),
         (Function::Like | Function::ILike, [value, pattern, ..]) if constant(pattern) => {
             Some((value.clone(), unbounded))

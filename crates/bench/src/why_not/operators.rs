@@ -60,7 +60,12 @@ fn relax_select(select: &mut Select, chosen: Choice) {
     if had_having && select.having.is_empty() {
         select.having.push(Expr::literal(crate::sql::Kind::Boolean, "true"));
     }
-    select.items.iter_mut().for_each(|item| relax_subqueries(&mut item.expr, chosen));
+    for item in &mut select.items {
+        // A group key that is also an output is written only once.
+        let keys: Vec<_> = select.group_by.iter_mut().filter(|key| **key == item.expr).collect();
+        relax_subqueries(&mut item.expr, chosen);
+        keys.into_iter().for_each(|key| key.clone_from(&item.expr));
+    }
 }
 
 fn remaining(mut conjuncts: Vec<Expr>, chosen: Choice) -> Vec<Expr> {
