@@ -13,7 +13,7 @@ use crate::why_not::Relaxed;
 /// What a term's column takes on average, as a dictionary code or a narrow number.
 const BYTES_A_VALUE: u64 = 2;
 /// By how much pinning a filter must cut the rows that a capture works on, to be suggested.
-const DEAR_FILTER_GAIN: f64 = 2.5;
+const DEAR_FILTER_GAIN: f64 = 2.2;
 
 pub(crate) fn size_fields() -> Vec<Field> {
     let fields = [("class", Type::Text), ("terms", Type::Int8), ("bytes", Type::Int8)];
@@ -32,7 +32,7 @@ pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> R
     let mut estimates = estimates(definition, tables)?;
     if let Some(relaxed) = Relaxed::of(definition, tables, whynot::Purpose::Scenarios) {
         estimates.push(why_not(&relaxed.plan, &relaxed, tables, "WHY NOT".into())?);
-        estimates.extend(pins(call, &relaxed, tables)?);
+        estimates.extend(pins(call, definition, &relaxed, tables)?);
     }
     let count = |count: u64| Value::Int(count.min(i64::MAX as u64) as i64);
     let rows = estimates.into_iter().map(|Estimate { class, terms, values }| {
@@ -56,31 +56,35 @@ fn why_not(plan: &Plan, relaxed: &Relaxed, tables: &Sources, class: String) -> R
 }
 
 /// Suggests pinning the filters that let far more rows into the capture when they may be relaxed.
-fn pins(call: &Call, relaxed: &Relaxed, tables: &Sources) -> Result<Vec<Estimate>> {
-    let work = |plan: Plan| {
-        let mut rows = 0.0;
-        algebra::optimize(plan, tables)?.walk(&mut |node| {
+fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, tables: &Sources) -> Result<Option<Estimate>> {
+    let relaxations = &relaxed.relaxations;
+    let work = |plan: &Plan| {
+        let mut rows = 1.0;
+        algebra::optimize(relaxations.relax(plan, relaxations.all())?, tables)?.walk(&mut |node| {
             if matches!(node, Plan::Join { .. } | Plan::Aggregate { .. }) {
                 rows += node.inputs().into_iter().map(|input| algebra::estimate_rows(input, tables)).sum::<f64>();
             }
         });
-        Result::<f64>::Ok(rows.max(1.0))
+        Result::<f64>::Ok(rows)
     };
-    let relaxations = &relaxed.relaxations;
-    let relaxed_work = work(relaxations.relax(&relaxed.plan, relaxations.all())?)?;
-    let mut estimates = Vec::new();
-    for (at, operator) in
-        relaxations.operators().iter().enumerate().filter(|(_, each)| each.kind == OperatorKind::Where)
-    {
-        let pinned = relaxations.pin(&relaxed.plan, at)?;
-        let gain = relaxed_work / work(relaxations.relax(&pinned, relaxations.all())?)?;
-        if gain >= DEAR_FILTER_GAIN {
-            let line = format!("WHY NOT EXCEPT ({})", operator.name);
-            call.notice(format!("{line} would spare the capture about {:.0}% of its rows", 100.0 - 100.0 / gain));
-            estimates.push(why_not(&pinned, relaxed, tables, line)?);
+    // Without its clues, whose columns hide the conditions from the estimates.
+    let mut bare = definition.why_not.as_ref().expect("WHY NOT is declared").plan.clone();
+    let (mut pinned, mut names, unpinned_work) = (relaxed.plan.clone(), Vec::new(), work(&bare)?);
+    let filters = relaxations.operators().iter().enumerate().filter(|(_, each)| each.kind == OperatorKind::Where);
+    // Twice over, since one end of a range may show its worth only once the other is pinned.
+    for (at, operator) in filters.clone().chain(filters) {
+        let narrower = relaxations.pin(&bare, at)?;
+        if work(&bare)? >= DEAR_FILTER_GAIN * work(&narrower)? {
+            (bare, pinned) = (narrower, relaxations.pin(&pinned, at)?);
+            names.push(operator.name.as_str());
         }
     }
-    Ok(estimates)
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let (line, share) = (format!("WHY NOT EXCEPT ({})", names.join("; ")), 1.0 - work(&bare)? / unpinned_work);
+    call.notice(format!("{line} would spare the capture about {:.0}% of its rows", 100.0 * share));
+    why_not(&pinned, relaxed, tables, line).map(Some)
 }
 
 /// The error, with the class that costs most named in it, if it is about the budget.
