@@ -75,7 +75,10 @@ impl Brute<'_> {
                 self.attempt(&format!("WITH r AS MATERIALIZED ({}) SELECT {tests} FROM r", self.query(set)))?;
             Ok(outcome.map(|answer| answer.rows[0].iter().map(|cell| cell.as_deref() == Some("t")).collect()))
         };
-        sets.iter().map(rerun).collect()
+        // One that is invalid or too slow spoils the case, so the rest are not waited for.
+        let is_judged =
+            |rerun: &Result<Result<_, crate::Failure>>| !matches!(rerun, Ok(Err(why)) if !why.is_about_data());
+        sets.iter().map(rerun).take_while_inclusive(is_judged).collect()
     }
 
     /// Whether some order of evaluation would make the set's query fail.
