@@ -71,3 +71,9 @@ impl Domain {
         }
     }
 }
+
+impl Class {
+    pub fn scope_text(&self) -> Option<String> {
+        crate::parse::scope_text(&self.text)
+    }
+}

@@ -3,48 +3,62 @@ import { quote, useSql } from "./api.js";
 import { compare } from "./comparison.js";
 import { Editor } from "./editor.js";
 import { Levers, classesOf, whatIf } from "./levers.js";
+import { SaveScenario, StackScenario } from "./scenarios.js";
 import { Problem } from "./parts.js";
 import { Compared, Plain } from "./results.js";
 import { WhyNot } from "./why-not.js";
 import { html, useEffect, useMemo, useState } from "./vendor/libraries.js";
 
-/** `link` is what the page's address holds: the levers' positions, and any SQL that was typed over theirs. */
+/** `link` is what the page's address holds: the scenario to start from, the levers' positions, and any typed SQL. */
 export function Bench({ name, link, onLink }) {
   const capture = quote(name);
   const description = useSql(`DESCRIBE CAPTURE ${capture}`);
   const baseline = useSql(`SELECT * FROM ${capture}`);
   const classes = useMemo(() => description.result && classesOf(description.result), [description.result]);
-  const levered = classes && `${whatIf(classes, link.positions ?? {})}SELECT * FROM ${capture}`;
+  const levered = classes && `${whatIf(classes, link.positions ?? {}, link.base)}SELECT * FROM ${capture}`;
   // Typed SQL runs only when asked to, since a link could hold any.
   const [typed, setTyped] = useState(null);
   const text = link.sql ?? levered ?? "";
   const answer = useSql(typed?.sql ?? levered, typed?.round);
   const [question, setQuestion] = useState(null);
+  const [refusal, setRefusal] = useState(null);
+  const saved = useSql("SELECT name FROM whatif.scenarios ORDER BY 1", link.base);
   const comparison = useMemo(
     () => baseline.result && answer.result && compare(baseline.result, answer.result),
     [baseline.result, answer.result],
   );
 
   const run = () => setTyped({ sql: text, round: (typed?.round ?? 0) + 1 });
-  function move(positions) {
+  function move(positions, base = link.base) {
     setTyped(null);
-    onLink({ positions });
+    setRefusal(null);
+    onLink({ positions, base });
   }
   const scenario = answer.sql?.match(/^\s*(WHAT\s+IF\b[^]*?)SELECT\s+\*\s+FROM\b/i)?.[1] ?? "";
-  const error = description.error ?? answer.error;
+  const error = refusal ?? description.error ?? answer.error;
   return html`<main class="bench">
     <div class="side">
       <div class="card levers">
         <header>
           <h2>What if…</h2>
-          <button class="link" onClick=${() => move({})}>reset all</button>
+          <${StackScenario}
+            names=${saved.result?.rows.flat() ?? []}
+            base=${link.base}
+            onChoose=${(base) => move(link.positions, base)}
+          />
+          <button class="link" onClick=${() => move({}, "")}>reset all</button>
         </header>
         ${classes && html`<${Levers} classes=${classes} positions=${link.positions ?? {}} onMove=${move} />`}
       </div>
       <div class="card sql">
-        <${Editor} text=${text} onEdit=${(sql) => onLink({ positions: link.positions, sql })} onRun=${run} />
+        <${Editor} text=${text} onEdit=${(sql) => onLink({ ...link, sql })} onRun=${run} />
         <footer>
           <button class="primary" title="Ctrl-Enter" onClick=${run}>Run</button>
+          <${SaveScenario}
+            whatIf=${answer.result && scenario}
+            onSaved=${(base) => move({}, base)}
+            onError=${setRefusal}
+          />
           <${Share} />
           ${text !== (typed?.sql ?? levered ?? "") && html`<span>not run yet</span>`}
         </footer>

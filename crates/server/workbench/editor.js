@@ -4,7 +4,7 @@ import { syntaxHighlighting, tags, useEffect, useRef } from "./vendor/libraries.
 
 // PostgreSQL's own list has hundreds of words that make good column names.
 const KEYWORDS = `all allow and as between by capture case compare create delete describe distinct drop else end explain
-  from group having if in insert into is join left like limit not null on or order scenario seek select set show sweep
+  from group having if in insert into is join left like limit not null on or order scenario seek select set show so step stepwise sweep that to
   then union update using values what when where why with`;
 
 const dialect = SQLDialect.define({

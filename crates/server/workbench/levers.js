@@ -12,8 +12,7 @@ const FILTERS_SHOWN_MAX = 4;
 export function classesOf(description) {
   return [...Map.groupBy(records(description), (row) => row.class)].map(([text, rows]) => {
     const columns = rows.map((row) => ({ ...row, name: row.column, values: row.values && JSON.parse(row.values) }));
-    const { action, table } = rows[0];
-    const scope = text.match(/\sWHERE\s+([^]+)/i)?.[1];
+    const { action, table, scope } = rows[0];
     const [set, by] = ["set", "by"].map((use) => columns.filter((column) => column.use === use));
     return { text, action, table, scope, set, by };
   });
@@ -47,9 +46,10 @@ function statement(line, { to = {}, percent = {}, where = {}, isOn } = {}) {
   return `INSERT INTO ${quote(line.table)} (${given.map(({ name }) => quote(name)).join(", ")})\n    VALUES (${values.join(", ")})`;
 }
 
-/** `WHAT IF (…)`, or nothing for the baseline. */
-export function whatIf(classes, positions) {
+/** `WHAT IF (…)`, on top of the named scenario `base`; or nothing for the baseline. */
+export function whatIf(classes, positions, base) {
   const statements = classes.map((line) => statement(line, positions[line.text])).filter(Boolean);
+  if (base) statements.unshift(`SCENARIO ${quote(base)}`);
   return statements.length ? `WHAT IF (\n  ${statements.join(";\n  ")}\n) ` : "";
 }
 

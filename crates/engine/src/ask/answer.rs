@@ -73,19 +73,25 @@ impl Question<'_> {
                     inputs.entry(Source::Terms(*id)).or_insert_with(|| asked.polynomials.input(asked.found, own));
                 }
             });
-            plan.walk_mut(&mut |node| {
-                let Plan::Scan { source, columns } = node else { return };
-                if *source == asked.source {
-                    let rows = route.renumbered(&mut fresh);
-                    let own = rows.columns();
-                    drops_columns |= columns.len() < own.len();
-                    let rows = columns
-                        .iter()
-                        .fold(rows, |rows, (position, column)| rows.extend(*column, own[*position].into()));
-                    *node = rows.keep(columns.iter().map(|(_, column)| *column).collect());
-                }
-            });
+            drops_columns |= splice(&mut plan, &asked.source, &route, &mut fresh);
         }
         (if drops_columns { algebra::prune(plan) } else { plan }, inputs)
     }
+}
+
+/// Puts a copy of `route` in the place of each scan of `capture`. Says whether any leaves some of its columns unread.
+pub(crate) fn splice(plan: &mut Plan, capture: &Source, route: &Plan, fresh: &mut Fresh) -> bool {
+    let mut drops_columns = false;
+    plan.walk_mut(&mut |node| {
+        let Plan::Scan { source, columns } = node else { return };
+        if source == capture {
+            let rows = route.renumbered(fresh);
+            let own = rows.columns();
+            drops_columns |= columns.len() < own.len();
+            let rows =
+                columns.iter().fold(rows, |rows, (position, column)| rows.extend(*column, own[*position].into()));
+            *node = rows.keep(columns.iter().map(|(_, column)| *column).collect());
+        }
+    });
+    drops_columns
 }

@@ -17,7 +17,7 @@ const VALUES_LISTED_MAX: u64 = 32;
 const VARIABLES_READ_MAX: u64 = 20_000_000;
 
 pub(crate) fn fields() -> Vec<Field> {
-    let texts = ["class", "action", "table", "use", "column", "type", "default", "least", "greatest"];
+    let texts = ["class", "action", "table", "scope", "use", "column", "type", "default", "least", "greatest"];
     let fields = texts.map(|name| (name, Type::Text)).into_iter().chain([("values", Type::Json)]);
     fields.map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }
@@ -34,7 +34,8 @@ pub(crate) async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<R
         };
         let by = class.by.iter().filter(|position| set.iter().all(|(own, _)| own != *position));
         let by: Vec<_> = by.map(|&position| ("by", position, Domain::Any)).collect();
-        let head = [&class.text, action, &class.table].map(text);
+        let scope = class.scope_text().as_deref().map_or(Value::Null, text);
+        let head = [text(&class.text), text(action), text(&class.table), scope];
         if set.is_empty() && by.is_empty() {
             rows.push(head.iter().cloned().chain(std::iter::repeat(Value::Null)).take(fields().len()).collect());
         }
@@ -52,7 +53,7 @@ pub(crate) async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<R
     }
     for parameter in &capture.declaration.parameters {
         let (name, ty) = (&parameter.name, parameter.ty);
-        let head = [text(&format!("SET ${name}")), text("set"), Value::Null];
+        let head = [text(&format!("SET ${name}")), text("set"), Value::Null, Value::Null];
         let middle = [text("set"), text(name), text(&ty.to_string()), shown(&parameter.default, ty)];
         rows.push([&head[..], &middle, &Known::declared(&parameter.domain).shown(ty)].concat());
     }

@@ -19,7 +19,7 @@ use crate::call::Call;
 use crate::capture::{Capture, Shelved};
 use crate::catalog::{Found, Kind, Scope};
 use crate::dataflow::{Executor, Flow, facts};
-pub(crate) use answer::{Asked, Question};
+pub(crate) use answer::{Asked, Question, splice};
 
 /// How many terms `SHOW POLYNOMIAL` prints unless told.
 const SHOWN_TERMS: u64 = 100;

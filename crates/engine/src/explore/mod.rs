@@ -1,11 +1,14 @@
 //! `COMPARE`, `SWEEP` and `SEEK`: one `SELECT`, asked under several scenarios.
 //!
 //! Each of those is an ordinary question, admitted and answered by [`crate::ask`], so it is as exact as any other and
-//! fails as any other would. They all see the same captures, since the statement's scope holds on to them.
+//! fails as any other would (but for a sweep's shortcut, `together`). They all see the same captures, since the statement's scope holds on to them.
 
 mod compare;
+mod lift;
+mod roll_up;
 mod seek;
 mod sweep;
+mod together;
 
 use std::sync::Arc;
 
@@ -42,7 +45,7 @@ pub(crate) async fn answer(
         Exploration::Compare { keys, is_stepwise } => {
             compare::answer(subject, keys.as_deref(), *is_stepwise, &fields).await?
         }
-        Exploration::Sweep(axes) => sweep::answer(subject, axes)?,
+        Exploration::Sweep(axes) => sweep::answer(subject, axes, &fields).await?,
         Exploration::Seek { axis, target } => seek::answer(subject, axis, target, &fields).await?,
     };
     Ok(Rows { fields, batches: call.interrupt.clone().guard_stream(batches), tag: None })

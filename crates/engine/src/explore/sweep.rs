@@ -2,21 +2,30 @@
 
 use exact::{Code, Error, Result, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
-use language::{Axis, Coordinate, Ticks};
+use language::{Axis, Coordinate, Field, Ticks};
 
-use super::{QUESTIONS_AT_ONCE, Subject, blame, ticks};
+use super::{QUESTIONS_AT_ONCE, Subject, blame, ticks, together};
 use crate::{Batch, Batches};
 
 const POINTS_MAX: u64 = 100_000;
+const AXES_MAX: usize = 8;
 
-pub(super) fn answer(subject: Subject, axes: &[Axis]) -> Result<Batches> {
+pub(super) async fn answer(subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Batches> {
+    if axes.len() > AXES_MAX {
+        return Err(Error::new(Code::LIMIT_EXCEEDED, format!("a sweep can have {AXES_MAX} inputs")));
+    }
     let axes = ticks(&subject.scope, &subject.what_if, axes)?;
     let count = axes.iter().fold(1, |count: u64, ticks| count.saturating_mul(ticks.count));
     if count > POINTS_MAX {
         return Err(Error::new(Code::LIMIT_EXCEEDED, format!("a sweep can have {POINTS_MAX} points, not {count}"))
             .with_hint("Give a larger STEP, or SEEK the value that you are after."));
     }
-    let points = stream::iter(0..count).map(move |index| rows_at(subject.clone(), point(&axes, index)));
+    let points: Vec<_> = (0..count).map(|index| point(&axes, index)).collect();
+    if let Some(batches) = together::answer(&subject, &points, fields).await? {
+        metrics::counter!("whatif_sweeps_in_one_plan_total").increment(1);
+        return Ok(stream::iter(batches).map(Ok).boxed());
+    }
+    let points = stream::iter(points).map(move |point| rows_at(subject.clone(), point));
     Ok(points.buffered(QUESTIONS_AT_ONCE).try_flatten().boxed())
 }
 

@@ -69,6 +69,8 @@ pub struct Binder<'a> {
     arguments: &'a [Argument],
     /// The inputs of a sweep or a search.
     point: Vec<Coordinate>,
+    /// The parameter that stands for the first of them, if they are left open.
+    open_from: Option<usize>,
     /// The type that each argument's first use gave it.
     inferred: Vec<Option<Type>>,
     /// Whether some argument is pending, so that nothing can be computed yet.
@@ -104,6 +106,7 @@ impl<'a> Binder<'a> {
             relations,
             arguments,
             point: Vec::new(),
+            open_from: None,
             inferred: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             parameters: None,
@@ -121,6 +124,11 @@ impl<'a> Binder<'a> {
     /// From now on, each `$name` stands for its value at this point.
     pub fn move_to(&mut self, point: Vec<Coordinate>) {
         self.point = point;
+    }
+
+    /// From now on, the point's inputs are parameters with these numbers, and not values.
+    pub fn leave_open(&mut self, first_parameter: usize) {
+        self.open_from = Some(first_parameter);
     }
 
     pub fn query(&mut self, select: &Select) -> Result<Query> {

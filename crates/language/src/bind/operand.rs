@@ -58,8 +58,10 @@ impl Binder<'_> {
     fn placeholder(&mut self, name: &str, position: u32) -> Result<Operand> {
         let unknown = || Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"));
         let bare = name.strip_prefix('$').ok_or_else(unknown)?;
-        if let Some(input) = self.point.iter().find(|input| input.name.eq_ignore_ascii_case(bare)) {
-            return Ok(Expr::Literal(input.value.clone(), input.ty).into());
+        if let Some(axis) = self.point.iter().position(|input| input.name.eq_ignore_ascii_case(bare)) {
+            let input = &self.point[axis];
+            let literal = || Expr::Literal(input.value.clone(), input.ty);
+            return Ok(self.open_from.map_or_else(literal, |first| Expr::Parameter(first + axis, input.ty)).into());
         }
         let Ok(number) = bare.parse::<usize>() else {
             let Some(parameters) = &self.parameters else {

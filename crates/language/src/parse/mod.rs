@@ -40,6 +40,13 @@ pub(crate) fn steps(text: &str) -> Result<Vec<Step>> {
     with_reader(text, |reader| reader.lines(Reader::step))
 }
 
+/// The condition in a line of `ALLOW`, as written.
+pub(crate) fn scope_text(line: &str) -> Option<String> {
+    let tokens = tokenize(line).ok()?;
+    let condition = tokens.iter().skip_while(|token| !is_word(&token.token, "where")).nth(1)?;
+    Some(line.chars().skip(start(condition.span) as usize - 1).collect())
+}
+
 fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let tokens = tokenize(text)?;
     let dialect = Ours::for_tokens(tokens.len());

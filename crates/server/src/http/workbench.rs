@@ -15,7 +15,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "icon.svg" "style.css" "vendor/libraries.css" "vendor/libraries.js"
         "api.js" "app.js" "bench.js" "chart.js" "cluster.js" "comparison.js" "decimal.js" "editor.js" "levers.js"
-        "parts.js" "results.js" "tables.js" "why-not.js"
+        "parts.js" "results.js" "scenarios.js" "tables.js" "why-not.js"
     );
     files.into_iter().fold(Router::new(), |router, (name, content)| {
         let content_type = match name.rsplit('.').next() {

@@ -63,6 +63,16 @@ class Workbench(TestCase):
         self.click("Run")
         expect(self.page.locator(".table")).to_contain_text("<b><img src=nowhere>")
 
+    def test_a_saved_scenario_can_be_built_on(self):
+        self.page.get_by_role("slider", name="rate").fill("-50")
+        expect(self.tile("Difference")).to_have_text("−850,000,000,000,000,000.02")
+        self.click("Save as…")
+        self.page.get_by_label("Name", exact=True).fill("Half price")
+        self.page.keyboard.press("Enter")
+        expect(self.page.get_by_label("Start from")).to_have_value("Half price")
+        self.page.get_by_role("slider", name="rate").fill("-50")
+        expect(self.tile("Difference")).to_have_text("−1,275,000,000,000,000,000.03")
+
     def test_the_cluster_page(self):
         self.page.get_by_role("button", name="Cluster").click()
         expect(self.tile("Nodes up")).to_have_text("1 of 1")

@@ -6,6 +6,7 @@ use oracle::Oracle;
 
 use crate::WHATIF;
 use crate::hostile::load_larkspur;
+use crate::http::Http;
 
 /// Between them they change values, make rows appear, and make rows vanish.
 const STATEMENTS: [&str; 4] = [
@@ -168,4 +169,53 @@ fn on_one_node() {
 #[test]
 fn on_twelve_nodes() {
     agrees_with_postgresql(12);
+}
+
+/// Each shape of plan that can be lifted, some that cannot, and points at which rows vanish or a statement fails.
+#[test]
+fn a_sweep_in_one_plan_equals_its_points_asked_one_by_one() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let mut connection = service.connect(0).unwrap();
+    load_larkspur(&mut connection, &Workload::larkspur(), &Generator::new(2000, 5));
+    let scenarios = [
+        "UPDATE plans SET rate = rate * $f",
+        "UPDATE plans SET rate = rate * $f / $n WHERE plan_id > $n",
+        "UPDATE plans SET rate = rate * 3e6 * $f",
+        "UPDATE customers SET plan_id = $n WHERE segment = 'student'; UPDATE plans SET rate = $f / 300",
+        "DELETE FROM customers WHERE length(region) < $n * 4; DELETE FROM plans WHERE plan_id < $n * 80",
+        "DELETE FROM customers WHERE length(region) < $n * 4",
+        "DELETE FROM plans WHERE plan_id < $n * 80",
+        "UPDATE calls SET discount = $f WHERE seconds < $n * 41",
+        "UPDATE calls SET discount = $f WHERE seconds < $n * 50",
+        "SET $min_seconds = $n + 1",
+        "",
+    ];
+    let selects = [
+        "SELECT count(*), sum(revenue), min(revenue), avg(revenue * $f) FROM {}",
+        "SELECT sum(revenue) FROM {}",
+        "SELECT {key}, sum(revenue), sum(calls) FROM {} WHERE {key} > 'C' GROUP BY 1 ORDER BY 1",
+        "SELECT sum(revenue) FROM {} WHERE calls > 5",
+        "SELECT max(revenue), sum(calls) FROM {}",
+        "SELECT * FROM {} ORDER BY 2 DESC, 1",
+        "SELECT DISTINCT round(revenue, $n) + $f FROM {} ORDER BY 1 LIMIT 2",
+        "SELECT revenue FROM {} WHERE revenue > (SELECT avg(revenue) * $f FROM {}) ORDER BY 1",
+        "SELECT sum(revenue) FROM {} UNION ALL SELECT $f FROM {} WHERE revenue < $n ORDER BY 1",
+        "SELECT count(a.revenue) FROM {} a LEFT JOIN {} b ON a.revenue = b.revenue * $n",
+    ];
+    let captures = ["revenue", "revenue_fine", "rated"];
+    for (scenario, select, capture) in itertools::iproduct!(scenarios, selects, captures) {
+        let select = select.replace("{}", capture).replace("{key}", if capture == "rated" { "kind" } else { "region" });
+        let sql = format!("WHAT IF ({scenario}) SWEEP $f IN (0.50, 0.75, 1.25), $n FROM 0 TO 3 {select}");
+        let [quick, plain] =
+            ["on", "off"].map(|switch| connection.run(&format!("SET fast_paths = {switch}; {sql}")).unwrap());
+        match (quick, plain) {
+            (Ok(quick), Ok(plain)) => assert!(quick.equals(&plain, true), "{sql}\n{quick}\n{plain}"),
+            (quick, plain) => assert_eq!(quick.err().map(|e| e.code), plain.err().map(|e| e.code), "{sql}"),
+        }
+    }
+    let metrics = http.get("/metrics").1;
+    let taken =
+        metrics.lines().find_map(|line| line.strip_prefix("whatif_sweeps_in_one_plan_total ")?.parse::<u32>().ok());
+    assert!(taken > Some(40), "{taken:?}");
 }

@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod demo;
 mod dialect;
+mod documents;
 mod explore;
 mod fuzz;
 mod golden;

@@ -1,0 +1,173 @@
+//! A sweep's points, all in one plan.
+//!
+//! The inputs are bound as parameters that stay open, and the question is cut once more (see [`provenance::Focus`]). All
+//! that they do not touch, the `SELECT`'s own sums included, is done once. If few terms are left, as 200 are of the total
+//! of Larkspur's revenue under a price cut, the rest is done for all points at once (see [`super::lift`]).
+//!
+//! It is a shortcut, and gives no errors of its own: at any doubt the points are asked one by one.
+
+use std::sync::Arc;
+
+use algebra::{Fresh, Plan, Source};
+use exact::{Code, Result, Type, Value};
+use futures::TryStreamExt;
+use language::{Coordinate, Declaration, Domain, Field, Parameter};
+use provenance::{Admission, Line, Terrain, Way};
+
+use super::Subject;
+use super::lift::Lifter;
+use super::roll_up::roll_up;
+use crate::capture::Capture;
+use crate::catalog::Found;
+use crate::dataflow::{Executor, Input, Inputs, facts};
+use crate::{Batch, ask};
+
+/// With fewer points, or more terms, asking one by one is as quick.
+const POINTS_MIN: usize = 8;
+const TERMS_MAX: u64 = 4096;
+/// The most pairs of a point and a term, or a point and a variable.
+const PAIRS_MAX: u64 = 16_000_000;
+
+/// The whole answer, which has these `fields`; or nothing, if the points have to be asked one by one.
+pub(super) async fn answer(
+    subject: &Subject,
+    points: &[Vec<Coordinate>],
+    fields: &[Field],
+) -> Result<Option<Vec<Batch>>> {
+    let scope = &subject.scope;
+    let is_alone = scope.stored.len() == 1 && scope.views.is_empty();
+    let Some((name, found, capture)) = scope.captures().next().filter(|_| is_alone) else { return Ok(None) };
+    if points.len() < POINTS_MIN || !subject.call.settings.fast_paths() {
+        return Ok(None);
+    }
+    match (Together { subject, found, capture, points }).answer(Source::Named(name.clone()), fields).await {
+        Err(error) if error.code.is_about_data() => Ok(None),
+        Err(error) if [Code::UNDECLARED, Code::UNSUPPORTED, Code::OUT_OF_MEMORY].contains(&error.code) => Ok(None),
+        answer => answer,
+    }
+}
+
+struct Together<'a> {
+    subject: &'a Subject,
+    found: &'a Found,
+    capture: &'a Capture,
+    points: &'a [Vec<Coordinate>],
+}
+
+impl Together<'_> {
+    async fn answer(&self, source: Source, fields: &[Field]) -> Result<Option<Vec<Batch>>> {
+        let Together { subject: Subject { call, scope, what_if, select }, capture, .. } = self;
+        let (query, scenario) = {
+            let mut binder = call.binder(scope);
+            binder.move_to(self.points[0].clone());
+            binder.leave_open(self.first_parameter());
+            // The same text has been bound with values, so an error means that some place needs one.
+            let (Ok(query), Ok(scenario)) = (binder.query(select), binder.scenario(what_if, &capture.declaration))
+            else {
+                return Ok(None);
+            };
+            (query, scenario)
+        };
+        let admission = capture.admission(&scenario)?;
+        if !fields.ends_with(&query.fields) || !self.is_admitted(&admission).await? {
+            return Ok(None);
+        }
+        let terrain = Terrain {
+            long_scan_terms: call.settings.long_scan_terms(),
+            shards: call.engine.cluster.shard_count().into(),
+        };
+        let route = capture.polynomials.reader.route(admission.hoped(), Way::Direct, terrain)?;
+        let mut plan = query.plan;
+        let mut fresh = Fresh::after([&plan]);
+        ask::splice(&mut plan, &source, &route.plan, &mut fresh);
+
+        let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
+        let focus = capture.polynomials.reader.focus(roll_up(plan), &self.declaration(), &open, false)?;
+        let Some(terms) = self.gather(focus.terms).await? else { return Ok(None) };
+        let Some(plan) = self.lifter(&focus.residual).by_point(focus.residual) else { return Ok(None) };
+        self.run(plan, terms).await
+    }
+
+    async fn is_admitted(&self, admission: &Admission<'_>) -> Result<bool> {
+        let mut outcomes = vec![];
+        for trial in admission.trials() {
+            let Some(plan) = self.lifter(trial).over_all_points(trial.clone()) else { return Ok(false) };
+            let variables = self.capture.variables.inputs(self.found, trial.sources());
+            let Some(batches) = self.run(plan, variables).await? else { return Ok(false) };
+            let row = batches.iter().find(|batch| batch.rows > 0).expect("an aggregate without keys has a row");
+            outcomes.push(row.columns.iter().map(|column| column.value(0)).collect());
+        }
+        Ok(admission.conclude(&outcomes)? == *admission.hoped())
+    }
+
+    /// The rows of the term queries, unless there are too many.
+    async fn gather(&self, queries: Vec<(u32, Plan)>) -> Result<Option<Inputs>> {
+        let (engine, mut terms, mut count) = (&self.subject.call.engine, Inputs::new(), 0);
+        for (id, query) in queries {
+            let stored = self.capture.polynomials.inputs(self.found, query.sources());
+            let mut batches = engine.run(query, stored, Executor::Fast).await?.batches;
+            let mut held = engine.node.transit.hold();
+            while let Some(batch) = batches.try_next().await? {
+                count += batch.rows as u64;
+                if count > TERMS_MAX {
+                    return Ok(None);
+                }
+                held.push(batch)?;
+            }
+            terms.insert(Source::Terms(id), Input::Rows(Arc::new(held)));
+        }
+        Ok(Some(terms))
+    }
+
+    /// Runs a lifted plan, unless it would pair too many rows or reads some that are not among the `inputs`.
+    async fn run(&self, plan: Plan, mut inputs: Inputs) -> Result<Option<Vec<Batch>>> {
+        let pairs = inputs.values().map(Input::rows).sum::<u64>().saturating_mul(self.points.len() as u64);
+        let row = |(point, number): (&Vec<Coordinate>, i64)| {
+            [Value::Int(number)].into_iter().chain(point.iter().map(|input| input.value.clone())).collect()
+        };
+        let rows: Vec<_> = self.points.iter().zip(0..).map(row).collect();
+        inputs.insert(points_source(), Input::of_values(&self.types(), &rows));
+        if pairs > PAIRS_MAX || plan.sources().iter().any(|source| !inputs.contains_key(source)) {
+            return Ok(None);
+        }
+        let engine = &self.subject.call.engine;
+        let plan = algebra::optimize(plan, &facts(&inputs))?;
+        let (mut batches, mut held) =
+            (engine.run(plan, inputs, Executor::Fast).await?.batches, engine.node.transit.hold());
+        while let Some(batch) = batches.try_next().await? {
+            held.push(batch)?;
+        }
+        Ok(Some(held.batches.clone()))
+    }
+
+    fn first_parameter(&self) -> usize {
+        self.capture.declaration.parameters.len()
+    }
+
+    /// The capture's, with a parameter for each input.
+    fn declaration(&self) -> Declaration {
+        let mut declaration = self.capture.declaration.clone();
+        declaration.parameters.extend(self.points[0].iter().cloned().map(|Coordinate { name, value, ty }| Parameter {
+            name,
+            ty,
+            max_chars: None,
+            default: value,
+            domain: Domain::Any,
+        }));
+        declaration
+    }
+
+    fn types(&self) -> Vec<Type> {
+        [Type::Int4].into_iter().chain(self.points[0].iter().map(|input| input.ty)).collect()
+    }
+
+    fn lifter(&self, plan: &Plan) -> Lifter {
+        let (types, first_parameter) = (self.types(), self.first_parameter());
+        Lifter { points: points_source(), types, first_parameter, fresh: Fresh::after([plan]) }
+    }
+}
+
+/// Nothing else can have this name.
+fn points_source() -> Source {
+    Source::Named("whatif.points".into())
+}
