@@ -66,3 +66,7 @@ The questions meet their 200 ms by far. **The capture misses its target**: `WHY 
 query's time, and adds five to six times. The relaxable query's finest level is a second capture, and a capture alone
 takes two to three times the query. Not built: storing only the terms that fail some operator, and taking the rest from
 the ordinary polynomials.
+
+`whatif-bench why-not --seed 0 --cases 2000`, on 018d05b before it was rebased, asked 24,069 questions, 17,298 of them under a
+scenario, and every set of explanations was that of brute force on PostgreSQL. Another 380 were not judged, because the
+scenario or the query itself fails or is too slow there. A case has at most six operators that are not pinned.
