@@ -63,6 +63,10 @@ impl Leader {
         if leaving.is_none() && roster.seats.len() >= wanted {
             return Ok(false);
         }
+        // A new etcd calls on every seat in turn and waits long for a silent one, so those all go before it starts.
+        let is_gone =
+            |seat: &&Seat| standing(seat).is_none() && troubled_for(seat) > ABSENT_FOR_MAX && Some(*seat) != leaving;
+        let also_gone: Vec<_> = roster.seats.iter().filter(is_gone).collect();
         let returned = leaving.filter(|seat| has_stopped(seat) && !retires(seat));
         let candidate = match returned {
             Some(seat) => Some(seat.address.clone()),
@@ -72,7 +76,10 @@ impl Leader {
         if let Some(seat) = leaving.filter(|_| candidate.is_some() || roster.seats.len() > wanted) {
             remove(voter, seat).await?;
         }
-        match candidate.filter(|_| roster.seats.len() - usize::from(leaving.is_some()) < wanted) {
+        for seat in also_gone.iter().filter(|_| candidate.is_some()) {
+            remove(voter, seat).await?;
+        }
+        match candidate.filter(|_| roster.seats.len() - usize::from(leaving.is_some()) - also_gone.len() < wanted) {
             Some(candidate) => add(voter, &candidate).await.map(|()| true),
             None => Ok(map.is_none()),
         }
