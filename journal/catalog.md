@@ -31,6 +31,9 @@ written: each has to read what happened instead. The simulation repeats one tran
   and the load was gone. A change now waits for a fourth voter (2c28b0c). Five nodes with two down cannot have one, and
   keep this hole. That wait was at first bounded by `unreachable_timeout`, and on a crowded machine a capture was
   refused while two lost voters were still being replaced. It now lasts longer as long as the catalog answers.
+- **The test still failed after that**, with two voters paused. A new etcd asks every seat for its version and waits
+  long for a paused one: the first learner took 21 s, and the second, with no paused seat left, 3 s. Silent seats are
+  now all removed before a learner starts.
 - **A node lost the catalog while the catalog was well.** The test that loses two voters three times over got
   `WI002` on one node. Nodes checked their roster only after a failed request or once a minute, so one whose favourite
   voter lasted could be left knowing none of the five. Now each change of the map prompts a check, and a node that finds
