@@ -57,5 +57,5 @@ those out, as do tools that ask for tables.
 ## Hostile input
 
 `hostile.rs` mutates statements, messages and `COPY` data. At 30,000 cases each (`WHATIF_FUZZ_CASES`) no node crashed and
-none gave an internal error. Its one finding came at seed 268 of the first run: a mistake of ours in setting up
+none gave an internal error, nor in 20,000 more statements and message sequences at 72ba40b. Its one finding came at seed 268 of the first run: a mistake of ours in setting up
 `pg_catalog`, which the client tests showed too.
