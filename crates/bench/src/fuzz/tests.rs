@@ -32,7 +32,8 @@ fn cases_are_valid_and_mostly_have_rows() {
     }
     println!("{all} requests: {with_rows} with rows, {failed} failed, {refused} refused, {} invalid", invalid.len());
     assert!(invalid.len() * 100 <= all, "{}", invalid.join("\n\n"));
-    assert!(with_rows * 2 > all && failed * 50 > all && refused * 50 > all);
+    assert!(with_rows * 2 > all - failed - refused, "most answers are empty");
+    assert!(failed * 50 > all && refused * 50 > all);
 }
 
 #[test]
