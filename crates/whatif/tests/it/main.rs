@@ -14,6 +14,7 @@ mod http;
 mod load;
 mod operations;
 mod protocol;
+mod provisioning;
 mod raw;
 mod shuffle;
 mod tpch;

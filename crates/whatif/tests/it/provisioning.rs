@@ -1,0 +1,144 @@
+//! That captures really fold, and that scenarios really take the short ways.
+
+use anyhow::{Context, Result};
+use bench::{Connection, Service};
+use larkspur::{Generator, Workload};
+
+use crate::WHATIF;
+
+const REVENUE: &str = "
+    SELECT cu.region, date_trunc('month', c.started_at)::date AS month, count(*) AS calls,
+           sum((p.setup_fee + c.seconds * p.rate) * (1 - c.discount)) AS revenue
+    FROM calls c JOIN customers cu USING (customer_id) JOIN plans p USING (plan_id)
+    WHERE c.billable AND cu.status = 'active' AND c.seconds >= $min_seconds
+    GROUP BY 1, 2";
+
+struct Larkspur {
+    client: Connection,
+    _service: Service,
+}
+
+impl Larkspur {
+    fn with_calls(calls: u64) -> Result<Larkspur> {
+        let (service, generator) = (Service::start(WHATIF, 1)?, Generator::new(calls, 1));
+        let mut client = service.connect(0)?;
+        for table in Workload::larkspur().tables {
+            client.execute(&table.create(&generator))?;
+            client.execute(&generator.copy(table.name))?;
+        }
+        Ok(Larkspur { client, _service: service })
+    }
+
+    /// Captures the query as `c`, and tells how many terms its finest level has.
+    fn finest(&mut self, query: &str, allow: &str) -> Result<u64> {
+        self.client.notices.clear();
+        self.client.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({allow})"))?;
+        let notice = self.client.notices.iter().find(|notice| notice.contains(" terms for ")).context("no level")?;
+        Ok(notice.split(' ').next().context("no count")?.parse()?)
+    }
+
+    fn text(&mut self, statement: &str) -> Result<String> {
+        Ok(self.client.execute(statement)?.to_string())
+    }
+}
+
+fn revenue() -> String {
+    REVENUE.replace("$min_seconds", "1")
+}
+
+#[test]
+fn prices_alone_keep_under_fifty_thousand_terms_however_many_calls() -> Result<()> {
+    for calls in [300_000, 6_000_000] {
+        let terms = Larkspur::with_calls(calls)?.finest(&revenue(), "UPDATE plans SET rate, setup_fee")?;
+        assert!(terms < 50_000, "{terms} terms for {calls} calls");
+    }
+    Ok(())
+}
+
+#[test]
+fn plans_to_move_to_add_terms_and_do_not_multiply_them() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let allow = "UPDATE customers SET plan_id BY (region, segment)";
+    let among_200 = larkspur.finest(&revenue(), allow)?;
+    let more: Vec<_> = (1001..=2800).map(|id| format!("({id}, 'New', 'prepaid', 0.001, 0.01, 5, 0)")).collect();
+    larkspur.client.execute(&format!("INSERT INTO plans VALUES {}", more.join(", ")))?;
+    assert!(among_200 <= 1000 * 12 + 200, "{among_200} terms for 1,000 customers in 12 months");
+    assert_eq!(larkspur.finest(&revenue(), allow)?, among_200 + 1800);
+    Ok(())
+}
+
+#[test]
+fn terms_are_pruned_and_merged_to_what_the_declaration_can_tell_apart() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let query = "SELECT kind, sum(seconds) FROM calls WHERE seconds >= $least GROUP BY 1";
+    let kinds = 4;
+    assert_eq!(larkspur.finest(query, "SET $least integer DEFAULT 5 IN (5, 10, 30)")?, kinds * 3);
+    assert_eq!(larkspur.finest(query, "SET $least integer DEFAULT 5 BETWEEN 5 AND 14")?, kinds * 11);
+    assert!(larkspur.finest(query, "SET $least integer DEFAULT 5")? > kinds * 500);
+
+    let query = "SELECT sum(seconds * discount) FROM calls";
+    let discounts = 2;
+    assert_eq!(larkspur.finest(query, "UPDATE calls SET discount BY (seconds) WHERE seconds <= 10")?, discounts * 11);
+    Ok(())
+}
+
+#[test]
+fn extremes_integers_and_left_joins_fold_too() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let query = "SELECT max(c.seconds * p.rate), sum(c.seconds * p.included_seconds)
+                 FROM calls c JOIN customers USING (customer_id) JOIN plans p USING (plan_id)";
+    assert!(larkspur.finest(query, "UPDATE plans SET rate, included_seconds")? <= 200);
+    let overflow = larkspur.client.run("WHAT IF (UPDATE plans SET included_seconds = 2000000) SELECT * FROM c")?;
+    assert_eq!(overflow.expect_err("one call's product overflows").code, "22003");
+
+    let query = "SELECT cu.segment, count(*) FROM calls LEFT JOIN customers cu USING (customer_id) GROUP BY 1";
+    assert_eq!(larkspur.finest(query, "DELETE FROM customers BY (segment)")?, 5);
+    Ok(())
+}
+
+#[test]
+fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(600_000)?;
+    let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
+    larkspur.finest(&revenue(), allow)?;
+    let ways = [
+        ("UPDATE plans SET rate = rate * 0.9", "for UPDATE plans SET rate", "Read directly"),
+        ("UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Factorised"),
+        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "Corrected"),
+    ];
+    for (statement, level, way) in ways {
+        let scenario = format!("WHAT IF ({statement}) SELECT * FROM c ORDER BY 1, 2");
+        larkspur.client.execute("RESET ALL")?;
+        let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+        assert!(explained.contains(level) && explained.contains(way), "{explained}");
+        let quick = larkspur.client.execute(&scenario)?;
+        larkspur.client.execute("SET long_scan_terms = '1000M'")?;
+        larkspur.client.execute("SET fast_paths = off")?;
+        assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "{statement}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_capture_over_its_budget_names_the_class_that_costs_most() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let create = format!("CREATE CAPTURE c AS {} ALLOW (UPDATE plans SET rate; DELETE FROM calls)", revenue());
+    assert!(larkspur.text(&format!("EXPLAIN {create}"))?.contains("DELETE FROM calls"));
+    larkspur.client.execute("SET capture_budget = '100kB'")?;
+    let failure = larkspur.client.run(&create)?.expect_err("each call is a term");
+    assert!(failure.code == "WI003" && failure.message.contains("DELETE FROM calls"), "{failure}");
+    assert_eq!(larkspur.client.run("SELECT * FROM c")?.expect_err("it was never committed").code, "42P01");
+    Ok(())
+}
+
+#[test]
+fn a_polynomial_can_be_read() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(60_000)?;
+    larkspur
+        .finest(REVENUE, "UPDATE plans SET rate BY (plan_id); SET $min_seconds integer DEFAULT 1 BETWEEN 1 AND 30")?;
+    let shown = larkspur.text("SHOW POLYNOMIAL c WHERE region = 'Capital' AND month = DATE '2026-12-01' LIMIT 3")?;
+    for piece in ["region=Capital, month=2026-12-01", ">= $min_seconds]", "plans(plan_id=", ").rate"] {
+        assert!(shown.contains(piece), "{shown}");
+    }
+    Ok(())
+}
