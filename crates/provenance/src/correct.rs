@@ -107,10 +107,10 @@ impl Corrector<'_> {
         let acts_here = self.acts_here(plan);
         match plan {
             Plan::Vary { input, vary } if acts_here => {
-                let sources = &self.polynomials.shelf.sources;
-                let all = estimate_rows(input, sources);
-                **input = input.take().filter(vec![self.picked(vary)]);
-                !acts_in(input) && estimate_rows(input, sources) <= (MAX_CHANGED_SHARE * all).max(1.0)
+                let picked = self.picked(vary);
+                let is_worthwhile = !acts_in(input) && self.picks_few(input, picked.clone());
+                **input = input.take().filter(vec![picked]);
+                is_worthwhile
             }
             Plan::Filter { input, .. }
             | Plan::Extend { input, .. }
@@ -123,6 +123,18 @@ impl Corrector<'_> {
             Plan::Join { kind: JoinKind::Inner, left, right, .. } if !acts_in(left) => self.narrow(right),
             _ => false,
         }
+    }
+
+    /// Estimates take values to be spread evenly over their range. That holds for identifiers, and seldom otherwise.
+    fn picks_few(&self, rows: &Plan, mut condition: Expr) -> bool {
+        let shelf = &self.polynomials.shelf;
+        condition.replace(&mut |part| {
+            use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+            let is_range = matches!(part, Expr::Call { function: Less | LessOrEqual | Greater | GreaterOrEqual, .. });
+            (is_range && shelf.folds(rows, &part.columns())).then(|| true.into())
+        });
+        let picked = estimate_rows(&rows.clone().filter(vec![condition]), &shelf.sources);
+        picked <= (MAX_CHANGED_SHARE * estimate_rows(rows, &shelf.sources)).max(1.0)
     }
 
     /// Whether some statement picks the row. The first one to do so sees the captured values, so these are enough.
