@@ -12,7 +12,7 @@ type Aggregates = Vec<(Column, Aggregate)>;
 
 impl Planner<'_> {
     /// The aggregate `original` over `input`.
-    pub(super) fn aggregate(&mut self, input: Part, original: &Plan) -> Result<Part> {
+    pub(super) fn aggregate(&mut self, input: Part, original: &Plan, few_groups: bool) -> Result<Part> {
         let Plan::Aggregate { keys, aggregates, additive, .. } = original else { unreachable!("it is an aggregate") };
         let local = |mut part: Part| {
             part.keys.iter_mut().for_each(|spread| spread.retain(|key| keys.contains(&key.column)));
@@ -31,7 +31,7 @@ impl Planner<'_> {
             }
             _ => {
                 let phases = self.phases(input, keys, aggregates)?;
-                match self.key_to_merge_by(&phases, original) {
+                match self.key_to_merge_by(&phases, original).filter(|_| !few_groups) {
                     Some(key) => phases.shuffled(key, self),
                     None => Ok(phases.gathered(self)),
                 }

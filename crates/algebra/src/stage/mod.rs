@@ -26,6 +26,8 @@ const FEW_ROWS: f64 = 20_000.0;
 pub enum Goal {
     /// They are wanted in one place: the last stage runs once, and merges even an additive aggregate at the top.
     Answer,
+    /// As `Answer`, and the caller knows better than our estimates that the topmost aggregate has few groups.
+    Merge,
     /// They are stored, and may stay in the shards that made them.
     Store,
 }
@@ -64,7 +66,7 @@ pub struct Staged {
 /// Cuts an optimised plan, without parameters or `Vary`, into stages. An input that is thought to have more than
 /// `gather_rows_max` rows is shuffled, if that spares gathering it.
 pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64) -> Result<Staged> {
-    if goal == Goal::Answer {
+    if goal != Goal::Store {
         merge_topmost(&mut plan);
     }
     let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
@@ -73,10 +75,10 @@ pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64
     }
     let columns = plan.columns();
     let wanted = columns.iter().copied().collect();
-    let mut planner =
-        Planner { sources, gather_rows_max: gather_rows_max as f64, fresh: Fresh::after([&plan]), stages: vec![] };
+    let (gather_rows_max, few_groups) = (gather_rows_max as f64, goal == Goal::Merge);
+    let mut planner = Planner { sources, gather_rows_max, few_groups, fresh: Fresh::after([&plan]), stages: vec![] };
     let mut part = planner.part(&plan, &wanted, None)?;
-    if goal == Goal::Answer {
+    if goal != Goal::Store {
         part = planner.gather(part, &wanted);
     }
     let distribution = part.distribution(&columns);
@@ -109,6 +111,8 @@ type Wanted = BTreeSet<Column>;
 struct Planner<'a> {
     sources: &'a Sources,
     gather_rows_max: f64,
+    /// Whether that is known of the next aggregate down.
+    few_groups: bool,
     fresh: Fresh,
     stages: Vec<Stage>,
 }
@@ -138,8 +142,9 @@ impl Planner<'_> {
                 .map(|input| Plan::Vary { input: Box::new(input), vary: vary.clone() }),
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, wanted)?,
             Plan::Aggregate { input, .. } => {
+                let few_groups = std::mem::take(&mut self.few_groups);
                 let input = self.part(input, &plan.reads(), None)?;
-                self.aggregate(input, plan)?
+                self.aggregate(input, plan, few_groups)?
             }
             Plan::Union { inputs, columns } => {
                 let branch = |input: &Plan| {

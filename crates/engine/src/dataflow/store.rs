@@ -50,7 +50,7 @@ impl Engine {
         executor: Executor,
         storing: Storing,
     ) -> Result<Stored> {
-        let goal = if storing.whole { Goal::Answer } else { Goal::Store };
+        let goal = if storing.whole { Goal::Merge } else { Goal::Store };
         let staged = self.stage(plan, &inputs, goal)?;
         let (step, _) = self.run_to_last(staged.stages, inputs, executor, Step::in_background).await?;
         let (types, budget_bytes) = (step.types(), storing.budget_bytes);
