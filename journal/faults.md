@@ -1,0 +1,65 @@
+# What the faults found
+
+The check in `promises/` was written from the interface alone, before its author had read any of the
+code. [docs/promises.md](../docs/promises.md) has what it does and its figures. This is what it found.
+The bugs that the simulation found are not here.
+
+## 1. A file damaged while it is being read (fixed in 0864b1e and cbb41a5)
+
+**Seen** twice in the first 425 faults (seeds 14 and 15): a client of a healthy node got `XX000 Parquet
+argument error: EOF`, and `Unable to decode the encoded schema`, while another node's files were being
+spoiled. Two good copies existed.
+
+**Cause.** The store checks a file's hash, and then its time stamp before each use. But Parquet is read by
+path and large segments are mapped, so bytes keep coming from the file after the check. We saw errors
+only because the damage hit a footer. In a data page it would have been a wrong answer.
+
+**Options.** Hash on every read: that reads every byte once more for every scenario, and was not built.
+Or look at the stamp again *after* reading, one more `stat` a file: a `Seal`. What a stage produced, rows
+or an error, counts only if its seals are intact.
+
+**The first fix was not enough.** It turned damage into an I/O error, on which a gather asks another copy.
+We guessed that the remaining case, a stage that the damaged node runs for its own client, would come
+once in some thousands of faults. It came twice in the next 400 (seeds 15 and 51), as `58030`. The guess
+had counted only Parquet, while the fix also sealed small segments, which every scenario opens, and which
+are copied into memory and need no seal. Now those have none, and a stage begins again on fresh copies if
+no row has left yet.
+
+## 2. Refused for a shard that the coordinator itself held (fixed in 0a8298d)
+
+**Seen** once (seed 14): one node behind a partial partition, another losing packets, and a third, healthy
+one answered `WI002` after 10 s, naming itself among the shard's three holders.
+
+**Cause**, from reading the code (6357430 adds a test for it). A holder that still lacks some segment of a
+shard declines the first order, and is to be asked again later to run it anyhow. If both other holders
+were then *silent* rather than dead, the hedge against them retried until the deadline, with the first
+holder still on its list of nodes not to ask. Now every further round asks those that declined again.
+
+## 3. Acknowledged loads lost after a commit on a bare quorum (fixed in 2c28b0c, but for five nodes)
+
+**Seen** in four runs (seeds 23, 24, 33 and 42). Four of seven nodes are cut off, and the other three
+acknowledge loads. Two of those three then stay away for 45 s, and the third returns on an old disk.
+After 20 s the voters gave up on the silent two, and the old disk and two laggards elected a leader. The
+loads were gone for good, replaced captures answered again, and nothing was refused. That is past two
+losses, where the service may refuse but must not be wrong.
+
+The first version of the episode missed this: it kept the two away for only 12 s. The longer one was
+added after reading that the voters wait 20 s.
+
+**Cause.** To the three that are left, this looks exactly like a power cut after which two machines never
+return, from which they ought to recover. No rule at that moment can tell the two apart.
+
+**Options.** Never give up on a silent voter: then a blackout that destroys two machines needs an operator.
+Or never let a change rest on just three logs: with four, any quorum has two of them, so one may be old.
+We chose the second. A write waits for `min(4, nodes − 2)` voters before it begins, before its swap, and
+before it is acknowledged. The price is that with two voters down, writes wait until one has been replaced.
+On exactly five nodes with two down there is no fourth voter. There we chose to go on taking writes, and
+the hole remains.
+
+## Mistakes of the check
+
+- It asked etcd for its leader with a certificate that etcd does not admit, found no voters, and blamed
+  the cluster in five runs. Until 056153a no fault was really aimed at the leader.
+- The planted commit on two copies was at first noticed only because `whatif.health` never returned to 0,
+  which is the system's own word. The two disks to destroy had been drawn before the blackout. Now they
+  are chosen after it, as the pair that holds the most files that no other disk has, and a read fails.
