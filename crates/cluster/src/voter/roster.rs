@@ -82,8 +82,9 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    /// A learner's word does not count: it never stands for election, so it never gives a dead leader up.
     pub(super) fn has_leader(&self) -> bool {
-        matches!(self.standing, Standing::Running { has_leader: true, .. })
+        self.roster.voters().any(|seat| seat.is_filled_by(self.standing))
     }
 }
 
@@ -184,5 +185,20 @@ impl Voter {
 
     pub(super) async fn ask(&self, address: &str, question: Question) -> Option<Report> {
         timeout(REPORT_WITHIN, self.links.invoke(address, VOTER_METHOD, question)).await.ok()?.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_voter_can_tell_that_there_is_a_leader() {
+        let report = |learner| Report {
+            standing: Standing::Running { member: Some(7), has_leader: true },
+            roster: Roster { as_of: 1, seats: vec![Seat { member: 7, address: "node".into(), learner }] },
+        };
+        assert!(report(false).has_leader());
+        assert!(!report(true).has_leader());
     }
 }
