@@ -155,6 +155,17 @@ def _forget(stage, rng, spares_lag, absence_s):
         time.sleep(absence_s)
 
 
+def quorum_lost_beside_a_learner(stage, rng):
+    """Three voters restart while a fourth is being replaced, and its successor cannot vote yet."""
+    leader, second, third, *_, replaced = stage.cluster.voters()
+    stage.phase(SAFE, stage.cluster.nodes)
+    with stage.inflict(faults.kill, replaced, rng), ExitStack() as stack:
+        stage.await_learner(stage.cluster.others(leader, second, third, replaced))
+        for node in (leader, second, third):
+            stack.enter_context(stage.inflict(faults.kill, node, rng))
+        hold(rng)
+
+
 def ruin(stage, rng):
     """Three or four disks are lost at once. Data may be gone for good, so this comes last."""
     victims = stage.aim(rng.randrange(3, 5), rng)
@@ -183,4 +194,7 @@ DECK = [
     forgetful_voter_without_spares,
     forgetful_voter_and_a_long_absence,
 ]
-BY_NAME = {episode.__name__: episode for episode in [*DECK, two_damaged_disks]}
+BY_NAME = {
+    episode.__name__: episode
+    for episode in [*DECK, two_damaged_disks, quorum_lost_beside_a_learner]
+}

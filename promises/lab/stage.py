@@ -94,6 +94,17 @@ class Stage:
     def await_commit(self):
         self._clients.await_load(timeout_s=30)
 
+    def await_learner(self, nodes):
+        """Returns the instant that one of the nodes is a learner that has found its leader."""
+        signs, deadline = ("\netcd_server_is_learner 1", "\netcd_server_has_leader 1"), now() + 20
+        while now() < deadline:
+            pages = (node.voter_metrics() for node in nodes)
+            if any(all(sign in page for sign in signs) for page in pages):
+                # Long enough for its node to notice, and mostly too short for its promotion.
+                time.sleep(0.05)
+                return
+            time.sleep(0.01)
+
     def phase(self, duty, victims):
         self._victims = victims
         self._recorder.event("phase", self._episode, [node.index for node in victims], duty)
