@@ -44,6 +44,9 @@ const LAG_FACTOR: u32 = 3;
 const LAG_FLOOR: Duration = Duration::from_millis(300);
 /// Long work may have large outputs, so they are combined as they arrive.
 const OUTPUTS_HELD_MAX: usize = 6;
+/// Where long work spans more cells than this, their outputs would arrive faster than one node can combine them. So
+/// the coordinator asks hubs, each of which asks the relays of some cells.
+const RELAYS_ASKED_MAX: usize = 12;
 /// After so many nodes have failed a shard, only its holders are still asked.
 const TRIED_MAX: usize = 5;
 
@@ -68,12 +71,20 @@ pub(crate) struct Ran {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Role {
+    /// Gather the shards of several cells from those cells' relays.
+    Hub,
     /// Gather the shards from their holders.
     Relay,
     /// Run the shards, but decline if some of their segments would have to be fetched first.
     IfReady,
     /// Run the shards, whatever it takes.
     Anyhow,
+}
+
+impl Role {
+    fn gathers(self) -> bool {
+        matches!(self, Role::Hub | Role::Relay)
+    }
 }
 
 /// One node's view of one gather.
@@ -83,8 +94,9 @@ struct Gather<'a> {
     task: Arc<dyn AnyTask>,
     encoded: OnceLock<Result<Bytes>>,
     pace: Pace,
-    /// The coordinator's cell. A relay has none, and so uses no further relays.
+    /// The cell of the coordinator or the hub. A relay has none, and so uses no further relays.
     home: Option<Cell>,
+    uses_hubs: bool,
     lingers: Option<GatherId>,
 }
 
@@ -119,7 +131,8 @@ impl Node {
         let uses_relays = pace == Pace::Long && view.map.members.values().any(|member| Some(member.cell) != home);
         let leash = uses_relays.then(|| self.leash());
         let lingers = leash.as_ref().map(|leash| leash.id);
-        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, home, lingers };
+        let gather =
+            Gather { node: self, view, task, encoded: OnceLock::new(), pace, home, uses_hubs: uses_relays, lingers };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
@@ -140,7 +153,7 @@ impl Node {
     async fn obey(self: &Arc<Self>, order: Order) -> Result<Reply> {
         let ready = order.role != Role::IfReady || self.repair.has_all_of(&order.shards);
         let Some(handler) = self.handler.get().filter(|_| ready) else { return Ok(Reply::Declined) };
-        let lingers = order.lingers.filter(|_| order.role != Role::Relay).map(|id| (id, order.shards.clone()));
+        let lingers = order.lingers.filter(|_| !order.role.gathers()).map(|id| (id, order.shards.clone()));
         let work = UNREACHABLE_TIMEOUT.scope(order.timeout, self.clone().carry_out(handler.clone(), order));
         Ok(Reply::Ran(match lingers {
             Some(key) => self.linger(key, StatementId::inherit(work).boxed()).await?,
@@ -151,8 +164,10 @@ impl Node {
     async fn carry_out(self: Arc<Self>, handler: Arc<dyn Handler>, order: Order) -> Result<Ran> {
         let Order { task, shards, pace, role, lingers, .. } = order;
         let (encoded, task) = (OnceLock::from(Ok(task.clone())), handler.decode(task).await?);
-        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, home: None, lingers };
-        let part = if role == Role::Relay { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
+        let view = self.view();
+        let home = view.me.filter(|_| role == Role::Hub).map(|me| view.map.members[&me].cell);
+        let gather = Gather { node: &self, view, task, encoded, pace, home, uses_hubs: false, lingers };
+        let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
         Ok(Ran { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()? })
@@ -216,10 +231,24 @@ impl Gather<'_> {
         shards.iter().for_each(|&shard| cells.entry(map.cell_of(shard)).or_default().push(shard));
         let untried = |node: &NodeId| !history.tried.contains(node);
         let mut orders = BTreeMap::<_, Vec<_>>::new();
+        let relay_of = |cell| {
+            let relay = self.node.relays(&self.view, cell).into_iter().find(untried);
+            relay.filter(|&relay| self.node.doubt(map, relay) == 0)
+        };
+        if self.uses_hubs && cells.len() > RELAYS_ASKED_MAX {
+            let distant: Vec<Cell> = cells.keys().copied().filter(|&cell| Some(cell) != self.home).collect();
+            for group in distant.chunks(cells.len().isqrt() + 1) {
+                if let Some(hub) = relay_of(group[0]) {
+                    orders.insert(
+                        (hub, Role::Hub),
+                        group.iter().filter_map(|cell| cells.remove(cell)).flatten().collect(),
+                    );
+                }
+            }
+        }
         for (cell, shards) in cells {
             let distant = self.home.is_some_and(|home| home != cell) && shards.len() > DIRECT_NODES_MAX;
-            let relay = distant.then(|| self.node.relays(&self.view, cell).into_iter().find(untried)).flatten();
-            if let Some(relay) = relay.filter(|&relay| self.node.doubt(map, relay) == 0) {
+            if let Some(relay) = distant.then(|| relay_of(cell)).flatten() {
                 orders.insert((relay, Role::Relay), shards);
                 continue;
             }
