@@ -370,7 +370,7 @@ impl Gather<'_> {
             Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
             _ => Miss::Anywhere(error),
         };
-        let lingers = self.lingers.filter(|_| role == Role::Relay || self.home.is_none());
+        let lingers = self.lingers.filter(|_| role.gathers() || self.home.is_none());
         if Some(node) == self.view.me && lingers.is_none() {
             if role == Role::IfReady && !self.node.repair.has_all_of(shards) {
                 return Err(Miss::Here(Reply::Declined.into_error(address)));

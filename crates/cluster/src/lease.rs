@@ -153,6 +153,7 @@ impl Node {
         let beat = Beat {
             label: self.settings.label.clone(),
             joining: !self.lease.cache.lock().has_joined,
+            votes: self.catalog.voting().is_some_and(|voting| voting.votes_here),
             seen: old.revision,
             pinned: superseded.filter(|manifest| self.versions.is_pinned(manifest)).collect(),
             writes: self.writes.running(),

@@ -20,6 +20,7 @@ use crate::credentials::Tls;
 use crate::folder::{claim_folder, lock_folder, was_claimed};
 use crate::grpc::{self, Links};
 use crate::node::{Node, Settings};
+use crate::placement::voters_spared;
 use crate::placement::{SHARDS_MAX, losses_survived};
 use crate::voter::{self, Voter};
 use crate::{Config, Error, Peering, Result};
@@ -117,7 +118,8 @@ impl Drop for Machine {
 
 fn settings(config: &Config) -> Result<Settings> {
     let founders = config.peering.as_ref().map_or(1, |peering| peering.founders.max(1));
-    let shard_count = config.shards.unwrap_or((founders as u32).saturating_mul(SHARDS_A_NODE).max(SHARDS_MIN));
+    let holders = founders - voters_spared(founders);
+    let shard_count = config.shards.unwrap_or((holders as u32).saturating_mul(SHARDS_A_NODE).max(SHARDS_MIN));
     if !(1..=SHARDS_MAX).contains(&shard_count) {
         return Err(Error::Invalid(format!("the number of shards must be from 1 to {SHARDS_MAX}")));
     }

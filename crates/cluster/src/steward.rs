@@ -16,7 +16,7 @@ use crate::catalog::record::{self, Beat, WriteRecord, WriteState};
 use crate::catalog::{Read, Revision, Transaction};
 use crate::message::decode;
 use crate::node::{Node, RETRY_AFTER};
-use crate::placement::{Liveness, Map, voters_wanted};
+use crate::placement::{Liveness, Map, voters_spared, voters_wanted};
 use crate::view::View;
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
@@ -121,7 +121,10 @@ impl Steward<'_> {
         let mut map = Map::clone(&view.map);
         if view.map_stamp == 0 {
             let voting = self.node.catalog.voting();
-            let lacks_voters = voting.is_some_and(|voting| voting.voters < voters_wanted(settings.founders));
+            let lacks_voters = voting.is_some_and(|voting| {
+                let heard = self.beats.values().filter(|heard| heard.beat.votes).count();
+                voting.voters < voters_wanted(settings.founders) || heard < voters_spared(settings.founders)
+            });
             if self.beats.len() < settings.founders || lacks_voters {
                 return Ok(());
             }
@@ -159,6 +162,11 @@ impl Steward<'_> {
                 map.admit(address.clone(), heard.beat.label.clone());
                 moves_shards = true;
             }
+        }
+        let spares = voters_spared(map.node_count()) > 0;
+        for member in map.members.values_mut() {
+            let spared = spares && self.beats.get(&member.address).is_some_and(|heard| heard.beat.votes);
+            moves_shards |= std::mem::replace(&mut member.spared, spared) != spared;
         }
         if moves_shards {
             map.balance();

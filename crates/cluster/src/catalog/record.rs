@@ -35,6 +35,7 @@ pub struct Beat {
     pub label: String,
     /// Whether it asks to be let in, which a process that has been a member never does again.
     pub joining: bool,
+    pub votes: bool,
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,
     /// The superseded manifests that its readers hold.

@@ -21,7 +21,10 @@ impl Map {
     /// Adds a node, which has no shards until the next [`Map::balance`].
     pub fn admit(&mut self, address: String, label: String) {
         let cell = smallest(&self.cells()).unwrap_or_default();
-        self.members.insert(self.next_id, Member { address, label, cell, liveness: Liveness::Up, retiring: false });
+        self.members.insert(
+            self.next_id,
+            Member { address, label, cell, liveness: Liveness::Up, retiring: false, spared: false },
+        );
         self.next_id += 1;
     }
 

@@ -15,6 +15,7 @@ pub(crate) type Cell = u32;
 
 pub(crate) const COPIES: usize = 3;
 pub(crate) const SHARDS_MAX: u32 = 1 << 16;
+const SPARING_NODES_MIN: usize = 100;
 /// How many nodes beyond a shard's cell are tried as substitutes.
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
 /// What is left of a lease when its renewal is due. It must outlast an election among the catalog's voters.
@@ -37,6 +38,8 @@ pub(crate) struct Member {
     pub cell: Cell,
     pub liveness: Liveness,
     pub retiring: bool,
+    /// Whether it serves the catalog instead of holding shards. See [`voters_spared`].
+    pub spared: bool,
 }
 
 impl Member {
@@ -45,7 +48,7 @@ impl Member {
     }
 
     fn takes_shards(&self) -> bool {
-        self.liveness != Liveness::Lost && !self.retiring
+        self.liveness != Liveness::Lost && !self.retiring && !self.spared
     }
 }
 
@@ -121,6 +124,7 @@ impl Map {
         let mut nodes: Vec<_> = self.members.iter().filter(|(_, node)| node.cell == cell).map(|(&id, _)| id).collect();
         let start = turn as usize % nodes.len().max(1);
         nodes.rotate_left(start);
+        nodes.sort_by_key(|node| self.members[node].spared);
         nodes
     }
 
@@ -145,6 +149,12 @@ pub(crate) fn voters_wanted(nodes: usize) -> usize {
         3..=4 => 3,
         _ => 5,
     }
+}
+
+/// How many voters hold no shards. A large cluster's beats take half of a voter's core, and every answer that needed
+/// its shards would wait for it.
+pub(crate) fn voters_spared(nodes: usize) -> usize {
+    if nodes >= SPARING_NODES_MIN { voters_wanted(nodes) } else { 0 }
 }
 
 /// How many of so many nodes can be lost at once without losing anything. The catalog's quorum is the limit.
