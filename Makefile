@@ -2,10 +2,12 @@
 
 WHATIF := target/release/whatif
 PYTHON := target/python
+SPEED_PYTHON := target/speed/python
+JOBS := 1
 REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build demo test promises lint build-tools test-tools
+.PHONY: build demo test promises speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -24,6 +26,11 @@ promises: build test-tools
 	$(AS_ROOT) $(PYTHON)/bin/python -B -m promises run --seed 1 --seconds 60 \
 	  --episodes two_faults two_down blackout_that_ruins_two_disks forgetful_voter
 
+# Times scenarios against DuckDB, and remakes the README's tables and plot. See docs/speed.md.
+speed: build $(SPEED_PYTHON)/requirements.txt
+	$(SPEED_PYTHON)/bin/python -B -m speed run --jobs $(JOBS)
+	$(SPEED_PYTHON)/bin/python -B -m speed render
+
 lint: build-tools
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
@@ -36,7 +43,9 @@ test-tools: $(PYTHON)/requirements.txt
 	@scripts/install etcd postgresql jdbc chromium
 
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)
+$(SPEED_PYTHON)/requirements.txt: speed/requirements.txt
+$(PYTHON)/requirements.txt $(SPEED_PYTHON)/requirements.txt:
 	@scripts/install venv
-	python3 -m venv $(PYTHON)
-	$(PYTHON)/bin/pip install --quiet $(addprefix --requirement ,$^)
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet $(addprefix --requirement ,$^)
 	cat $^ > $@

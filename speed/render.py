@@ -1,0 +1,109 @@
+"""Turns the CSV files into the plot, and into the tables between the marks in README.md and docs/speed.md."""
+
+import csv
+import re
+import statistics
+
+from .workload import ROOT
+
+RESULTS = ROOT / "speed/results"
+OTHER_SUITES = ["tpch", "electricity", "freight"]
+SERIES = [
+    ("duckdb_ms", "DuckDB rerun", "s", "#b2182b"),
+    ("summary_ms", "DuckDB, hand-made summary table", "D", "#e08214"),
+    ("whatif_ms", "whatif", "o", "#2166ac"),
+    ("read_ms", "Only reading the terms", "|", "#555555"),
+]
+
+
+def read(folder, name):
+    def cell(text):
+        return float(text) if text[:1].isdigit() else text
+
+    with open(folder / f"{name}.csv") as file:
+        return [{column: cell(text) for column, text in row.items()} for row in csv.DictReader(file)]
+
+
+def speedup(row):
+    return row["duckdb_ms"] / row["whatif_ms"]
+
+
+def label(row):
+    return f"{row['capture']}.{row['scenario']}"
+
+
+def figure(value):
+    if value == "":
+        return "–"
+    return f"{value:,.0f}" if value >= 10 else f"{value:.1f}" if value >= 1 else f"{value:.2g}"
+
+
+def verdict(rows):
+    slower = [f"`{label(row)}`" for row in rows if speedup(row) < 1]
+    median = figure(statistics.median(map(speedup, rows)))
+    slow = f"Slower than the rerun ({len(slower)}): {', '.join(slower)}." if slower else "None is slower than the rerun."
+    return f"The median of {len(rows)} scenarios is {median}×. {slow}"
+
+
+def table(columns, rows):
+    """`columns` maps each heading to a function of a row. All but the first are figures."""
+    lines = [list(columns), ["---", *["--:"] * (len(columns) - 1)]]
+    lines += [[cell(row) for cell in columns.values()] for row in rows]
+    return "\n".join(f"| {' | '.join(line)} |" for line in lines)
+
+
+def scenario_table(rows, with_rivals):
+    columns = {
+        "Scenario": lambda row: f"`{label(row)}`",
+        "Terms": lambda row: f"{row['terms']:,.0f}",
+        "whatif, ms": lambda row: figure(row["whatif_ms"]),
+        "DuckDB rerun, ms": lambda row: figure(row["duckdb_ms"]),
+        "Speed-up": lambda row: f"**{figure(speedup(row))}×**",
+    }
+    if with_rivals:
+        columns["Summary table, ms"] = lambda row: figure(row["summary_ms"])
+        columns["Reading alone, ms"] = lambda row: figure(row["read_ms"])
+    return table(columns, rows)
+
+
+def plot(rows, path):
+    from matplotlib.figure import Figure  # Slow to import, and workers never need it.
+
+    canvas = Figure(figsize=(9, 6), layout="constrained")
+    axes = canvas.subplots()
+    for column, name, marker, colour in SERIES:
+        points = [(row[column], line) for line, row in enumerate(rows) if row[column] != ""]
+        axes.scatter(*zip(*points), label=name, marker=marker, color=colour, zorder=2)
+    axes.set(xscale="log", xlabel="Milliseconds on one core, 15 million calls")
+    axes.set_yticks(range(len(rows)), map(label, rows))
+    axes.xaxis.set_major_formatter("{x:g}")
+    axes.invert_yaxis()
+    axes.grid(color="#e5e5e5", zorder=0)
+    canvas.legend(loc="outside upper center", ncols=len(SERIES), frameon=False)
+    canvas.savefig(path, dpi=110)
+
+
+def replace(path, mark, text):
+    between = re.compile(rf"(<!-- {mark} -->\n).*?(<!-- end -->)", re.S)
+    document, count = between.subn(lambda match: f"{match[1]}{text}\n{match[2]}", path.read_text())
+    assert count == 1, f"{path} has no place for {mark}"
+    path.write_text(document)
+
+
+def render():
+    larkspur = read(RESULTS, "larkspur")
+    replace(ROOT / "README.md", "larkspur", scenario_table(larkspur, with_rivals=True))
+    plot(larkspur, ROOT / "docs/speed.png")
+
+    others = {name: read(RESULTS, name) for name in OTHER_SUITES}
+    for name, rows in others.items():
+        replace(ROOT / "docs/speed.md", name, f"{verdict(rows)}\n\n{scenario_table(rows, with_rivals=False)}")
+    others["all three"] = [row for rows in others.values() for row in rows]
+    overview = {
+        "Workload": lambda name: name,
+        "Scenarios": lambda name: str(len(others[name])),
+        "Median speed-up": lambda name: f"{figure(statistics.median(map(speedup, others[name])))}×",
+        "Worst": lambda name: f"{figure(min(map(speedup, others[name])))}×",
+        "Slower than the rerun": lambda name: str(sum(speedup(row) < 1 for row in others[name])),
+    }
+    replace(ROOT / "README.md", "others", table(overview, others))
