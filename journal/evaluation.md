@@ -127,7 +127,7 @@ declined, and left it to DataFusion. With 536f6cf it takes 100 ms. It and `touch
 
 ## A warm benchmark flatters
 
-Asked back to back, every scenario of Larkspur is within its budget. The acceptance check asks once a second, with
+Asked back to back, every scenario of Larkspur is within its budget. A check from outside asks once a second, with
 DuckDB running in between, and the same scenarios then take from 1.5 ms more to twice as long. A profile of the slow
 runs has the same shape as that of the fast ones, and no page faults, so we suspect cold caches and busy neighbours.
 Medians in ms; the machine's load average was over 100 on 32 cores throughout, and we have no run on a quiet one.

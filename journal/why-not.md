@@ -12,7 +12,7 @@ has to imitate SQL.
 So no such code was written. The binder gives the query a second time with a boolean parameter on each operator
 (`$i OR p`; a left join under `$j OR matched`; a `LIMIT` that is NULL when `$k`), and `provenance` captures it like any
 query with parameters. The parts that no switch touches become keys of the terms, and those are the failure bits. A set
-of operators is a scenario. The first version (47977c2) passed `accept why-not` on its first run, and the fuzzer then
+of operators is a scenario. The first version (47977c2) answered Larkspur's questions rightly on its first run, and the fuzzer then
 found two real differences in about 25,000 questions:
 
 - Dropping a `HAVING` must also drop an aggregate that only it reads, or `max(x::smallint)` still overflows and the set

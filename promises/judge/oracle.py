@@ -40,7 +40,7 @@ def private_server():
 
 
 def bag(columns, numeric, rows):
-    """A result in a form that compares as the interface says: in any order, numbers by value."""
+    """A result in a form that compares as answers must: in any order, numbers by value."""
 
     def value(text, is_number):
         return Decimal(text) if is_number and text is not None else text

@@ -1,6 +1,6 @@
 //! A lone node or a cluster of real processes in a temporary folder, and the faults that can be done to them.
 //!
-//! It relies only on what the interface spells out: `whatif node`, `whatif cluster up` and `cluster.json`.
+//! It relies only on what is documented: `whatif node`, `whatif cluster up` and `cluster.json`.
 
 use std::fs::{self, File};
 use std::net::{TcpListener, TcpStream, UdpSocket};

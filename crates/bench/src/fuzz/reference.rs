@@ -1,6 +1,6 @@
 //! The right answer: PostgreSQL runs a scenario's statements and then the query, in a transaction that it rolls back.
 //!
-//! Whether the scenario is admitted is decided here too, from the interface's words and nothing else. Each row carries
+//! Whether the scenario is admitted is decided here too, from the documented rules and nothing else. Each row carries
 //! a hidden number, and for each class a hidden flag that says whether it met the scope when captured. A statement
 //! fits a class if its text does, and if the rows that it really changes are flagged and get values in the domain.
 
@@ -22,7 +22,7 @@ const SETTINGS: &str = "SET statement_timeout = '10s'; SET client_min_messages =
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Admission {
     Admitted,
-    /// The interface allows both: say, a value outside the domain is assigned, but to no row that it changes.
+    /// The rules allow both: say, a value outside the domain is assigned, but to no row that it changes.
     Either,
     Refused,
 }

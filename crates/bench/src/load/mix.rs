@@ -17,7 +17,7 @@ const EVERY_TERM: &str = "touch_every_term";
 
 struct Class<'a> {
     name: String,
-    /// The line of the targets that it is held to.
+    /// The group whose target it is held to.
     group: &'static str,
     weight: f64,
     capture: &'a Capture,

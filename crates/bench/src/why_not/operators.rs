@@ -1,4 +1,4 @@
-//! A query's operators and its relaxed forms, from the interface's words alone.
+//! A query's operators and its relaxed forms, from the documented rules alone.
 
 use itertools::Itertools;
 

@@ -55,19 +55,19 @@ mod tests {
     use super::*;
 
     fn roster() -> Roster {
-        let seat = |member| Seat { member, address: format!("node{member}"), learner: false };
+        let seat = |member| Seat { member, address: format!("voter-{member}"), learner: false };
         Roster { as_of: 1, seats: (0..5).map(seat).collect() }
     }
 
     fn resting(indexes: [u64; 5]) -> BTreeMap<String, Standing> {
         let standing = |member, index| Standing::Resting(member, LogEnd { term: 1, index });
-        (0..).zip(indexes).map(|(member, index)| (format!("node{member}"), standing(member, index))).collect()
+        (0..).zip(indexes).map(|(member, index)| (format!("voter-{member}"), standing(member, index))).collect()
     }
 
     #[test]
     fn a_voter_that_is_still_booting_is_waited_for() {
         let mut standings = resting([9, 1, 1, 8, 8]);
-        standings.remove("node0");
+        standings.remove("voter-0");
         assert!(!(0..5).any(|me| may_resume(me, &roster(), &standings, Duration::ZERO)));
         assert!(may_resume(3, &roster(), &standings, WAIT_FOR_ALL));
     }
@@ -76,7 +76,7 @@ mod tests {
     fn a_voter_does_not_resume_beside_a_quorum() {
         let mut standings = resting([9; 5]);
         for member in 1..4 {
-            standings.insert(format!("node{member}"), Standing::Running { member: Some(member), has_leader: false });
+            standings.insert(format!("voter-{member}"), Standing::Running { member: Some(member), has_leader: false });
         }
         assert!(!may_resume(0, &roster(), &standings, Duration::ZERO));
     }
@@ -89,7 +89,7 @@ mod tests {
             turns in prop::collection::vec(0..5u64, 0..20),
         ) {
             let mut standings = resting(indexes);
-            standings.extend(wiped.iter().map(|member| (format!("node{member}"), Standing::Idle)));
+            standings.extend(wiped.iter().map(|member| (format!("voter-{member}"), Standing::Idle)));
             let mut started = Vec::new();
             for me in turns.into_iter().chain(0..5) {
                 if may_resume(me, &roster(), &standings, Duration::ZERO) {
