@@ -97,6 +97,7 @@ struct Gather<'a> {
     /// The cell of the coordinator or the hub. A relay has none, and so uses no further relays.
     home: Option<Cell>,
     uses_hubs: bool,
+    is_hub: bool,
     lingers: Option<GatherId>,
 }
 
@@ -131,8 +132,17 @@ impl Node {
         let uses_relays = pace == Pace::Long && view.map.members.values().any(|member| Some(member.cell) != home);
         let leash = uses_relays.then(|| self.leash());
         let lingers = leash.as_ref().map(|leash| leash.id);
-        let gather =
-            Gather { node: self, view, task, encoded: OnceLock::new(), pace, home, uses_hubs: uses_relays, lingers };
+        let gather = Gather {
+            node: self,
+            view,
+            task,
+            encoded: OnceLock::new(),
+            pace,
+            home,
+            uses_hubs: uses_relays,
+            is_hub: false,
+            lingers,
+        };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
@@ -166,7 +176,17 @@ impl Node {
         let (encoded, task) = (OnceLock::from(Ok(task.clone())), handler.decode(task).await?);
         let view = self.view();
         let home = view.me.filter(|_| role == Role::Hub).map(|me| view.map.members[&me].cell);
-        let gather = Gather { node: &self, view, task, encoded, pace, home, uses_hubs: false, lingers };
+        let gather = Gather {
+            node: &self,
+            view,
+            task,
+            encoded,
+            pace,
+            home,
+            uses_hubs: false,
+            is_hub: role == Role::Hub,
+            lingers,
+        };
         let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
@@ -232,13 +252,16 @@ impl Gather<'_> {
         let untried = |node: &NodeId| !history.tried.contains(node);
         let mut orders = BTreeMap::<_, Vec<_>>::new();
         let relay_of = |cell| {
-            let relay = self.node.relays(&self.view, cell).into_iter().find(untried);
+            let mut relays = self.node.relays(&self.view, cell).into_iter().filter(|&node| Some(node) != self.view.me);
+            let relay = relays.find(untried);
             relay.filter(|&relay| self.node.doubt(map, relay) == 0)
         };
         if self.uses_hubs && cells.len() > RELAYS_ASKED_MAX {
-            let distant: Vec<Cell> = cells.keys().copied().filter(|&cell| Some(cell) != self.home).collect();
-            for group in distant.chunks(cells.len().isqrt() + 1) {
-                if let Some(hub) = relay_of(group[0]) {
+            let all: Vec<Cell> = cells.keys().copied().collect();
+            for group in all.chunks(cells.len().isqrt() + 1) {
+                if let Some(hub) =
+                    group.iter().filter(|&&cell| Some(cell) != self.home).find_map(|&cell| relay_of(cell))
+                {
                     orders.insert(
                         (hub, Role::Hub),
                         group.iter().filter_map(|cell| cells.remove(cell)).flatten().collect(),
@@ -247,7 +270,8 @@ impl Gather<'_> {
             }
         }
         for (cell, shards) in cells {
-            let distant = self.home.is_some_and(|home| home != cell) && shards.len() > DIRECT_NODES_MAX;
+            // A hub has enough to combine without its own cell's nodes.
+            let distant = self.home.is_some_and(|home| home != cell || self.is_hub) && shards.len() > DIRECT_NODES_MAX;
             if let Some(relay) = distant.then(|| relay_of(cell)).flatten() {
                 orders.insert((relay, Role::Relay), shards);
                 continue;
@@ -341,7 +365,7 @@ impl Gather<'_> {
                                 Miss::Here(_) => error,
                                 Miss::Anywhere(error) => error,
                             }),
-                            () = silence(Patience::Short) => Err(error),
+                            () = silence(patience) => Err(error),
                         },
                     },
                 }

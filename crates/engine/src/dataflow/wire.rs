@@ -4,14 +4,18 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::DataType;
+use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
-use arrow::ipc::writer::StreamWriter;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use exact::{Error, Result, Type, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
 use crate::Batch;
+
+/// A level that is being merged is megabytes from every node, and pings queue behind it. An answer is not.
+const COMPRESSED_ROWS_MIN: usize = 10_000;
 
 pub(crate) fn to_arrow(batch: &Batch) -> RecordBatch {
     assemble(batch, Vector::to_arrow)
@@ -48,7 +52,11 @@ pub(super) struct Packed {
 impl Packed {
     pub fn new(batches: &[Batch]) -> Result<Packed> {
         let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
-        let mut writer = StreamWriter::try_new(vec![], &execute::schema(types.clone())).map_err(Error::internal)?;
+        let is_large = batches.iter().map(|batch| batch.rows).sum::<usize>() >= COMPRESSED_ROWS_MIN;
+        let options = IpcWriteOptions::default().try_with_compression(is_large.then_some(CompressionType::LZ4_FRAME));
+        let schema = execute::schema(types.clone());
+        let writer = options.and_then(|options| StreamWriter::try_new_with_options(vec![], &schema, options));
+        let mut writer = writer.map_err(Error::internal)?;
         for batch in batches {
             writer.write(&assemble(batch, |column| compacted(&column.to_arrow()))).map_err(Error::internal)?;
         }
