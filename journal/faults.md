@@ -56,6 +56,18 @@ before it is acknowledged. The price is that with two voters down, writes wait u
 On exactly five nodes with two down there is no fourth voter. There we chose to go on taking writes, and
 the hole remains.
 
+## 4. The cluster never returned, because a learner still believed in its leader (fixed in 2b96375)
+
+**Seen** once, after more than 1,200 faults (seed 83). Three voters restarted in the second during which a fourth
+seat was being handed to a learner. Two minutes later no node served, and no voter had resumed.
+
+**Cause.** Stopped voters resume from their disks only if no node reports a leader; otherwise they wait for
+that leader to add them again. A Raft learner never stands for election, so it never gives a dead leader
+up, and reported one for ever. Now only a voter's word counts.
+
+The window is too narrow for chance, so `quorum_lost_beside_a_learner` aims at it. Before the fix it
+stranded both of two clusters, at the second and the fourth try. After it the same two seeds pass.
+
 ## Mistakes of the check
 
 - It asked etcd for its leader with a certificate that etcd does not admit, found no voters, and blamed
