@@ -1,1 +1,0 @@
-//! Holds every third-party dependency, to prove that their versions compile together.
