@@ -93,7 +93,7 @@ mod tests {
             let mut started = Vec::new();
             for me in turns.into_iter().chain(0..5) {
                 if may_resume(me, &roster(), &standings, Duration::ZERO) {
-                    standings.insert(format!("node{me}"), Standing::Running { member: Some(me), has_leader: false });
+                    standings.insert(format!("voter-{me}"), Standing::Running { member: Some(me), has_leader: false });
                     started.push(indexes[me as usize]);
                 }
             }
