@@ -1,24 +1,26 @@
-"""Times scenarios on one core against DuckDB on one thread, and remakes the tables and the plot."""
+"""The timings behind docs/speed.md, the README's table and plot, and the journal's comparisons of commits."""
 
 import argparse
 import csv
+import dataclasses
 import multiprocessing
 import os
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import levels, render
+from . import day, render, wide
 from .measure import on_free_cores
 from .suites import all_suites
-from .systems import Cluster, Node
-from .workload import ROOT
-
-CACHE = ROOT / "target/speed"
+from .workload import CACHE, ROOT
 
 
-def chosen(suite, args):
-    return [capture for capture in suite.captures if not args.only or capture.name in args.only]
+def chosen(suite, only):
+    """The captures that have a scenario of these names, each with just those scenarios."""
+    for capture in suite.captures:
+        scenarios = [s for s in capture.scenarios if not only or {capture.name, f"{capture.name}.{s.name}"} & set(only)]
+        if scenarios:
+            yield dataclasses.replace(capture, scenarios=scenarios)
 
 
 def run(args):
@@ -28,16 +30,31 @@ def run(args):
         free = shared.Queue()
         for job in range(args.jobs):
             free.put((cores[2 * job % len(cores)], cores[(2 * job + 1) % len(cores)]))
-        for suite in (all_suites()[name] for name in args.suites):
-            folder = suite.files(CACHE, args.binary, args.size)
-            jobs = [pool.submit(on_free_cores, free, suite.name, c, folder, args.binary) for c in chosen(suite, args)]
-            failures += [f"{c.name}: {job.exception()!r}" for c, job in zip(chosen(suite, args), jobs) if job.exception()]
-            captures, scenarios = zip(*(job.result() for job in jobs if not job.exception()))
-            scenarios = [row for rows in scenarios for row in rows]
-            write(args.results / f"{suite.name}.csv", scenarios)
-            write(args.results / f"{suite.name}-captures.csv", captures)
+        suites = [suite for suite in map(all_suites().get, args.suites) if any(chosen(suite, args.only))]
+        folders = {suite.name: suite.files(CACHE, args.binary, args.size) for suite in suites}
+        jobs = {
+            suite.name: {
+                capture.name: pool.submit(on_free_cores, free, suite.name, capture, folders[suite.name], args.binary)
+                for capture in chosen(suite, args.only)
+            }
+            for suite in suites
+        }
+        for suite, of_suite in jobs.items():
+            captures, scenarios = [], []
+            for name, job in of_suite.items():
+                if job.exception():
+                    failures.append(f"{name}: {job.exception()!r}")
+                    continue
+                cost, rows = job.result()
+                print(render.lines(cost, rows), flush=True)
+                captures.append(cost)
+                scenarios += rows
             failures += [f"{render.label(row)} differs from DuckDB" for row in scenarios if not row["right"]]
-            print(f"{suite.name}: {render.verdict(render.read(args.results, suite.name))}", flush=True)
+            if scenarios:
+                print(f"{suite}: {render.verdict(scenarios)}", flush=True)
+            if scenarios and not args.only:
+                write(args.results / f"{suite}.csv", scenarios)
+                write(args.results / f"{suite}-captures.csv", captures)
     if failures:
         sys.exit("\n".join(failures))
 
@@ -53,26 +70,16 @@ def write(path, rows):
         csv.writer(file, lineterminator="\n").writerows([rows[0], *(map(cell, row.values()) for row in rows)])
 
 
-def compare_levels(args):
-    suite, cores = all_suites()["larkspur"], sorted(os.sched_getaffinity(0))[: args.nodes]
-    folder = suite.files(CACHE, args.binary, args.size)
-    for capture in chosen(suite, args):
-        lone = args.nodes == 1
-        with Node(args.binary, folder, cores[0]) if lone else Cluster(args.binary, folder, cores, args.port) as service:
-            for name, scenario, variant, took_ms, terms, way in levels.compare(suite, capture, folder, service):
-                print(f"{name:<13}{scenario:<27}{variant:<8}{took_ms:>9.1f} ms{terms:>10} terms  {way}", flush=True)
-
-
 def main():
     parser = argparse.ArgumentParser(prog="python -m speed", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    timing = argparse.ArgumentParser(add_help=False)
-    timing.add_argument("--binary", type=Path, default=ROOT / "target/release/whatif")
-    timing.add_argument("--size", type=float, default=1, help="a fraction of the full data, for a quick trial")
-    timing.add_argument("--only", nargs="+", metavar="CAPTURE")
+    program = argparse.ArgumentParser(add_help=False)
+    program.add_argument("--binary", type=Path, default=ROOT / "target/release/whatif")
 
-    command = commands.add_parser("run", parents=[timing], help="measure, check the answers, and write CSV files")
+    command = commands.add_parser("run", parents=[program], help="measure, check the answers, and write CSV files")
+    command.add_argument("--size", type=float, default=1, help="a fraction of the full data, for a quick trial")
     command.add_argument("--suites", nargs="+", choices=all_suites(), default=list(all_suites()))
+    command.add_argument("--only", nargs="+", metavar="CAPTURE[.SCENARIO]", help="print these, and write no file")
     command.add_argument("--jobs", type=int, default=1, help="captures side by side; each takes 2 cores and 4 GiB")
     command.add_argument("--results", type=Path, default=render.RESULTS)
     command.set_defaults(action=run)
@@ -80,10 +87,20 @@ def main():
     command = commands.add_parser("render", help="remake README.md's table and plot, and docs/speed.md's tables")
     command.set_defaults(action=lambda _: render.render())
 
-    command = commands.add_parser("levels", parents=[timing], help="run the trade-offs of journal/levels.md both ways")
-    command.add_argument("--nodes", type=int, default=1)
-    command.add_argument("--port", type=int, default=15432, help="the first port of a cluster")
-    command.set_defaults(action=compare_levels)
+    command = commands.add_parser("day", parents=[program], help="a working day on a local cluster of one-core nodes")
+    command.add_argument("--against", metavar="COMMIT", help="build that commit too, and run the two in turn")
+    command.add_argument("--rounds", type=int, default=1)
+    command.add_argument("--driver", type=Path, default=ROOT / "target/release/whatif-bench")
+    command.add_argument("--nodes", type=int, default=12, help="each takes a core, and the driver the cores left")
+    command.add_argument("--calls-a-node", type=int, default=15_000_000)
+    command.add_argument("--seconds", type=int, default=300)
+    command.add_argument("--port", type=int, default=15432, help="the first of four ports a node")
+    command.set_defaults(action=day.run)
+
+    command = commands.add_parser("wide", parents=[program], help="one node on padded rows, and on the same unpadded")
+    command.add_argument("--calls", type=int, default=3_000_000)
+    command.add_argument("--padding-bytes", type=int, default=5000)
+    command.set_defaults(action=wide.run)
 
     args = parser.parse_args()
     args.action(args)

@@ -45,6 +45,18 @@ def verdict(rows):
     return f"The median of {len(rows)} scenarios is {median}×. {slow}"
 
 
+def lines(cost, rows):
+    """One capture's figures, for whoever watches a run."""
+    made = (
+        f"{cost['capture']}: captured in {cost['capture_ms']:.0f} ms and {cost['capture_mib']:.0f} MiB, to "
+        f"{cost['bytes']:,} bytes; the plain query takes {cost['plain_ms']:.0f} ms and {cost['plain_mib']:.0f} MiB"
+    )
+    asked = (
+        f"  {label(row):<40}{row['whatif_ms']:>8.2f} ms{speedup(row):>8.1f}×{row['terms']:>12,} terms" for row in rows
+    )
+    return "\n".join([made, *asked])
+
+
 def table(columns, rows):
     """`columns` maps each heading to a function of a row. All but the first are figures."""
     lines = [list(columns), ["---", *["--:"] * (len(columns) - 1)]]

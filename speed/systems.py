@@ -1,12 +1,14 @@
 """Starting and stopping whatif: a lone node, or a cluster on this machine."""
 
 import json
+import os
 import re
 import socket
 import subprocess
 import tempfile
 import threading
 import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
@@ -21,11 +23,30 @@ def timed_ms(action):
     return (time.perf_counter() - started) * 1e3
 
 
+@contextmanager
+def heap_mib(pids):
+    """Yields a list that fills with samples of the largest heap among the processes."""
+    samples, done = [], threading.Event()
+
+    def sample():
+        while not samples or not done.wait(MEMORY_SAMPLE_S * len(pids)):
+            statuses = (Path(f"/proc/{pid}/status").read_text() for pid in pids)
+            samples.append(max(int(re.search(r"RssAnon:\s+(\d+)", status)[1]) for status in statuses) / 1024)
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        yield samples
+    finally:
+        done.set()
+        sampler.join()
+
+
 class Service:
     """Keeps its state in a temporary folder, and may load Parquet files from `imports`."""
 
-    def __init__(self, binary, imports):
-        self.binary, self.flags = binary, ["--import-folder", imports]
+    def __init__(self, binary, imports=None):
+        self.binary, self.flags = binary, ["--import-folder", imports] if imports else []
 
     def __enter__(self):
         self.data = tempfile.TemporaryDirectory(prefix="whatif-speed-")
@@ -86,38 +107,31 @@ class Node(Service):
         """The milliseconds and peak MiB of heap of one statement, on a node that has just been restarted."""
         self.stop()
         self.start()
-        samples_kib, done = [], threading.Event()
-
-        def sample():
-            while not samples_kib or not done.wait(MEMORY_SAMPLE_S):
-                status = Path(f"/proc/{self.process.pid}/status").read_text()
-                samples_kib.append(int(re.search(r"RssAnon:\s+(\d+)", status)[1]))
-
-        sampler = threading.Thread(target=sample)
-        sampler.start()
-        try:
+        with heap_mib([self.process.pid]) as samples:
             took_ms = timed_ms(lambda: self.run(sql))
-        finally:
-            done.set()
-            sampler.join()
-        return took_ms, max(samples_kib) / 1024
+        return took_ms, max(samples)
 
 
 class Cluster(Service):
     """A node on each of the cores."""
 
-    def __init__(self, binary, imports, cores, port):
-        super().__init__(binary, imports)
+    def __init__(self, binary, cores, port):
+        super().__init__(binary)
         self.cores, self.port = cores, port
 
     def start(self):
         # The nodes size their pools by the cores that they start with, so all start on one and are then moved.
         up = ["cluster", "up", "--nodes", len(self.cores), "--data", self.data.name, "--port", self.port]
-        quietly("taskset", "-c", self.cores[0], self.binary, *up, "--", *self.flags)
+        quietly("taskset", "-c", self.cores[0], self.binary, *up)
         nodes = json.loads(Path(self.data.name, "cluster.json").read_text())["nodes"]
-        for node, core in zip(nodes, self.cores):
-            quietly("taskset", "--all-tasks", "-cp", core, node["pid"])
-        self.connect(nodes[0]["sql"])
+        self.pids, self.addresses = [node["pid"] for node in nodes], [node["sql"] for node in nodes]
+        for leader, core in zip(self.pids, self.cores):
+            # A node's process group holds its voter too.
+            for pid in subprocess.check_output(["pgrep", "--pgroup", str(leader)], text=True).split():
+                for thread in os.listdir(f"/proc/{pid}/task"):
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread), {core})
+        self.connect(self.addresses[-1])
 
     def stop(self):
         self.connection.close()

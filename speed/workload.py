@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+CACHE = ROOT / "target/speed"
 SET_PARAMETER = re.compile(r"SET \$(\w+) = (.+)")
 
 
