@@ -5,12 +5,11 @@ import random
 import re
 import statistics
 
-import duckdb
 import numpy
 
 from .check import changed, rerun, same
 from .suites import all_suites, load
-from .systems import Node, timed_ms
+from .systems import Node, open_duckdb, timed_ms
 
 REPEATS = 5
 
@@ -29,8 +28,7 @@ def measure(suite, capture, folder, binary, cores):
     node_core, own_core = cores
     os.sched_setaffinity(0, {own_core})
     rng = random.Random()
-    with Node(binary, folder, node_core) as node, duckdb.connect(config={"threads": 1}) as duck:
-        duck.execute("SET integer_division = true")
+    with Node(binary, folder, node_core) as node, open_duckdb(threads=1) as duck:
         rows = load(suite, capture, folder, node, duck)
         plain_ms, plain_mib = node.cost(capture.fill(capture.query))
         capture_ms, capture_mib = node.cost(capture.create())

@@ -7,12 +7,13 @@ import statistics
 from .workload import ROOT
 
 RESULTS = ROOT / "speed/results"
-OTHER_SUITES = ["tpch", "electricity", "freight"]
+OTHER_SUITES = {"tpch": "TPC-H, scale 1", "electricity": "An electricity tariff", "freight": "A freight tariff"}
+OURS = "#2166ac"
 SERIES = [
-    ("duckdb_ms", "DuckDB rerun", "s", "#b2182b"),
-    ("summary_ms", "DuckDB, hand-made summary table", "D", "#e08214"),
-    ("whatif_ms", "whatif", "o", "#2166ac"),
     ("read_ms", "Only reading the terms", "|", "#555555"),
+    ("whatif_ms", "whatif", "o", OURS),
+    ("summary_ms", "DuckDB, hand-made summary table", "d", "#e08214"),
+    ("duckdb_ms", "DuckDB rerun", "s", "#b2182b"),
 ]
 
 
@@ -36,6 +37,10 @@ def figure(value):
     if value == "":
         return "–"
     return f"{value:,.0f}" if value >= 10 else f"{value:.1f}" if value >= 1 else f"{value:.2g}"
+
+
+def duration(ms):
+    return f"{ms * 1e3:g} µs" if ms < 1 else f"{ms:g} ms" if ms < 1e3 else f"{ms / 1e3:g} s"
 
 
 def verdict(rows):
@@ -78,19 +83,42 @@ def scenario_table(rows, with_rivals):
     return table(columns, rows)
 
 
+def capture_table(costs):
+    columns = {
+        "Capture": lambda cost: f"`{cost['capture']}`",
+        "Plain query, ms": lambda cost: figure(cost["plain_ms"]),
+        "Capture, ms": lambda cost: figure(cost["capture_ms"]),
+        "Time": lambda cost: f"{cost['capture_ms'] / cost['plain_ms']:.1f}×",
+        "Plain query, MiB": lambda cost: figure(cost["plain_mib"]),
+        "Capture, MiB": lambda cost: figure(cost["capture_mib"]),
+        "Memory": lambda cost: f"{cost['capture_mib'] / cost['plain_mib']:.1f}×",
+        "Stored, MB": lambda cost: figure(cost["bytes"] / 1e6),
+    }
+    return table(columns, costs)
+
+
 def plot(rows, path):
     from matplotlib.figure import Figure  # Slow to import, and workers never need it.
 
-    canvas = Figure(figsize=(9, 6), layout="constrained")
+    canvas = Figure(figsize=(10, 6.4), layout="constrained")
     axes = canvas.subplots()
+    for line, row in enumerate(rows):
+        axes.plot([row["whatif_ms"], row["duckdb_ms"]], [line, line], color="#c6dbef", linewidth=3, zorder=1)
+        if line and row["capture"] != rows[line - 1]["capture"]:
+            axes.axhline(line - 0.5, color="#bbbbbb", linewidth=0.6)
     for column, name, marker, colour in SERIES:
         points = [(row[column], line) for line, row in enumerate(rows) if row[column] != ""]
-        axes.scatter(*zip(*points), label=name, marker=marker, color=colour, zorder=2)
-    axes.set(xscale="log", xlabel="Milliseconds on one core, 15 million calls")
+        axes.scatter(*zip(*points), label=name, marker=marker, color=colour, s=42, zorder=2)
+    axes.set(xscale="log", xlabel="Time on one core, 15 million calls", ylim=(len(rows) - 0.5, -0.5))
     axes.set_yticks(range(len(rows)), map(label, rows))
-    axes.xaxis.set_major_formatter("{x:g}")
-    axes.invert_yaxis()
-    axes.grid(color="#e5e5e5", zorder=0)
+    axes.xaxis.set_major_formatter(lambda ms, _: duration(ms))
+    axes.grid(axis="x", color="#e5e5e5")
+    axes.set_axisbelow(True)
+    speedups = axes.secondary_yaxis("right")
+    speedups.set_yticks(range(len(rows)), (f"{figure(speedup(row))}×" for row in rows), color=OURS, weight="bold")
+    for each in axes, speedups:
+        each.tick_params(which="both", length=0)
+        each.spines[:].set_visible(False)
     canvas.legend(loc="outside upper center", ncols=len(SERIES), frameon=False)
     canvas.savefig(path, dpi=110)
 
@@ -107,12 +135,17 @@ def render():
     replace(ROOT / "README.md", "larkspur", scenario_table(larkspur, with_rivals=True))
     plot(larkspur, ROOT / "docs/speed.png")
 
+    costs = read(RESULTS, "larkspur-captures")
+    replace(ROOT / "docs/speed.md", "larkspur captures", capture_table(costs))
+    costs = [cost for name in OTHER_SUITES for cost in read(RESULTS, f"{name}-captures")]
+    replace(ROOT / "docs/speed.md", "other captures", capture_table(costs))
+
     others = {name: read(RESULTS, name) for name in OTHER_SUITES}
     for name, rows in others.items():
         replace(ROOT / "docs/speed.md", name, f"{verdict(rows)}\n\n{scenario_table(rows, with_rivals=False)}")
-    others["all three"] = [row for rows in others.values() for row in rows]
+    others["all"] = [row for rows in others.values() for row in rows]
     overview = {
-        "Workload": lambda name: name,
+        "Workload": lambda name: OTHER_SUITES.get(name, "All three"),
         "Scenarios": lambda name: str(len(others[name])),
         "Median speed-up": lambda name: f"{figure(statistics.median(map(speedup, others[name])))}×",
         "Worst": lambda name: f"{figure(min(map(speedup, others[name])))}×",

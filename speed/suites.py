@@ -7,9 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import duckdb
-
-from .systems import Node
+from .systems import Node, open_duckdb
 from .workload import Capture, read_toml
 
 LARKSPUR_CALLS = 15_000_000
@@ -53,7 +51,7 @@ def larkspur():
     spec = read_toml("crates/larkspur/workload.toml")
 
     def generate(folder, binary, size):
-        with Node(binary, folder) as node, tempfile.NamedTemporaryFile() as csv, duckdb.connect() as duck:
+        with Node(binary, folder) as node, tempfile.NamedTemporaryFile() as csv, open_duckdb() as duck:
             for table in spec["table"]:
                 name, create = table["name"], f"CREATE TABLE {table['name']} ({table['columns']})"
                 node.run(create + placement(table.get("distributed_by")))
@@ -81,7 +79,7 @@ def tariff(name):
     spec = read_toml(f"speed/{name}.toml")
 
     def generate(folder, _, size):
-        with duckdb.connect() as duck:
+        with open_duckdb() as duck:
             duck.execute("CREATE MACRO pick(i, salt, n) AS (hash(i * 64 + salt) % n::UBIGINT)::integer")
             for table in spec["table"]:
                 rows = table["rows"].format(facts=int(spec["facts"] * size))
@@ -105,7 +103,7 @@ def all_suites():
 def load(suite, capture, folder, service, duck=None):
     """Loads the tables that the capture reads, and returns their sizes."""
     rows = {}
-    with duckdb.connect() as files:
+    with open_duckdb() as files:
         for table, key in ((table, key) for table, key in suite.keys.items() if capture.reads(table)):
             file = f"'{folder / table}.parquet'"
             columns = ", ".join(f"{name} {kind}" for name, kind, *_ in files.execute(f"DESCRIBE FROM {file}").fetchall())

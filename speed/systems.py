@@ -11,6 +11,7 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import duckdb
 import psycopg
 
 START_TIMEOUT_S = 60
@@ -21,6 +22,12 @@ def timed_ms(action):
     started = time.perf_counter()
     action()
     return (time.perf_counter() - started) * 1e3
+
+
+def open_duckdb(**config):
+    duck = duckdb.connect(config=config)
+    duck.execute("SET enable_progress_bar = false; SET integer_division = true")
+    return duck
 
 
 @contextmanager
