@@ -89,7 +89,8 @@ def main():
 
     command = commands.add_parser("day", parents=[program], help="a working day on a local cluster of one-core nodes")
     command.add_argument("--against", metavar="COMMIT", help="build that commit too, and run the two in turn")
-    command.add_argument("--rounds", type=int, default=1)
+    command.add_argument("--rounds", type=int, nargs="+", default=[1], metavar="SEED")
+    command.add_argument("--alone", nargs="+", default=[], metavar="CLASS", help="also time each of these by itself")
     command.add_argument("--driver", type=Path, default=ROOT / "target/release/whatif-bench")
     command.add_argument("--nodes", type=int, default=12, help="each takes a core, and the driver the cores left")
     command.add_argument("--calls-a-node", type=int, default=15_000_000)

@@ -15,6 +15,8 @@ from .systems import Cluster, heap_mib
 from .workload import CACHE, ROOT
 
 FLAT_OUT_S = 8
+ALONE_S = 2
+ALL = re.compile(r"^all +(\d+) +\d+ +(\S+)", re.M)
 GROUP = re.compile(r"^(everyday|others|every_term|why_not) +(\d+) +(\d+) +(\S+) +(\S+) +(\S+)$", re.M)
 
 
@@ -23,7 +25,7 @@ def run(args):
     cores = sorted(os.sched_getaffinity(0))
     assert len(cores) > args.nodes, "each node needs a core, and the driver another"
     os.sched_setaffinity(0, cores[args.nodes :])
-    for seed in range(1, args.rounds + 1):
+    for seed in args.rounds:
         for binary in binaries:
             print(f"== round {seed}, {binary}")
             with Cluster(binary, cores[: args.nodes], args.port) as cluster:
@@ -44,31 +46,37 @@ def built(commit):
 
 def measure(cluster, args, seed):
     def drive(command, *flags):
-        larkspur = ["--addresses", ",".join(cluster.addresses), "--calls", args.calls_a_node * args.nodes, "--copies", 1]
-        return subprocess.check_output([str(part) for part in (args.driver, command, *larkspur, *flags)], text=True)
+        larkspur = ["--addresses", ",".join(cluster.addresses), "--calls", args.calls_a_node * args.nodes]
+        line = [args.driver, command, *larkspur, "--copies", 1, *flags]
+        return subprocess.check_output([str(part) for part in line], text=True)
 
-    def load(*flags):
-        report = drive("load", "--seed", seed, *flags)
-        rate, captures, checked = (
-            re.search(rf"([\d.]+) {words}", report)[1]
-            for words in ("a second", "captures", "answers were checked")
-        )
-        cpu_ms = float(re.search(r"([\d.]+) in all", report)[1]) * 1e3 / int(re.search(r"^all +(\d+)", report, re.M)[1])
-        yield f"  {rate} a second, {cpu_ms:.2f} CPU-ms each, {captures} captures made, {checked} answers checked"
-        for group, requests, missed, p50, p99, longest in GROUP.findall(report):
-            yield f"  {group:<11}{requests:>7} asked, {missed} missed, p50 {p50} p99 {p99} longest {longest} ms"
+    def flat_out(analysts, seconds, *only):
+        pace = ["--flat-out", "--analysts", analysts, "--seconds", seconds]
+        return drive("load", "--seed", seed, *pace, "--checks", 0, *only)
 
     with heap_mib(cluster.pids) as heaps:
         took_s = {step[:2]: step[2] for step in re.findall(r"^(\w+) (\w+) +([\d.]+) s", drive("setup"), re.M)}
     yield f"set-up: filled in {took_s['fill', 'calls']} s, largest heap {max(heaps):.0f} MiB"
     for name, size in cluster.run("SELECT name, bytes FROM whatif.captures ORDER BY name"):
-        yield f"  {name:<13}{took_s['capture', name]:>6} s, plain query {took_s['plain', name]} s, {size / 1e6:.0f} MB"
+        yield f"  {name} {took_s['capture', name]} s, plain query {took_s['plain', name]} s, {size / 1e6:.0f} MB"
 
-    yield "one analyst, flat out:"
-    yield from load("--flat-out", "--analysts", 1, "--seconds", FLAT_OUT_S, "--checks", 0)
-    yield "two analysts a node, flat out:"
-    yield from load("--flat-out", "--analysts", 2 * args.nodes, "--seconds", FLAT_OUT_S, "--only", "everyday", "--checks", 0)
-    yield "working day:"
+    yield f"one analyst: {summary(flat_out(1, FLAT_OUT_S))}"
+    for name in args.alone:
+        report = flat_out(1, ALONE_S, "--only", name)
+        yield f"  only {name}: p50 {ALL.search(report)[2]} ms, {cpu_ms(report):.1f} CPU-ms"
+    yield f"two analysts a node: {summary(flat_out(2 * args.nodes, FLAT_OUT_S, '--only', 'everyday'))}"
     with heap_mib(cluster.pids) as heaps:
-        yield from load("--seconds", args.seconds, "--checks", 1)
-    yield f"  largest heap {max(heaps):.0f} MiB"
+        report = drive("load", "--seed", seed, "--seconds", args.seconds, "--checks", 1)
+    captures, checked = (re.search(rf"(\d+) {words}", report)[1] for words in ("captures", "answers were checked"))
+    yield f"working day: {summary(report)}"
+    yield f"  {captures} captures made, {checked} answers checked, largest heap {max(heaps):.0f} MiB"
+
+
+def cpu_ms(report):
+    return float(re.search(r"([\d.]+) in all", report)[1]) * 1e3 / int(ALL.search(report)[1])
+
+
+def summary(report):
+    rate = re.search(r"[\d.]+ a second", report)[0]
+    groups = ("  {} {} asked, {} missed, p50 {} p99 {} longest {} ms".format(*row) for row in GROUP.findall(report))
+    return "\n".join([f"{rate}, {cpu_ms(report):.2f} CPU-ms each", *groups])

@@ -28,7 +28,7 @@ def run(args):
         f"{args.calls:,} calls": str,
         "Unpadded": lambda name: figure(narrow[name]),
         f"With {args.padding_bytes:,} bytes more": lambda name: figure(padded[name]),
-        "Ratio": lambda name: figure(padded[name] / narrow[name]),
+        "Ratio": lambda name: figure(padded[name] / narrow[name] if narrow[name] else ""),
     }
     print(table(columns, narrow))
     if answers[0] != answers[1]:
@@ -58,9 +58,8 @@ def measure(node, calls, padding_bytes, answers):
     node.stop()
     evict(node.data.name)
     node.start()
-    before = read_bytes(node)
     yield f"Rerun of `{captures[0].name}` from disk, ms", timed_ms(lambda: answer(query))
-    yield "… MB read", (read_bytes(node) - before) / 1e6
+    yield "… MB read since the start", read_bytes(node) / 1e6
     yield "… again, from memory, ms", statistics.median(timed_ms(lambda: answer(query)) for _ in range(REPEATS))
 
     for capture in captures:
