@@ -150,8 +150,7 @@ impl Settings {
 
     /// The most terms of a level that a capture merges across shards.
     pub fn merge_limit_terms(&self) -> u64 {
-        let on_trial = std::env::var("WHATIF_TRIAL_MERGE_LIMIT").ok().and_then(|terms| terms.parse().ok());
-        on_trial.unwrap_or_else(|| self.amount("merge_limit_terms", COUNT_UNITS))
+        self.amount("merge_limit_terms", COUNT_UNITS)
     }
 
     /// From how many terms on a scenario looks for a way around reading them as they are.

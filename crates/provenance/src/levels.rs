@@ -26,28 +26,6 @@ const MAX_PAIRED_CLASSES: usize = 8;
 const SPINE_GAIN: f64 = 1.5;
 const SIDE_GAIN: f64 = 4.0;
 
-/// The ways of choosing levels that are being compared.
-#[derive(Clone, Copy, PartialEq)]
-enum Choice {
-    Finest,
-    EachClass,
-    Spine,
-    AllSubsets,
-    Benefit,
-}
-
-impl Choice {
-    fn on_trial() -> Choice {
-        match std::env::var("WHATIF_TRIAL_LEVELS").as_deref() {
-            Ok("finest") => Choice::Finest,
-            Ok("each_class") => Choice::EachClass,
-            Ok("spine") => Choice::Spine,
-            Ok("all_subsets") => Choice::AllSubsets,
-            _ => Choice::Benefit,
-        }
-    }
-}
-
 /// What is to be captured.
 #[derive(Clone, Copy)]
 pub struct Subject<'a> {
@@ -193,23 +171,9 @@ impl Polynomials {
 
         let mut groups = subject.by_table(&whole);
         let with_always = |lines: Vec<&Line>| lines.into_iter().chain(subject.always).copied().collect::<Classes>();
-        let choice = if subject.always.is_empty() { Choice::on_trial() } else { Choice::Benefit };
-        while !matches!(choice, Choice::Finest | Choice::EachClass) && groups.pop().is_some() {
+        while groups.pop().is_some() {
             let live = with_always(groups.iter().flatten().collect());
-            polynomials.try_level(&live, true, false, declaration, keeper).await?;
-        }
-        let all: Vec<&Line> = whole.live.iter().collect();
-        let subset = |bits: u32| (0..all.len()).filter(|at| bits >> at & 1 == 1).map(|at| *all[at]).collect();
-        let mut forced: Vec<Classes> = match choice {
-            Choice::EachClass => (0..all.len()).map(|at| 1 << at).chain([0]).map(subset).collect(),
-            Choice::AllSubsets => (0..1 << all.len()).map(subset).collect(),
-            _ => vec![],
-        };
-        forced.sort_by_key(|live| std::cmp::Reverse(live.len()));
-        for live in forced {
-            if polynomials.levels.iter().all(|level| level.live != live) {
-                polynomials.try_level(&live, false, true, declaration, keeper).await?;
-            }
+            polynomials.try_level(&live, true, declaration, keeper).await?;
         }
         // Where classes are always live, the levels serve questions that have more time, and the spine is enough.
         let lines: Vec<&Line> = whole.live.iter().filter(|_| subject.always.is_empty()).collect();
@@ -218,8 +182,8 @@ impl Polynomials {
         let sides: Vec<Classes> = lines.iter().map(|line| vec![*line]).chain(pairs).map(with_always).collect();
         let most_levels = polynomials.levels.len() + if subject.always.is_empty() { MAX_SIDE_LEVELS } else { 0 };
         for live in sides {
-            if choice == Choice::Benefit && polynomials.levels.len() < most_levels {
-                polynomials.try_level(&live, false, false, declaration, keeper).await?;
+            if polynomials.levels.len() < most_levels {
+                polynomials.try_level(&live, false, declaration, keeper).await?;
             }
         }
         polynomials.shelf.sources.retain(|source, _| matches!(source, Source::Terms(_)));
@@ -231,7 +195,6 @@ impl Polynomials {
         &mut self,
         live: &Classes,
         on_spine: bool,
-        is_forced: bool,
         declaration: &Declaration,
         keeper: &mut impl Keeper,
     ) -> Result<()> {
@@ -241,9 +204,6 @@ impl Polynomials {
         // On a large cluster, any level that stays in its shards looks like a gain. For a pair, only a merged one is.
         if !on_spine && live.len() > 1 {
             worthwhile = worthwhile.min(keeper.merge_limit_terms());
-        }
-        if is_forced {
-            worthwhile = u64::MAX;
         }
         let (first, cut) = (self.shelf.len(), Cut { declaration, live, cautious: false });
 
