@@ -92,11 +92,11 @@ impl Cluster {
         holders.into_iter().map(|node| map.address(node).into()).collect()
     }
 
-    /// The shards that this node holds, each with whether it is the first to be asked for it.
-    pub fn held_shards(&self) -> Vec<(Shard, bool)> {
+    /// The shards that this node holds, each with how many holders are asked for it first.
+    pub fn held_shards(&self) -> Vec<(Shard, usize)> {
         let view = self.node.view();
         let place = |shard| view.map.holders(shard).iter().position(|&node| Some(node) == view.me);
-        (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)? == 0))).collect()
+        (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?))).collect()
     }
 
     /// Returns when names or placement may have changed since it last returned. For one caller only.

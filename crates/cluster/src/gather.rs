@@ -1,10 +1,9 @@
 //! Running a task on every shard, exactly once as far as the answer can tell.
 //!
-//! The coordinator sends one order to each node of its own cell that holds some of the shards, and one
-//! to a relay in every other cell, which does the same there and combines what comes back. An order is
-//! answered for all its shards or not at all.
+//! Orders go down a tree (see `tree`) to the nodes that hold the shards, and outputs are combined on the way back.
+//! An order is answered for all its shards or not at all.
 //!
-//! If a node fails, is silent or lags, its shards are covered again without it, while its order stays
+//! If a node fails or is silent, its shards are covered again without it, while its order stays
 //! out. Whichever finishes first counts and the other is dropped, so they are never mixed:
 //!
 //! ```text
@@ -12,6 +11,9 @@
 //!               └─ B {4 5 6 7} silent ── races ── cover {4 5 6 7} ─┬─ A {5} ✓
 //!                                                                  └─ C {4 6 7} ✓
 //! ```
+//!
+//! The same is done for a node that merely lags behind its siblings, but with *spare* orders. A node runs only one of
+//! those at a time, so under overload, when many lag, they add next to nothing.
 //!
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `linger`).
@@ -22,7 +24,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -32,21 +34,16 @@ use tokio_util::sync::CancellationToken;
 use crate::linger::GatherId;
 use crate::message::{Reply, Request};
 use crate::node::{Node, RETRY_AFTER, UNREACHABLE_TIMEOUT};
-use crate::peers::{DIRECT_NODES_MAX, Patience};
+use crate::peers::Patience;
 use crate::placement::{Cell, NodeId};
 use crate::receipt::{Complete, Part, Receipt};
 use crate::task::{AnyTask, typed};
+use crate::tree::{DIRECT_NODES_MAX, districts, knob};
 use crate::view::View;
 use crate::{Error, Handler, Pace, Result, Shard, StatementId, Task};
 
-/// An order lags when it has taken this many times as long as the median of its siblings, and the floor too.
-const LAG_FACTOR: u32 = 3;
-const LAG_FLOOR: Duration = Duration::from_millis(300);
 /// Long work may have large outputs, so they are combined as they arrive.
 const OUTPUTS_HELD_MAX: usize = 6;
-/// Where long work spans more cells than this, their outputs would arrive faster than one node can combine them. So
-/// the coordinator asks hubs, each of which asks the relays of some cells.
-const RELAYS_ASKED_MAX: usize = 12;
 /// After so many nodes have failed a shard, only its holders are still asked.
 const TRIED_MAX: usize = 5;
 
@@ -57,7 +54,7 @@ pub(crate) struct Order {
     pace: Pace,
     role: Role,
     timeout: Duration,
-    /// Set on long orders that go through a relay.
+    /// Set wherever there are relays.
     lingers: Option<GatherId>,
     statement: Option<StatementId>,
 }
@@ -77,6 +74,8 @@ enum Role {
     Relay,
     /// Run the shards, but decline if some of their segments would have to be fetched first.
     IfReady,
+    /// The same, but after any other such order, since another node is running them too.
+    Spare,
     /// Run the shards, whatever it takes.
     Anyhow,
 }
@@ -85,7 +84,28 @@ impl Role {
     fn gathers(self) -> bool {
         matches!(self, Role::Hub | Role::Relay)
     }
+
+    /// The role of those that a node in this one asks.
+    fn next(self) -> Role {
+        if self == Role::Hub { Role::Relay } else { Role::IfReady }
+    }
+
+    /// When an order lags, if half of its siblings took this long. Gatherers look after their own laggards, so they get
+    /// more time, and no stand-in where outputs may be large.
+    fn lags_after(self, pace: Pace, median: Duration) -> Option<Duration> {
+        let (percent, floor_ms) = match (pace, self.gathers()) {
+            (Pace::Interactive, false) => (knob("LAG", 125), knob("LAG_MS", 25)),
+            (Pace::Interactive, true) => (knob("RELAY_LAG", 150), knob("RELAY_LAG_MS", 50)),
+            (Pace::Long, false) if knob("LONG_LAG", 0) > 0 => (knob("LONG_LAG", 0), 500),
+            (Pace::Long, _) => return None,
+        };
+        Some(median * percent as u32 / 100 + Duration::from_millis(floor_ms as u64))
+    }
 }
+
+/// For each pace, held while a spare order runs.
+#[derive(Default)]
+pub(crate) struct SpareTurns([tokio::sync::Mutex<()>; 2]);
 
 /// One node's view of one gather.
 struct Gather<'a> {
@@ -94,10 +114,8 @@ struct Gather<'a> {
     task: Arc<dyn AnyTask>,
     encoded: OnceLock<Result<Bytes>>,
     pace: Pace,
-    /// The cell of the coordinator or the hub. A relay has none, and so uses no further relays.
-    home: Option<Cell>,
-    uses_hubs: bool,
-    is_hub: bool,
+    /// The role of those that it asks, where they are to be had and there are shards enough.
+    asks: Role,
     lingers: Option<GatherId>,
 }
 
@@ -112,6 +130,8 @@ struct History {
     deadline: Option<Instant>,
     /// Whether every copy has been tried before.
     desperate: bool,
+    /// Whether a node that lags is still at work on them.
+    spare: bool,
 }
 
 enum Miss {
@@ -128,65 +148,59 @@ impl Node {
         pace: Pace,
     ) -> Result<Complete<T::Output>> {
         let view = self.view();
-        let home = view.me.map(|me| view.map.members[&me].cell);
-        let uses_relays = pace == Pace::Long && view.map.members.values().any(|member| Some(member.cell) != home);
-        let leash = uses_relays.then(|| self.leash());
-        let lingers = leash.as_ref().map(|leash| leash.id);
-        let gather = Gather {
-            node: self,
-            view,
-            task,
-            encoded: OnceLock::new(),
-            pace,
-            home,
-            uses_hubs: uses_relays,
-            is_hub: false,
-            lingers,
+        let asks = match &districts(&view.map, pace)[..] {
+            [only] if only.len() == 1 => Role::IfReady,
+            [_] => Role::Relay,
+            _ => Role::Hub,
         };
+        let leash = asks.gathers().then(|| self.leash(pace));
+        let lingers = leash.as_ref().map(|leash| leash.id);
+        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, asks, lingers };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
 
     pub async fn take_order(self: &Arc<Self>, order: Order) -> Result<Reply> {
         let span = tracing::error_span!("statement", id = order.statement.map(tracing::field::display));
-        let (began, shards) = (Instant::now(), order.shards.len());
+        let (began, shards, role, pace) = (Instant::now(), order.shards.len(), order.role, order.pace);
         let reply = StatementId::attach(order.statement, span.clone(), self.obey(order)).await;
         let elapsed_us = began.elapsed().as_micros() as u64;
         match &reply {
             // A task's own errors are the client's to hear, and may quote its data.
-            Ok(_) | Err(Error::Task { .. }) => tracing::debug!(parent: span, shards, elapsed_us, "ran an order"),
+            Ok(_) | Err(Error::Task { .. }) => {
+                tracing::debug!(parent: span, shards, ?role, ?pace, elapsed_us, "ran an order");
+            }
             Err(error) => tracing::warn!(parent: span, shards, elapsed_us, %error, "an order failed"),
         }
         reply
     }
 
     async fn obey(self: &Arc<Self>, order: Order) -> Result<Reply> {
-        let ready = order.role != Role::IfReady || self.repair.has_all_of(&order.shards);
-        let Some(handler) = self.handler.get().filter(|_| ready) else { return Ok(Reply::Declined) };
-        let lingers = order.lingers.filter(|_| !order.role.gathers()).map(|id| (id, order.shards.clone()));
+        let Order { role, pace, .. } = order;
+        let Some(handler) = self.handler.get().filter(|_| self.is_ready(role, &order.shards)) else {
+            return Ok(Reply::Declined);
+        };
+        let _turn = self.turn(role, pace).await;
+        let lingers = order.lingers.filter(|_| !role.gathers()).map(|id| (id, order.shards.clone()));
         let work = UNREACHABLE_TIMEOUT.scope(order.timeout, self.clone().carry_out(handler.clone(), order));
         Ok(Reply::Ran(match lingers {
-            Some(key) => self.linger(key, StatementId::inherit(work).boxed()).await?,
+            Some(key) => self.linger(key, pace, StatementId::inherit(work).boxed()).await?,
             None => work.await?,
         }))
+    }
+
+    fn is_ready(&self, role: Role, shards: &[Shard]) -> bool {
+        !matches!(role, Role::IfReady | Role::Spare) || self.repair.has_all_of(shards)
+    }
+
+    async fn turn(&self, role: Role, pace: Pace) -> Option<tokio::sync::MutexGuard<'_, ()>> {
+        OptionFuture::from((role == Role::Spare).then(|| self.spare_turns.0[pace as usize].lock())).await
     }
 
     async fn carry_out(self: Arc<Self>, handler: Arc<dyn Handler>, order: Order) -> Result<Ran> {
         let Order { task, shards, pace, role, lingers, .. } = order;
         let (encoded, task) = (OnceLock::from(Ok(task.clone())), handler.decode(task).await?);
-        let view = self.view();
-        let home = view.me.filter(|_| role == Role::Hub).map(|me| view.map.members[&me].cell);
-        let gather = Gather {
-            node: &self,
-            view,
-            task,
-            encoded,
-            pace,
-            home,
-            uses_hubs: false,
-            is_hub: role == Role::Hub,
-            lingers,
-        };
+        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, asks: role.next(), lingers };
         let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
@@ -236,8 +250,8 @@ impl Gather<'_> {
                     }
                     Err(_) => lagging.cancel(),
                 }
-                if self.pace == Pace::Interactive && attempts.len() <= half {
-                    lag_at.get_or_insert_with(|| began + began.elapsed() * LAG_FACTOR + LAG_FLOOR);
+                if lag_at.is_none() && attempts.len() <= half {
+                    lag_at = self.asks.lags_after(self.pace, began.elapsed()).map(|after| began + after);
                 }
             }
         }
@@ -251,28 +265,20 @@ impl Gather<'_> {
         shards.iter().for_each(|&shard| cells.entry(map.cell_of(shard)).or_default().push(shard));
         let untried = |node: &NodeId| !history.tried.contains(node);
         let mut orders = BTreeMap::<_, Vec<_>>::new();
-        let relay_of = |cell| {
-            let mut relays = self.node.relays(&self.view, cell).into_iter().filter(|&node| Some(node) != self.view.me);
-            let relay = relays.find(untried);
-            relay.filter(|&relay| self.node.doubt(map, relay) == 0)
-        };
-        if self.uses_hubs && cells.len() > RELAYS_ASKED_MAX {
-            let all: Vec<Cell> = cells.keys().copied().collect();
-            for group in all.chunks(cells.len().isqrt() + 1) {
-                if let Some(hub) =
-                    group.iter().filter(|&&cell| Some(cell) != self.home).find_map(|&cell| relay_of(cell))
-                {
-                    orders.insert(
-                        (hub, Role::Hub),
-                        group.iter().filter_map(|cell| cells.remove(cell)).flatten().collect(),
-                    );
+        let likely =
+            |nodes: Vec<NodeId>| nodes.into_iter().find(untried).filter(|&node| self.node.doubt(map, node) == 0);
+        if self.asks == Role::Hub {
+            for district in districts(map, self.pace) {
+                let is_spanned = district.iter().filter(|cell| cells.contains_key(cell)).count() > DIRECT_NODES_MAX;
+                if let Some(hub) = is_spanned.then(|| likely(self.node.hubs(&self.view, &district))).flatten() {
+                    let shards = district.iter().filter_map(|cell| cells.remove(cell)).flatten();
+                    orders.insert((hub, Role::Hub), shards.collect());
                 }
             }
         }
         for (cell, shards) in cells {
-            // A hub has enough to combine without its own cell's nodes.
-            let distant = self.home.is_some_and(|home| home != cell || self.is_hub) && shards.len() > DIRECT_NODES_MAX;
-            if let Some(relay) = distant.then(|| relay_of(cell)).flatten() {
+            let is_spanned = self.asks.gathers() && shards.len() > DIRECT_NODES_MAX;
+            if let Some(relay) = is_spanned.then(|| likely(self.node.relays(&self.view, cell))).flatten() {
                 orders.insert((relay, Role::Relay), shards);
                 continue;
             }
@@ -292,7 +298,11 @@ impl Gather<'_> {
                     .filter(untried)
                     .chain(neighbour)
                     .min_by_key(|&node| self.node.doubt(map, node));
-                let role = if history.desperate || holders.len() == 1 { Role::Anyhow } else { Role::IfReady };
+                let role = match history {
+                    History { spare: true, .. } => Role::Spare,
+                    _ if history.desperate || holders.len() == 1 => Role::Anyhow,
+                    _ => Role::IfReady,
+                };
                 orders.entry((holder.ok_or_else(|| self.unreachable(shard))?, role)).or_default().push(shard);
             }
         }
@@ -311,6 +321,13 @@ impl Gather<'_> {
         let patience = if self.pace == Pace::Interactive { Patience::Short } else { Patience::Long };
         let silence = |patience: Patience| self.node.silence(self.view.map.address(node), patience.duration());
         let mut order = pin!(self.send(node, role, &shards));
+        let tried = [&history.tried[..], &[node]].concat();
+        let spare = async {
+            lagging.cancelled().await;
+            let spare =
+                History { tried: tried.clone(), deadline: Some(Instant::now()), spare: true, ..History::default() };
+            self.cover(&shards, spare).await
+        };
         let miss = tokio::select! {
             biased;
             answer = &mut order => match answer {
@@ -318,11 +335,11 @@ impl Gather<'_> {
                 Err(miss) => Some(miss),
             },
             () = silence(patience) => None,
-            () = lagging.cancelled() => None,
+            Ok(part) = spare => return Ok(part),
         };
         let is_first = history.deadline.is_none();
         let deadline = history.deadline.or(Some(Instant::now() + self.node.unreachable_timeout()));
-        let mut others = History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() };
+        let mut others = History { tried, deadline, ..history.clone() };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
             Some(Miss::Here(error)) => {
@@ -394,11 +411,11 @@ impl Gather<'_> {
             Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
             _ => Miss::Anywhere(error),
         };
-        let lingers = self.lingers.filter(|_| role.gathers() || self.home.is_none());
-        if Some(node) == self.view.me && lingers.is_none() {
-            if role == Role::IfReady && !self.node.repair.has_all_of(shards) {
+        if Some(node) == self.view.me && self.lingers.is_none() {
+            if !self.node.is_ready(role, shards) {
                 return Err(Miss::Here(Reply::Declined.into_error(address)));
             }
+            let _turn = self.node.turn(role, self.pace).await;
             return self.run_here(shards).await.map_err(blame);
         }
         let task = self.encoded.get_or_init(|| self.task.encode_any()).clone().map_err(Miss::Anywhere)?;
@@ -408,7 +425,7 @@ impl Gather<'_> {
             pace: self.pace,
             role,
             timeout: self.node.unreachable_timeout(),
-            lingers,
+            lingers: self.lingers,
             statement: StatementId::current(),
         };
         match self.node.call(address, Request::Run(order)).await.map_err(Miss::Here)? {

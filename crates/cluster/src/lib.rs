@@ -45,6 +45,7 @@ mod start;
 mod statement;
 mod steward;
 mod task;
+mod tree;
 mod view;
 mod voter;
 mod write;

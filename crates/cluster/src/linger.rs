@@ -1,17 +1,20 @@
-//! Long work that outlives the relay that asked for it.
+//! Work that outlives the relay that asked for it.
 //!
-//! Dropping a call cancels its work, so a relay's death would undo all its cell's share of a capture. A long
-//! order that came through a relay therefore runs on for a while without a caller, and its result is kept,
-//! for the next relay to ask for. The coordinator says when the gather is over.
+//! A relay that dies or stalls is replaced by another, which gives its cell the same orders. Running them again would
+//! double the work just when there is too much of it. So an order that came through a relay is run once, for all who ask,
+//! and its result is kept for a while. Long work also runs on without a caller, until the coordinator says that the
+//! gather is over.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -19,13 +22,21 @@ use crate::gather::Ran;
 use crate::message::Request;
 use crate::node::Node;
 use crate::peers::Patience;
-use crate::{Result, Shard};
+use crate::{Pace, Result, Shard};
 
-/// How long work runs without a caller, at least: enough for the coordinator to give a relay up.
-const LINGER_FOR: Duration = Duration::from_secs(8);
-/// How long a result is kept if the coordinator never says that the gather is over.
-const KEEP_FOR: Duration = Duration::from_secs(600);
-const KEPT_BYTES_MAX: usize = 16 << 20;
+struct Grace {
+    /// How long work runs without a caller.
+    runs_on_for: Duration,
+    /// How long a result is kept, if it is no larger than `kept_bytes_max`.
+    kept_for: Duration,
+    kept_bytes_max: usize,
+}
+
+/// Either is long enough for a relay to be given up.
+const INTERACTIVE: Grace =
+    Grace { runs_on_for: Duration::ZERO, kept_for: Duration::from_secs(2), kept_bytes_max: 256 << 10 };
+const LONG: Grace =
+    Grace { runs_on_for: Duration::from_secs(12), kept_for: Duration::from_secs(600), kept_bytes_max: 16 << 20 };
 
 /// The coordinator's incarnation, and a count.
 pub(crate) type GatherId = (u64, u64);
@@ -39,17 +50,23 @@ pub(crate) struct Lingering {
 #[derive(Clone)]
 struct Kept {
     work: Shared<BoxFuture<'static, Result<Ran>>>,
+    /// Each caller holds a receiver.
+    callers: watch::Sender<()>,
     stop: CancellationToken,
 }
 
-/// Ends a gather's lingering work on every node when it is dropped.
+/// Names a gather. If that is long, dropping this ends its lingering work on every node.
 pub(crate) struct Leash {
     pub id: GatherId,
+    pace: Pace,
     node: Arc<Node>,
 }
 
 impl Drop for Leash {
     fn drop(&mut self) {
+        if self.pace == Pace::Interactive {
+            return;
+        }
         let (node, id) = (self.node.clone(), self.id);
         self.node.spawn(async move {
             let view = node.view();
@@ -60,27 +77,28 @@ impl Drop for Leash {
 }
 
 impl Node {
-    pub fn leash(self: &Arc<Self>) -> Leash {
+    pub fn leash(self: &Arc<Self>, pace: Pace) -> Leash {
         let count = self.lingering.begun.fetch_add(1, Ordering::Relaxed);
-        Leash { id: (self.settings.incarnation, count), node: self.clone() }
+        Leash { id: (self.settings.incarnation, count), pace, node: self.clone() }
     }
 
     /// Does the work, unless it is being done or has been.
     pub async fn linger(
         self: &Arc<Self>,
         key: (GatherId, Vec<Shard>),
+        pace: Pace,
         work: BoxFuture<'static, Result<Ran>>,
     ) -> Result<Ran> {
-        let start = || {
-            let kept = Kept { work: work.shared(), stop: CancellationToken::new() };
-            let (node, key, Kept { work, stop }) = (self.clone(), key.clone(), kept.clone());
+        let new = Kept { work: work.shared(), callers: watch::Sender::new(()), stop: CancellationToken::new() };
+        let kept = self.lingering.orders.lock().entry(key.clone()).or_insert_with(|| new.clone()).clone();
+        let (work, _calling) = (kept.work.clone(), kept.callers.subscribe());
+        if kept.work.ptr_eq(&new.work) {
+            let (node, grace) = (self.clone(), if pace == Pace::Long { LONG } else { INTERACTIVE });
             self.spawn(async move {
-                stop.run_until_cancelled(drive(work)).await;
+                kept.stop.run_until_cancelled(kept.drive(grace)).await;
                 node.lingering.orders.lock().remove(&key);
             });
-            kept
-        };
-        let work = self.lingering.orders.lock().entry(key.clone()).or_insert_with(start).work.clone();
+        }
         work.await
     }
 
@@ -94,23 +112,23 @@ impl Node {
     }
 }
 
-/// Returns when the work is no longer worth keeping.
-async fn drive(work: Shared<BoxFuture<'static, Result<Ran>>>) {
-    let unwanted = async {
-        // The table has one handle and this function two. Any other is a caller's.
-        let mut looks_without_caller = 0;
-        while looks_without_caller < 2 {
-            sleep(LINGER_FOR).await;
-            looks_without_caller = if work.strong_count() > Some(3) { 0 } else { looks_without_caller + 1 };
-        }
-    };
-    tokio::select! {
-        biased;
-        ran = work.clone() => {
-            if ran.is_ok_and(|ran| ran.outputs.iter().map(|output| output.len()).sum::<usize>() <= KEPT_BYTES_MAX) {
-                sleep(KEEP_FOR).await;
+impl Kept {
+    /// Returns when the work is no longer worth keeping.
+    async fn drive(&self, grace: Grace) {
+        let unwanted = async {
+            while !self.callers.is_closed() {
+                self.callers.closed().await;
+                sleep(grace.runs_on_for).await;
             }
+        };
+        tokio::select! {
+            biased;
+            ran = self.work.clone() => {
+                if ran.is_ok_and(|ran| ran.outputs.iter().map(Bytes::len).sum::<usize>() <= grace.kept_bytes_max) {
+                    sleep(grace.kept_for).await;
+                }
+            }
+            () = unwanted => {}
         }
-        () = unwanted => {}
     }
 }

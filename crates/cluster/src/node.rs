@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::catalog::{Catalog, Outcome, Transaction};
 use crate::disk::Disk;
 use crate::fetch::Fetches;
+use crate::gather::SpareTurns;
 use crate::lease::Lease;
 use crate::linger::Lingering;
 use crate::message::{Network, Reply, Request};
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub fetches: Fetches,
     pub repair: Repair,
     pub lingering: Lingering,
+    pub spare_turns: SpareTurns,
 }
 
 impl Node {
@@ -81,6 +83,7 @@ impl Node {
             fetches: Fetches::default(),
             repair: Repair::default(),
             lingering: Lingering::default(),
+            spare_turns: SpareTurns::default(),
         })
     }
 

@@ -4,7 +4,7 @@
 //! peer that has been quiet for a while is pinged, and is silent if that goes unanswered too. It is then
 //! a suspect, and is asked last, until it is heard again. All this is a guess, which safety never needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,13 +16,10 @@ use tokio::time::{sleep, timeout};
 use crate::message::{Reply, Request};
 use crate::node::Node;
 use crate::placement::{Cell, Map, NodeId};
+use crate::tree::{DIRECT_NODES_MAX, knob};
 use crate::view::View;
 use crate::{Error, Result};
 
-/// So few nodes of another cell are asked directly, not through one of them.
-pub(crate) const DIRECT_NODES_MAX: usize = 2;
-/// How many nodes of a cell are tried as its relay: one more than may be lost.
-pub(crate) const RELAYS_MAX: usize = 3;
 const RECHECK_SUSPECT_EVERY: Duration = Duration::from_millis(500);
 
 /// How long a ping may go unanswered.
@@ -38,7 +35,7 @@ pub(crate) enum Patience {
 impl Patience {
     pub fn duration(self) -> Duration {
         Duration::from_millis(match self {
-            Patience::Short => 200,
+            Patience::Short => knob("SHORT_MS", 300) as u64,
             Patience::Ordinary => 1000,
             Patience::Long => 3000,
         })
@@ -79,13 +76,6 @@ impl Node {
         nodes
     }
 
-    /// The nodes through which this one reaches a cell. They stay the same, so their links stay warm.
-    pub fn relays(&self, view: &View, cell: Cell) -> Vec<NodeId> {
-        let mut relays = self.likeliest_first(&view.map, view.map.cell(cell, view.me.unwrap_or_default()));
-        relays.truncate(RELAYS_MAX);
-        relays
-    }
-
     /// Waits for as long as it takes.
     pub async fn call(self: &Arc<Self>, address: &str, request: Request) -> Result<Reply> {
         if address == self.settings.address {
@@ -120,7 +110,7 @@ impl Node {
         loop {
             let replies = peer.replies.load(Relaxed);
             let heard = || peer.replies.load(Relaxed) != replies;
-            sleep(patience / 4).await;
+            sleep(patience / knob("PINGS", 2) as u32).await;
             let ping = async {
                 let _pinging = peer.pinging.lock().await;
                 heard() || self.call(address, Request::Ping).await.is_ok()
@@ -150,14 +140,10 @@ impl Node {
         });
     }
 
-    /// Opens the links that a gather will want, since a first packet can take long.
-    pub async fn warm_links(self: &Arc<Self>, view: &View) {
-        let Some(home) = view.me.map(|me| view.map.members[&me].cell) else { return };
-        let cells: std::collections::BTreeSet<_> = view.map.members.values().map(|member| member.cell).collect();
-        let relays = cells.into_iter().filter(|&cell| cell != home).map(|cell| self.relays(view, cell)[0]);
-        let peers = view.map.cell(home, 0).into_iter().chain(relays).filter(|node| view.map.members[node].is_up());
-        let cold =
-            peers.map(|node| view.map.address(node)).filter(|peer| self.peers.get(peer).replies.load(Relaxed) == 0);
+    /// Opens links to those of these nodes that have never been heard.
+    pub async fn open_links(self: &Arc<Self>, map: &Map, nodes: BTreeSet<NodeId>) {
+        let peers = nodes.into_iter().filter(|node| map.members[node].is_up()).map(|node| map.address(node));
+        let cold = peers.filter(|peer| self.peers.get(peer).replies.load(Relaxed) == 0);
         self.ask_each(cold.map(|peer| (peer.into(), Request::Ping)).collect(), Patience::Long.duration()).await;
     }
 

@@ -2,14 +2,16 @@
 //!
 //! In a large cluster most scenarios are the first that their node sees for a capture, so the first must be as quick as
 //! any. Whenever names change, each node therefore opens what it would need of each capture: the whole relations, and
-//! the terms of the shards for which it is asked first. (Its other copies are verified by the cluster's repair.) It
-//! also lets go of what no capture lists any more, since an open segment keeps its memory and its space on disk.
+//! the terms of the shards for which it is asked first, or second when the first lags. (Its other copies are verified
+//! by the cluster's repair.) It also lets go of what no capture lists any more, since an open segment keeps its memory
+//! and its space on disk.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
+use itertools::iproduct;
 
 use crate::Engine;
 use crate::catalog::{Entry, Kind};
@@ -22,8 +24,8 @@ const PASS_EVERY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 struct Warmer {
-    /// With whether this node is the first to be asked.
-    shards: Vec<(Shard, bool)>,
+    /// With how many holders are asked before this one.
+    shards: Vec<(Shard, usize)>,
     /// By manifest: the segments that this node may be asked to read.
     warm: HashMap<Segment, Vec<Segment>>,
 }
@@ -60,7 +62,8 @@ impl Warmer {
         captures.retain(|capture| !self.warm.contains_key(&capture.id()));
 
         let held: Vec<_> = self.shards.iter().map(|(shard, _)| *shard).collect();
-        let first: Vec<_> = self.shards.iter().filter_map(|(shard, is_first)| is_first.then_some(*shard)).collect();
+        let of_rank = |wanted| self.shards.iter().filter(move |(_, rank)| *rank == wanted).map(|(shard, _)| *shard);
+        let (first, second) = (Vec::from_iter(of_rank(0)), Vec::from_iter(of_rank(1)));
         let mut listed: HashSet<_> = self.warm.values().flatten().copied().collect();
         for capture in &captures {
             listed.extend(segments(capture, &held)?);
@@ -68,12 +71,12 @@ impl Warmer {
         engine.node.open_terms.close_others(&listed);
 
         // Every capture's whole relations come before any one's shards: they serve the everyday scenarios.
-        for capture in &captures {
+        for (shards, capture) in iproduct!([&[][..], &first], &captures) {
             // A failure shows again below.
-            _ = open(engine, segments(capture, &[])?).await;
+            _ = open(engine, segments(capture, shards)?).await;
         }
         for capture in &captures {
-            match open(engine, segments(capture, &first)?).await {
+            match open(engine, segments(capture, &[&first[..], &second].concat())?).await {
                 Ok(()) => _ = self.warm.insert(capture.id(), segments(capture, &held)?),
                 Err(error) => tracing::debug!(%error, "a capture stays cold for now"),
             }

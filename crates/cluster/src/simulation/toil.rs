@@ -6,22 +6,28 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::SeedableRng;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::client::{Job, Work, all_shards};
 use super::world::World;
 use crate::node::Node;
+use crate::tree::districts;
 use crate::{Change, Pace, Place, Shard};
 
 thread_local! {
     /// Each run of a shard, with its node, and a handle that the run holds while it lasts.
     static RUNS: RefCell<Vec<(Shard, String, Arc<()>)>> = RefCell::default();
+    /// The address of a node that takes `SLOWNESS` times as long as the others.
+    static SLOW: RefCell<Option<String>> = RefCell::default();
 }
+
+const SLOWNESS: u64 = 20;
 
 pub async fn toil(node: &Node, shard: Shard, seconds: u64) {
     let running = Arc::new(());
     RUNS.with_borrow_mut(|runs| runs.push((shard, node.settings.address.clone(), running.clone())));
-    sleep(Duration::from_secs(seconds)).await;
+    let is_slow = SLOW.with_borrow(|slow| slow.as_ref() == Some(&node.settings.address));
+    sleep(Duration::from_secs(seconds * if is_slow { SLOWNESS } else { 1 })).await;
 }
 
 fn still_running() -> usize {
@@ -53,6 +59,43 @@ async fn a_relay_that_dies_costs_only_its_own_shards() {
     let mut elsewhere: Vec<_> = RUNS.take().into_iter().filter(|run| run.1 != relay).map(|run| run.0).collect();
     elsewhere.sort_unstable();
     assert_eq!(elsewhere, shards);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_shard_is_run_twice_when_a_hub_and_a_relay_freeze() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 400, false).await;
+    sleep(Duration::from_secs(10)).await;
+    let node = world.serving(0).unwrap();
+    let (view, shards) = (node.view(), all_shards(&node));
+    let district = districts(&view.map, Pace::Interactive).pop().unwrap();
+    let index = |id| view.map.address(id).parse().unwrap();
+    let hub = node.hubs(&view, &district)[0];
+    let at_hub = world.serving(index(hub)).unwrap();
+    let frozen = [hub, at_hub.relays(&at_hub.view(), district[0])[0]];
+    let freeze = async {
+        sleep(Duration::from_millis(900)).await;
+        frozen.into_iter().for_each(|id| world.pause(index(id)));
+    };
+    let work = Arc::new(Work { node: node.clone(), job: Job::Toil(vec![1; shards.len()]) });
+    let (gathered, ()) = tokio::join!(node.gather(work, &shards, Pace::Interactive), freeze);
+    assert!(gathered.is_ok());
+    let is_unharmed = |shard: &Shard| !frozen.contains(&view.map.holders(*shard)[0]);
+    let mut runs: Vec<_> = RUNS.take().into_iter().map(|run| run.0).filter(is_unharmed).collect();
+    runs.sort_unstable();
+    assert_eq!(runs, Vec::from_iter(shards.into_iter().filter(is_unharmed)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lags_is_not_waited_for() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 26, false).await;
+    sleep(Duration::from_secs(5)).await;
+    let (node, began) = (world.serving(0).unwrap(), Instant::now());
+    let shards = all_shards(&node);
+    let map = node.view().map;
+    SLOW.set(Some(map.address(map.holders(0)[0]).into()));
+    let work = Arc::new(Work { node: node.clone(), job: Job::Toil(vec![1; shards.len()]) });
+    assert!(node.gather(work, &shards, Pace::Interactive).await.is_ok());
+    assert!(began.elapsed() < Duration::from_secs(3));
 }
 
 #[tokio::test(start_paused = true)]
