@@ -1,7 +1,8 @@
 //! Finding a segment that this node lacks.
 //!
 //! Its holders usually have it. But it may still lie with a substitute or a former holder, and nothing
-//! records that, so a node that the holders cannot help asks their cell, and then everyone.
+//! records that, so a node that the holders cannot help asks their cell, and then everyone. It does not ask everyone
+//! while the holders are merely silent: the likeliest cause is that all nodes want the segment at once.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -18,6 +19,7 @@ use crate::message::{Reply, Request};
 use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
 use crate::placement::NodeId;
+use crate::tree::CANDIDATES_MAX;
 use crate::{Error, Place, Result, Segment};
 
 /// How much of a segment one message carries.
@@ -53,6 +55,8 @@ struct Download {
     /// Without one, the bytes go to `memory`.
     receiver: Option<Box<dyn Receiver>>,
     memory: Vec<u8>,
+    /// Whether a node that should have had it has said that it does not.
+    was_declined: bool,
 }
 
 impl Node {
@@ -77,10 +81,13 @@ impl Node {
         let away = |cell: &u32| *cell != view.map.cell_of(segment.home(view.map.shard_count()));
         let cell = view.me.filter(|_| segment.place() == Place::Whole).map(|me| view.map.members[&me].cell);
         if let Some(cell) = cell.filter(away).filter(|_| !self.unreachable_timeout().is_zero()) {
-            let door = self.likeliest_first(&view.map, view.map.cell(cell, segment.0.scatter()))[0];
-            let (door, keep) = (view.map.address(door), Request::Keep { segment, sources: Vec::new(), content: None });
-            if let Ok(Reply::Done) = self.ask(door, keep, Patience::Short.duration()).await {
-                sources.push(door.to_owned());
+            let doors = self.likeliest_first(&view.map, view.map.cell(cell, segment.0.scatter()));
+            for door in doors.into_iter().take(CANDIDATES_MAX).map(|door| view.map.address(door)) {
+                let keep = Request::Keep { segment, sources: Vec::new(), content: None };
+                if let Ok(reply) = self.ask(door, keep, Patience::Short.duration()).await {
+                    sources.extend(matches!(reply, Reply::Done).then(|| door.to_owned()));
+                    break;
+                }
             }
         }
         self.fetch(segment, sources, self.unreachable_timeout().saturating_sub(began.elapsed())).await
@@ -94,7 +101,7 @@ impl Node {
             return Ok(());
         }
         let receiver = Some(self.disk.receive().await?);
-        let mut download = Download { segment, offset: 0, receiver, memory: Vec::new() };
+        let mut download = Download { segment, offset: 0, receiver, memory: Vec::new(), was_declined: false };
         self.download(&mut download, &hints, deadline).await?;
         download.receiver.expect("a download keeps its receiver").finish(segment).await
     }
@@ -104,7 +111,7 @@ impl Node {
         let mut memory = Vec::<u8>::with_capacity(segment.bytes() as usize + ALIGNMENT);
         let padding = memory.as_ptr().align_offset(ALIGNMENT);
         memory.resize(padding, 0);
-        let mut download = Download { segment, offset: 0, receiver: None, memory };
+        let mut download = Download { segment, offset: 0, receiver: None, memory, was_declined: false };
         self.download(&mut download, &[], Instant::now() + self.unreachable_timeout()).await?;
         let content = Bytes::from(download.memory).slice(padding..);
         let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
@@ -118,6 +125,7 @@ impl Node {
             let (view, wait) = (self.view(), patience.duration());
             let map = &view.map;
             let is_asked = |node: &NodeId| patience != Patience::Short || self.doubt(map, *node) == 0;
+            let is_busy = |node: NodeId| Some(node) != view.me && map.members[&node].is_up();
             let addresses = |nodes: Vec<NodeId>| -> Vec<String> {
                 let nodes = self.likeliest_first(map, nodes).into_iter().filter(is_asked);
                 nodes.map(|node| map.address(node).to_owned()).collect()
@@ -130,7 +138,9 @@ impl Node {
             }
             let cell = map.cell_of(segment.home(map.shard_count()));
             let (near, far): (Vec<_>, _) = map.up().partition(|node| map.members[node].cell == cell);
-            for nodes in [near, far] {
+            let are_holders_busy =
+                !download.was_declined && map.holders_of(&segment).iter().any(|&holder| is_busy(holder));
+            for nodes in [near, if are_holders_busy { Vec::new() } else { far }] {
                 let asked = nodes.into_iter().filter(is_asked).map(|node| (node, vec![segment])).collect();
                 let found = self.who_holds(&view, asked, None, wait).await.remove(&segment).unwrap_or_default();
                 if self.pull(download, &addresses(found), wait).await? {
@@ -153,7 +163,11 @@ impl Node {
             let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
             let ask = |offset| self.ask(source, Request::Read { segment, offset }, patience);
             let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
-            while let Some(Ok(Reply::Chunk(chunk))) = chunks.next().await {
+            while let Some(Ok(reply)) = chunks.next().await {
+                let Reply::Chunk(chunk) = reply else {
+                    download.was_declined = true;
+                    break;
+                };
                 download.offset += CHUNK_BYTES;
                 match download.receiver.take() {
                     Some(receiver) => download.receiver = Some(receiver.append(chunk).await?),

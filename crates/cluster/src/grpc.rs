@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use axum::response::IntoResponse;
@@ -40,11 +40,31 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(4);
 const CALLER_KEEPALIVE: Duration = Duration::from_secs(15);
 /// A node that wakes from a pause finds many calls that have been cancelled, which is no attack.
 const CANCELLED_CALLS_MAX: usize = 1 << 16;
+/// Otherwise a node would in time have a connection to every other.
+const HANG_UP_AFTER: Duration = Duration::from_secs(60);
 
 /// Connections to other nodes, each made when first used.
 pub(crate) struct Links {
     pub tls: Option<Tls>,
-    channels: Mutex<HashMap<String, Channel>>,
+    channels: Mutex<Channels>,
+}
+
+#[derive(Default)]
+struct Channels {
+    recent: HashMap<String, Channel>,
+    /// Not used since the last sweep. They are closed at the next, once the calls on them have ended.
+    idle: HashMap<String, Channel>,
+    swept: Option<Instant>,
+}
+
+impl Channels {
+    fn get(&mut self, address: &str) -> Option<Channel> {
+        if self.swept.is_none_or(|swept| swept.elapsed() > HANG_UP_AFTER) {
+            (self.idle, self.swept) = (std::mem::take(&mut self.recent), Some(Instant::now()));
+        }
+        self.recent.extend(self.idle.remove_entry(address));
+        self.recent.get(address).cloned()
+    }
 }
 
 impl Links {
@@ -58,7 +78,7 @@ impl Links {
 
     pub fn channel(&self, address: &str) -> Result<Channel> {
         if let Some(channel) = self.channels.lock().get(address) {
-            return Ok(channel.clone());
+            return Ok(channel);
         }
         let invalid = |error| Error::Invalid(format!("node {address} cannot be called: {error}"));
         let mut endpoint = Endpoint::from_shared(self.url(address))
@@ -71,12 +91,7 @@ impl Links {
         if let Some(tls) = &self.tls {
             endpoint = endpoint.tls_config(tls.client()).map_err(invalid)?;
         }
-        Ok(self.channels.lock().entry(address.into()).or_insert_with(|| endpoint.connect_lazy()).clone())
-    }
-
-    /// Closes the connection once the calls on it have ended. The next call makes a new one.
-    pub fn hang_up(&self, address: &str) {
-        self.channels.lock().remove(address);
+        Ok(self.channels.lock().recent.entry(address.into()).or_insert_with(|| endpoint.connect_lazy()).clone())
     }
 
     pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {

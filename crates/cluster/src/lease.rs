@@ -16,7 +16,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -29,6 +28,7 @@ use crate::catalog::{Outcome, Read, Revision, Transaction};
 use crate::message::{Reply, Request};
 use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
+use crate::placement::turn_of_all;
 use crate::view::{Binding, State, View};
 
 /// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
@@ -126,7 +126,7 @@ impl Node {
             let pause = match renewed {
                 Ok(view) if view.is_up() => view.map.beat().saturating_sub(began.elapsed()),
                 // The steward has yet to let this node in, and many others may be waiting too.
-                _ => RETRY_AFTER.max(Duration::from_millis(self.settings.founders as u64 * 5)),
+                _ => RETRY_AFTER.max(turn_of_all(self.settings.founders)),
             };
             sleep(pause).await;
         }

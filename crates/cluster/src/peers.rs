@@ -4,7 +4,7 @@
 //! peer that has been quiet for a while is pinged, and is silent if that goes unanswered too. It is then
 //! a suspect, and is asked last, until it is heard again. All this is a guess, which safety never needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -138,13 +138,6 @@ impl Node {
             }
             peer.suspect.store(false, Relaxed);
         });
-    }
-
-    /// Opens links to those of these nodes that have never been heard.
-    pub async fn open_links(self: &Arc<Self>, map: &Map, nodes: BTreeSet<NodeId>) {
-        let peers = nodes.into_iter().filter(|node| map.members[node].is_up()).map(|node| map.address(node));
-        let cold = peers.filter(|peer| self.peers.get(peer).replies.load(Relaxed) == 0);
-        self.ask_each(cold.map(|peer| (peer.into(), Request::Ping)).collect(), Patience::Long.duration()).await;
     }
 
     /// Sends each of many nodes a request, cell by cell. Those that are silent have no reply.

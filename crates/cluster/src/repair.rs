@@ -88,9 +88,7 @@ impl Named {
 impl Node {
     pub async fn keep_copies(self: Arc<Self>) {
         loop {
-            let view = self.view();
-            let (finished, ()) = tokio::join!(biased; self.pass(&view), self.warm_links(&view));
-            drop(view);
+            let finished = self.pass(&self.view()).await;
             let finished = finished.inspect_err(|error| tracing::warn!(%error, "repair failed")).unwrap_or(false);
             sleep(PASS_GAP).await;
             let _ =

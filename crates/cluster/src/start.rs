@@ -59,7 +59,7 @@ impl Machine {
         let bulk_links = Links::new(links.tls.clone());
         let mut machine =
             Machine { store, links, bulk_links, mounted: Arc::default(), embedded: None, voter: None, stop, lock };
-        let catalog = machine.open_catalog(&config, settings.incarnation)?;
+        let catalog = machine.open_catalog(&config, &settings)?;
         let disk = Arc::new(machine.store.clone());
         let node = Node::new(settings, catalog, machine.links.clone(), disk, machine.stop.clone());
         if let Some(peering) = &config.peering {
@@ -83,17 +83,17 @@ impl Machine {
         Ok((node, machine))
     }
 
-    fn open_catalog(&mut self, config: &Config, seed: u64) -> Result<Arc<dyn Catalog>> {
+    fn open_catalog(&mut self, config: &Config, settings: &Settings) -> Result<Arc<dyn Catalog>> {
         Ok(match &config.peering {
             None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
             Some(peering) if peering.etcd.is_empty() => {
                 let has_history = was_claimed(&config.data);
                 let voter = self.voter.insert(Voter::open(&config.data, peering, self.links.clone(), has_history)?);
-                Arc::new(Etcd::new(Members::Voters(voter.clone()), self.links.tls.clone(), seed))
+                Arc::new(Etcd::new(Members::Voters(voter.clone()), self.links.tls.clone(), settings))
             }
             Some(peering) => {
                 let tls = peering.credentials.as_deref().map(Tls::for_own_etcd).transpose()?.flatten();
-                Arc::new(Etcd::new(Members::Given(peering.etcd.clone()), tls.or(self.links.tls.clone()), seed))
+                Arc::new(Etcd::new(Members::Given(peering.etcd.clone()), tls.or(self.links.tls.clone()), settings))
             }
         })
     }

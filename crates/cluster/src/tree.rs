@@ -11,18 +11,25 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use crate::Pace;
+use crate::message::Request;
 use crate::node::Node;
+use crate::peers::Patience;
 use crate::placement::{Cell, Map, NodeId};
 use crate::view::View;
 
 /// So few are asked directly, not through a relay or a hub.
 pub(crate) const DIRECT_NODES_MAX: usize = 2;
 /// How many nodes are tried as a cell's relay or a district's hub: one more than may be lost.
-const CANDIDATES_MAX: usize = 3;
+pub(crate) const CANDIDATES_MAX: usize = 3;
 /// With how many of those a link is kept open.
 const CANDIDATES_WARM: usize = 2;
+/// Some networks forget a route after half a minute.
+const WARM_EVERY: Duration = Duration::from_secs(20);
 
 pub(crate) fn knob(name: &str, default: usize) -> usize {
     static KNOBS: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
@@ -60,15 +67,25 @@ impl Node {
         cells.filter_map(|&cell| self.relays(view, cell).first().copied()).collect()
     }
 
-    /// Opens the links that a scenario will want, since a first packet can take long.
-    pub async fn warm_links(self: &Arc<Self>, view: &View) {
-        let Some(home) = view.me.map(|me| view.map.members[&me].cell) else { return };
+    /// Keeps open the links that a scenario will want, since a first packet can take long.
+    pub async fn keep_links_warm(self: Arc<Self>) {
+        loop {
+            let view = self.view();
+            let peers = self.usual_peers(&view).into_iter().map(|node| &view.map.members[&node]);
+            let pings = peers.filter(|peer| peer.is_up()).map(|peer| (peer.address.clone(), Request::Ping)).collect();
+            drop(view);
+            self.ask_each(pings, Patience::Long.duration()).await;
+            sleep(WARM_EVERY).await;
+        }
+    }
+
+    fn usual_peers(&self, view: &View) -> BTreeSet<NodeId> {
+        let Some(home) = view.me.map(|me| view.map.members[&me].cell) else { return BTreeSet::new() };
         let districts = districts(&view.map, Pace::Interactive);
         let near = districts.iter().filter(|district| district.contains(&home)).flatten();
         let hubs = districts.iter().filter(|_| districts.len() > 1).map(|district| self.hubs(view, district));
         let gatherers = near.map(|&cell| self.relays(view, cell)).chain(hubs);
         let gatherers = gatherers.flat_map(|candidates| candidates.into_iter().take(CANDIDATES_WARM));
-        let peers = view.map.cell(home, 0).into_iter().chain(gatherers).collect();
-        self.open_links(&view.map, peers).await;
+        view.map.cell(home, 0).into_iter().chain(gatherers).collect()
     }
 }

@@ -19,8 +19,8 @@ use tokio::time::{Instant, timeout_at};
 use super::{Catalog, Outcome, Read, Revision, Stored, Transaction, Voting, record};
 use crate::credentials::Tls;
 use crate::grpc::{CONNECT_TIMEOUT, KEEPALIVE};
-use crate::node::RETRY_AFTER;
-use crate::placement::Map;
+use crate::node::{RETRY_AFTER, Settings};
+use crate::placement::{Map, turn_of_all};
 use crate::voter::Voter;
 use crate::{Error, Result};
 
@@ -64,12 +64,16 @@ pub(crate) struct Etcd {
     clients: Clients,
     /// Picks the member that answered last.
     favourite: AtomicUsize,
+    /// Longer in a large cluster, whose nodes would otherwise keep a slow catalog slow.
+    send_again_after: Duration,
 }
 
 impl Etcd {
-    /// `seed` spreads the nodes over the members.
-    pub fn new(members: Members, tls: Option<Tls>, seed: u64) -> Etcd {
-        Etcd { members, clients: Clients::new(tls), favourite: AtomicUsize::new(seed as u16 as usize) }
+    pub fn new(members: Members, tls: Option<Tls>, settings: &Settings) -> Etcd {
+        // The incarnation is random, and so spreads the nodes over the members.
+        let favourite = AtomicUsize::new(settings.incarnation as u16 as usize);
+        let send_again_after = SEND_AGAIN_AFTER.max(turn_of_all(settings.founders) / 8);
+        Etcd { members, clients: Clients::new(tls), favourite, send_again_after }
     }
 
     async fn send(&self, turn: usize, txn: Txn) -> Result<Outcome> {
@@ -105,12 +109,12 @@ impl Catalog for Etcd {
         for turn in self.favourite.load(Relaxed).. {
             sent.push(self.send(turn, txn.clone()));
             // The more are out, the likelier that etcd is just slow, and more would make it slower.
-            let (began, wait) = (Instant::now(), SEND_AGAIN_AFTER * (1 + sent.len() as u32 / 4));
+            let (began, wait) = (Instant::now(), self.send_again_after * (1 + sent.len() as u32 / 4));
             match timeout_at(began + wait, sent.next()).await {
                 Ok(Some(Ok(outcome))) => return Ok(outcome),
                 Ok(Some(Err(error))) => {
                     tracing::debug!(%error, "the catalog failed to answer");
-                    tokio::time::sleep_until(began + RETRY_AFTER / 2).await;
+                    tokio::time::sleep_until(began + self.send_again_after / 8).await;
                 }
                 _ => {}
             }

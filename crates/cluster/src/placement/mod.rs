@@ -18,7 +18,10 @@ pub(crate) const SHARDS_MAX: u32 = 1 << 16;
 const SPARING_NODES_MIN: usize = 100;
 /// How many nodes beyond a shard's cell are tried as substitutes.
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
-/// What is left of a lease when its renewal is due. It must outlast an election among the catalog's voters.
+const BEAT_MIN: Duration = Duration::from_millis(1500);
+/// What the catalog is asked by all nodes together, in a calm second. A voter may have one core.
+const CATALOG_CALLS_A_SECOND: u32 = 100;
+/// What is left of a lease when its renewal is due, at least. It must outlast an election among the catalog's voters.
 const LEASE_RESERVE: Duration = Duration::from_millis(5500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,8 +70,7 @@ pub(crate) struct Map {
 impl Map {
     /// A map that lacks only its members.
     pub fn found(cluster: u64, shard_count: u32, founders: usize) -> Map {
-        // The catalog takes every node's beat, so a large cluster beats more slowly: 200 a second in all.
-        let beat_ms = (founders as u64 * 5).max(1500);
+        let beat_ms = turn_of_all(founders).max(BEAT_MIN).as_millis() as u64;
         Map { cluster, holders: vec![Vec::new(); shard_count as usize], beat_ms, ..Map::default() }
     }
 
@@ -78,7 +80,7 @@ impl Map {
     }
 
     pub fn lease(&self) -> Duration {
-        self.beat() + LEASE_RESERVE
+        self.beat() + self.beat().max(LEASE_RESERVE)
     }
 
     pub fn shard_count(&self) -> u32 {
@@ -140,6 +142,11 @@ impl Map {
     pub fn holds_shards(&self, node: NodeId) -> bool {
         self.holders.iter().any(|holders| holders.contains(&node))
     }
+}
+
+/// How often each of so many nodes may ask the catalog something that all of them ask.
+pub(crate) fn turn_of_all(nodes: usize) -> Duration {
+    Duration::from_secs(nodes as u64) / CATALOG_CALLS_A_SECOND
 }
 
 /// How many voters the catalog of so many nodes has. An even number would survive no more losses.

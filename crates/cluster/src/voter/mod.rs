@@ -31,7 +31,7 @@ use crate::catalog::Voting;
 use crate::catalog::etcd::Clients;
 use crate::disk::blocking;
 use crate::grpc::Links;
-use crate::placement::Map;
+use crate::placement::{Map, turn_of_all};
 use crate::{Error, Peering, Result};
 
 pub(crate) const FOLDER: &str = "voter";
@@ -99,10 +99,7 @@ impl Voter {
 
     pub fn follow(&self, map: &Arc<Map>) {
         let mut known = self.known.lock();
-        if known.map.replace(map.clone()).is_none() {
-            // Otherwise each seed would keep a connection from every node.
-            self.peering.seeds.iter().for_each(|seed| self.links.hang_up(seed));
-        }
+        known.map = Some(map.clone());
         known.callers.clear();
         // Seats change when nodes do, and a roster that is never in doubt could come to list only the dead.
         self.doubt_roster();
@@ -148,8 +145,7 @@ impl Voter {
             };
             if standing == Standing::Idle {
                 // Every node may be in doubt at once, and all ask the same few.
-                sleep(BUSY_ROUND_EVERY.max(Duration::from_millis(nodes.unwrap_or(self.peering.founders) as u64 * 5)))
-                    .await;
+                sleep(BUSY_ROUND_EVERY.max(turn_of_all(nodes.unwrap_or(self.peering.founders)))).await;
                 // Founding waits for the steward to see a full roster, and any node may be steward.
                 if nodes.is_some() {
                     let _ = timeout(ROSTER_CHECK_EVERY, self.doubted.notified()).await;
