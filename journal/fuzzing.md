@@ -57,7 +57,8 @@ Reading them found bug 6. I had assumed that a statement's conjuncts may run in 
 PostgreSQL sorts them by cost, the same way every time. Statements now get no excuse, which then showed bugs 8 and 9.
 
 Two differences were the judge's own. It held `varchar` and `text` to be different types, where the promise covers names
-and values and whatif has one type for text; they now count as one. And a stand-in renamed a column without an alias.
+and values and whatif has one type for text; they now count as one. And a stand-in renamed a column without an alias,
+so there the names are now held to PostgreSQL's description of the query.
 
 Still unlike PostgreSQL: of several errors in one scenario we do not always report the first statement's.
 

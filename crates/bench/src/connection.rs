@@ -127,6 +127,17 @@ impl Connection {
         self.run(sql)?.with_context(|| format!("running {sql:.2000}"))
     }
 
+    /// The columns that a query would have, with no rows. It is neither planned nor run, so no value can fail it.
+    pub fn describe(&mut self, sql: &str) -> Result<Answer> {
+        self.write(|out| {
+            frontend::parse("", sql, [], out)?;
+            frontend::describe(b'S', "", out)?;
+            frontend::sync(out);
+            Ok(())
+        })?;
+        self.receive()?.context("the server did not answer in time")?.with_context(|| format!("describing {sql:.2000}"))
+    }
+
     /// Runs `COPY table FROM STDIN` on `csv`.
     pub fn copy(&mut self, table: &str, csv: &[u8]) -> Result<Outcome> {
         self.send(&format!("COPY {table} FROM STDIN (FORMAT csv)"))?;

@@ -48,7 +48,11 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
         (Ok(ours), Err(_)) => {
             let reruns = reference.with_stand_ins(case, request)?;
             if reruns.iter().all(|rerun| gives(rerun, ours, case.is_ordered(request))) {
-                Verdict::PlanDependent("PostgreSQL failed on a value that the answer does not need")
+                if ours.names == reference.names(case, request)? {
+                    Verdict::PlanDependent("PostgreSQL failed on a value that the answer does not need")
+                } else {
+                    difference("other column names")
+                }
             } else if reruns.iter().any(|rerun| rerun.outcome.as_ref().is_err_and(|f| f.code == TIMED_OUT)) {
                 Verdict::Unjudged("too slow for PostgreSQL")
             } else {
@@ -98,7 +102,7 @@ fn only_we_failed(
 }
 
 fn gives(rerun: &Expected, answer: &Answer, ordered: bool) -> bool {
-    // A stand-in changes the name of a column that has no alias.
+    // A stand-in changes the name of a column that has no alias, so names are compared apart.
     let renamed = |theirs: &Answer| Answer { names: answer.names.clone(), ..theirs.clone() };
     rerun.outcome.as_ref().is_ok_and(|theirs| renamed(theirs).equals(answer, ordered))
 }

@@ -64,6 +64,13 @@ impl Reference {
         self.rerun(case, request.statements(), case.rerun(request), "")
     }
 
+    /// The names of the answer's columns, which PostgreSQL knows even where it cannot compute the rows.
+    pub fn names(&mut self, case: &Case, request: &Request) -> Result<Vec<String>> {
+        let mut query = case.rerun(request);
+        case.capture.fill_parameters(&mut query, request.statements());
+        Ok(self.connection.describe(&query.to_string())?.names)
+    }
+
     /// What the request gives when each value that cannot be computed is replaced by one stand-in after another.
     pub fn with_stand_ins(&mut self, case: &Case, request: &Request) -> Result<Vec<Expected>> {
         let (statements, mut query) = (request.statements(), case.rerun(request));
