@@ -3,9 +3,11 @@
 import argparse
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from contextlib import nullcontext
 from pathlib import Path
@@ -14,8 +16,9 @@ from .clients import Clients
 from .judge import judge, oracle
 from .lab import episodes
 from .lab.cluster import Cluster
-from .lab.stage import Stage
-from .record import Recorder
+from .lab.stage import RECOVERY_S, Stage
+from .record import CALM, DUTIES, Recorder, add_event, now
+from .session import seems_whole_to
 
 INSIDE_NAMESPACES = "PROMISES_INSIDE_NAMESPACES"
 
@@ -43,7 +46,7 @@ def break_a_cluster(options):
         log.unlink()
     cluster = Cluster(options.binary.resolve(), options.nodes, scratch, options.record)
     clients = Clients([node.address for node in cluster.nodes], recorder, options.seed)
-    deck = [episodes.BY_NAME[name] for name in options.episodes or []] or episodes.DECK
+    deck = [episodes.BY_NAME[name] for name in options.episodes or []]
     Stage(cluster, clients, recorder).play(options.seed, options.seconds, deck, options.ruin)
     for node in cluster.nodes:
         for log in node.disk.folder.glob("*/*.log"):
@@ -55,15 +58,36 @@ def record(options):
     """Put load on a cluster that someone else breaks, and record it.
 
     PGUSER, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT say how to connect. The faults have to be over
-    when the time is up, for then all is read back through every node that is left.
+    when the time is up, or SIGTERM comes, for then all is read back through every node that is left.
     """
     clients = Clients(options.addresses, Recorder(options.record), options.seed)
     clients.set_up()
     clients.start()
     print("The load is running.", flush=True)
-    time.sleep(options.seconds)
+    ended = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: ended.set())
+    ended.wait(options.seconds)
     clients.finish(clients.reachable_nodes())
     return 0
+
+
+def announce(options):
+    """Tell a running record of a fault that is about to begin, and of what the service owes in it."""
+    add_event(options.record, "phase", options.fault, options.nodes, options.duty)
+    add_event(options.record, "fault", options.fault, options.nodes)
+    return 0
+
+
+def recover(options):
+    """Wait until every node says that the cluster is whole, and tell a running record."""
+    deadline = now() + RECOVERY_S
+    while now() < deadline:
+        if all(seems_whole_to(address, len(options.addresses)) for address in options.addresses):
+            add_event(options.record, "phase", "all up", duty=CALM)
+            return 0
+        time.sleep(0.3)
+    add_event(options.record, "breach", f"not whole again after {RECOVERY_S} s")
+    return 1
 
 
 def judge_record(options):
@@ -88,6 +112,7 @@ def parse_arguments():
         return flags
 
     running, recording = command("run", run), command("record", record)
+    announcing, recovering = command("announce", announce), command("recover", recover)
     judging = command("judge", judge_record)
     for flags in (running, recording):
         flags.add_argument("--seed", type=int, default=1)
@@ -98,7 +123,11 @@ def parse_arguments():
     running.add_argument("--nodes", type=int, default=7)
     running.add_argument("--episodes", nargs="+", choices=episodes.BY_NAME, help="only these")
     running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
-    recording.add_argument("--addresses", type=lambda text: text.split(","), required=True)
+    for flags in (recording, recovering):
+        flags.add_argument("--addresses", type=lambda text: text.split(","), required=True)
+    announcing.add_argument("fault", help="its name")
+    announcing.add_argument("duty", choices=DUTIES, help="see promises/record.py")
+    announcing.add_argument("nodes", type=int, nargs="*", help="victims, by place in --addresses")
     return parser.parse_args()
 
 

@@ -28,7 +28,7 @@ class Clients:
         self._addresses, self._recorder, self._seed = addresses, recorder, seed
         self._nodes = range(len(addresses))
         self._lock, self._stop = threading.Lock(), threading.Event()
-        self._threads, self._sessions = [], []
+        self._threads, self._sessions, self._crashes = [], [], []
         self._serial = itertools.count(1)
         self._own, self._rng = Session(addresses, recorder), random.Random(f"{seed}/audit")
         self._tables, self._loads, self._large = [], 0, None
@@ -53,6 +53,8 @@ class Clients:
         self._stop.set()
         for thread in self._threads:
             thread.join()
+        if self._crashes:
+            raise SystemExit(f"A client crashed, so the record is not whole: {self._crashes[0]!r}")
 
     def coordinators(self):
         """The nodes that are making a capture or taking a load at this instant."""
@@ -122,8 +124,12 @@ class Clients:
 
     def _repeat(self, role, session, index, rng):
         """A role does one thing, and returns the mean pause before the next."""
-        while not self._stop.wait(rng.uniform(0, 2) * role(session, index, rng)):
-            pass
+        try:
+            while not self._stop.wait(rng.uniform(0, 2) * role(session, index, rng)):
+                pass
+        except Exception as crash:
+            self._crashes.append(crash)
+            raise
 
     def _write(self, session, call, rng):
         return session.send(call, rng.choice(self._nodes), rng.choice(WRITE_TIMEOUTS_S))
@@ -136,6 +142,8 @@ class Clients:
             session.send(workload.why_not(name, table, rng), node)
         elif draw < 0.2:
             session.send(workload.scan(rng.choice(self._tables[-2:])), node)
+        elif draw < 0.22:
+            session.send(workload.explain(name, table, rng), node)
         else:
             session.send(workload.what_if(name, table, rng), node)
         return 0.3

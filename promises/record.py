@@ -83,7 +83,8 @@ class Recorder:
         self._folder, self._lock = Path(folder), threading.Lock()
         self._folder.mkdir(parents=True, exist_ok=True)
         self._calls = (self._folder / "calls.jsonl").open("w")
-        self._events = (self._folder / "events.jsonl").open("w")
+        self._events = (self._folder / "events.jsonl").open("a")
+        self._events.truncate(0)
 
     def call(self, call):
         self._write(self._calls, call)
@@ -94,6 +95,12 @@ class Recorder:
     def _write(self, file, entry):
         with self._lock:
             print(json.dumps(vars(entry)), file=file, flush=True)
+
+
+def add_event(folder, kind, what, nodes=(), duty=SAFE):
+    """Adds to a record that another process is making on this machine."""
+    with (Path(folder) / "events.jsonl").open("a") as file:
+        print(json.dumps(vars(Event(kind, now(), what, sorted(nodes), duty))), file=file)
 
 
 def read(folder):

@@ -66,6 +66,17 @@ def patience(connection, seconds):
             timer.join()
 
 
+def ask(address, sql):
+    """The rows, or None if the node does not give them at once. This is not recorded."""
+    with suppress(psycopg.Error), connect(address) as connection, patience(connection, 3):
+        return connection.execute(sql).fetchall()
+
+
+def seems_whole_to(address, size):
+    """Whether the node serves, counts so many nodes as up, and says that nothing lacks."""
+    return ask(address, "SELECT under_replicated, nodes_up FROM whatif.health") == [(0, size)]
+
+
 class Session:
     """One client. It keeps a connection to each node that it has used."""
 
@@ -101,7 +112,8 @@ class Session:
 
         def configured(connection):
             with patience(connection, PATIENCE_S):
-                connection.execute("; ".join(f"SET {k} = {v}" for k, v in settings.items()))
+                changes = (f"SET {name} = {value}" for name, value in settings.items())
+                connection.execute("; ".join(["RESET ALL", *changes]))
             return connection
 
         if call.node in self._connections:

@@ -36,6 +36,13 @@ MEASURES = [
     "sum(round(p.price * (1 - s.discount), 1))",
 ]
 
+# How often each setting sends these small tables down a route that is meant for large ones.
+ROUTES = [("long_scan_terms", 0, 0.3), ("fast_paths", "off", 0.1)]
+
+
+def route(rng):
+    return {setting: value for setting, value, share in ROUTES if rng.random() < share}
+
 
 def create_table(name, columns, placement):
     sql = f"CREATE TABLE {name} ({columns}) DISTRIBUTED {placement}"
@@ -107,7 +114,7 @@ def query(capture, least="$least", relaxed=()):
 def create_capture(name, version, table, replace, rng):
     """Most captures keep every level beside its shards, so that a scenario asks every node."""
     facts = {"version": version, "table": table, "measure": rng.choice(MEASURES)}
-    facts["settings"] = {"merge_limit_terms": 0 if rng.random() < 0.7 else "DEFAULT"}
+    facts["settings"] = {"merge_limit_terms": 0 if rng.random() < 0.7 else "DEFAULT", **route(rng)}
     sql = (
         f"CREATE {'OR REPLACE ' * replace}CAPTURE {name} AS {query(facts)} ALLOW ("
         "UPDATE products SET price; INSERT INTO products; UPDATE shops SET region; "
@@ -136,6 +143,7 @@ def scenario(table, count, rng):
     ]
     chosen = rng.sample(changes, count)
     facts = {"changes": [change for change in chosen if change], "least": DEFAULT_LEAST}
+    facts["settings"] = route(rng)
     if any(table in change for change in facts["changes"]):
         facts["table"] = table
     statements = list(facts["changes"])
@@ -148,6 +156,12 @@ def scenario(table, count, rng):
 def what_if(name, table, rng):
     facts, prefix = scenario(table, rng.choice([0, 1, 1, 1, 2, 3]), rng)
     return Call("what if", name, f"{prefix}SELECT * FROM {name}", facts)
+
+
+def explain(name, table, rng):
+    """Tells on how many nodes such a scenario is read, and so whether the gather is being tested."""
+    facts, prefix = scenario(table, rng.choice([1, 2]), rng)
+    return Call("explain", name, f"EXPLAIN {prefix}SELECT * FROM {name}", facts)
 
 
 def why_not(name, table, rng):

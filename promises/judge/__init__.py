@@ -1,5 +1,6 @@
 """Holds a record to the promises. It needs the record and a PostgreSQL, and no cluster."""
 
+import re
 from collections import Counter
 
 from .. import record
@@ -14,6 +15,9 @@ def judge(folder, oracle_dsn):
     verdict.figures["faults"] = Counter(event.what for event in events if event.kind == "fault")
     for call in calls:
         verdict.figures[call.kind][call.outcome] += 1
+        if call.kind == "explain" and call.ok:
+            nodes = re.search(r"rows, from (\d+) node", str(call.rows))[1]
+            verdict.figures["explained scenarios, by the nodes that they read"][int(nodes)] += 1
     answers.check(history, oracle_dsn, verdict)
     listings.check(history, verdict)
     service.check(calls, events, verdict)

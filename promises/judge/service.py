@@ -5,7 +5,7 @@ import bisect
 from ..record import ANSWERING, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
 from .verdict import AVAILABLE, DURABLE, HONEST_ERRORS, RECOVERS, TIMELY
 
-READS = {"what if", "why not", "scan"}
+READS = {"what if", "why not", "explain", "scan"}
 VIEWS = {"list", "health"}
 EXTRA_WAIT_S = 2
 

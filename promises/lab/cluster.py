@@ -13,9 +13,7 @@ from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
-import psycopg
-
-from ..session import connect, patience
+from ..session import ask
 from .disk import Disk, run
 from .network import FIRST_GROUP, Network
 
@@ -93,11 +91,6 @@ class Node:
         except OSError:
             return ""
 
-    def ask(self, sql):
-        """The rows, or None if the node does not give them at once. This is not recorded."""
-        with suppress(psycopg.Error), connect(self.address) as connection, patience(connection, 3):
-            return connection.execute(sql).fetchall()
-
 
 class Cluster:
     def __init__(self, binary, size, scratch, logs):
@@ -117,16 +110,20 @@ class Cluster:
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
 
-    @staticmethod
-    def seems_whole_to(node, size):
-        """Whether the node serves, counts so many nodes as up, and says that nothing lacks."""
-        return node.ask("SELECT under_replicated, nodes_up FROM whatif.health") == [(0, size)]
-
     def voters(self):
         """The nodes that run a voter of the catalog, the leader first."""
         metrics = {node: node.voter_metrics() for node in self.nodes}
         voters = [node for node in self.nodes if "\netcd_server_is_learner 0" in metrics[node]]
         return sorted(voters, key=lambda node: "\netcd_server_is_leader 1" not in metrics[node])
+
+    def cells(self):
+        """The nodes of each cell, in the order in which they joined. Empty if no node will tell."""
+        sql = "SELECT cell, sql FROM whatif.nodes ORDER BY id"
+        rows = next(filter(None, (ask(node.address, sql) for node in self.nodes)), [])
+        by_address, cells = {node.address: node for node in self.nodes}, defaultdict(list)
+        for cell, address in rows:
+            cells[cell].append(by_address[address])
+        return list(cells.values())
 
     def holders_of_one_shard(self, rng):
         """Three nodes whose disks, and no others, hold a file of the same name."""
@@ -134,11 +131,15 @@ class Cluster:
         return rng.sample(rng.choice(trios or [self.nodes]), 3)
 
     def most_precious_pair(self, rng):
-        """The two nodes that would take the most files with them, which no other node has."""
-        rare = [set(nodes) for nodes in self._holders_of_files() if len(nodes) == 2]
+        """The two nodes that would take the most files with them, or else two holders of one shard."""
+        holders = [set(nodes) for nodes in self._holders_of_files() if len(nodes) in (2, 3)]
         pairs = list(itertools.combinations(self.nodes, 2))
         rng.shuffle(pairs)
-        return max(pairs, key=lambda pair: rare.count(set(pair)))
+
+        def worth(pair):
+            return holders.count(set(pair)), any(set(pair) < nodes for nodes in holders)
+
+        return max(pairs, key=worth)
 
     def _holders_of_files(self):
         holders = defaultdict(list)

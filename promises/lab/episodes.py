@@ -80,6 +80,31 @@ def split(stage, rng):
         hold(rng)
 
 
+def cell_cut_off(stage, rng):
+    """A cell has all the copies of its shards, so no answer that needs them may come from others."""
+    cluster = stage.cluster
+    side = rng.choice(cluster.cells())
+    rest = cluster.others(*side)
+    stage.phase(SAFE, [])
+    stage.note("split", side)
+    with cluster.network.cut(side, rest), cluster.network.cut(rest, side):
+        hold(rng)
+
+
+def cell_down(stage, rng):
+    """For long enough, at times, that its nodes are given up and the cells are shaped anew."""
+    victims = rng.choice(stage.cluster.cells())
+    stage.phase(SAFE, victims)
+    with ExitStack() as stack:
+        for victim in victims:
+            stack.enter_context(stage.inflict(rng.choice(PASSING), victim, rng))
+        time.sleep(rng.choice([5, 35]))
+
+
+def two_down_in_every_cell(stage, rng):
+    _down(stage, rng, [node for cell in stage.cluster.cells() for node in rng.sample(cell, 2)])
+
+
 def bad_network(stage, rng):
     nodes, network = stage.cluster.nodes, stage.cluster.network
     stage.phase(SAFE, [])
@@ -89,7 +114,10 @@ def bad_network(stage, rng):
 
 
 def many_down(stage, rng):
-    victims = stage.aim(rng.randrange(3, 6), rng)
+    _down(stage, rng, stage.aim(rng.randrange(3, 6), rng))
+
+
+def _down(stage, rng, victims):
     stage.phase(SAFE, victims)
     with ExitStack() as stack:
         for victim in victims:
@@ -133,7 +161,13 @@ def forgetful_voter_and_a_long_absence(stage, rng):
     _forget(stage, rng, spares_lag=True, absence_s=45)
 
 
-def _forget(stage, rng, spares_lag, absence_s):
+def blank_voter_without_spares(stage, rng):
+    """No other node is there either, and the voter returns with no disk at all."""
+    _forget(stage, rng, spares_lag=True, absence_s=rng.choice([12, 45]), old=False)
+
+
+def _forget(stage, rng, spares_lag, absence_s, old=True):
+    """An old disk is the harder case, as it looks just like a current one."""
     voters = stage.cluster.voters()
     if len(voters) < 5:
         return stage.breach(f"the cluster calls itself whole with {len(voters)} voters")
@@ -149,8 +183,7 @@ def _forget(stage, rng, spares_lag, absence_s):
             for node in witnesses:
                 absent.enter_context(stage.inflict(faults.kill, node, rng))
             forgetful.kill()
-            # An old disk is the harder case, as it looks just like a current one.
-            stage.swap_disk(forgetful, old=spares_lag or rng.random() < 0.5)
+            stage.swap_disk(forgetful, old=old and (spares_lag or rng.random() < 0.5))
         forgetful.start()
         time.sleep(absence_s)
 
@@ -193,8 +226,10 @@ DECK = [
     forgetful_voter,
     forgetful_voter_without_spares,
     forgetful_voter_and_a_long_absence,
+    blank_voter_without_spares,
+    two_damaged_disks,
+    quorum_lost_beside_a_learner,
 ]
-BY_NAME = {
-    episode.__name__: episode
-    for episode in [*DECK, two_damaged_disks, quorum_lost_beside_a_learner]
-}
+# These are added where there are several cells.
+CELLS_DECK = [cell_cut_off, cell_down, two_down_in_every_cell]
+BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK}

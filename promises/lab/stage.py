@@ -5,6 +5,7 @@ import random
 import time
 
 from ..record import CALM, SAFE, now
+from ..session import ask, seems_whole_to
 from . import episodes
 
 RECOVERY_S = 120
@@ -21,6 +22,8 @@ class Stage:
         everyone = [node.index for node in self.cluster.nodes]
         if not self.await_whole(self.cluster.nodes):
             return
+        self._episode = f"start, with cells of {[len(cell) for cell in self.cluster.cells()]}"
+        deck = deck or episodes.DECK + episodes.CELLS_DECK * (len(self.cluster.cells()) > 1)
         self.phase(CALM, [])
         self._clients.set_up()
         self._clients.start()
@@ -63,25 +66,32 @@ class Stage:
                     self._recorder.event("restart", "it had exited", [node.index])
                     node.kill()
                     node.start()
-            if all(self.cluster.seems_whole_to(node, len(nodes)) for node in nodes):
+            if all(seems_whole_to(node.address, len(nodes)) for node in nodes):
                 return True
             time.sleep(0.3)
-        health = {node.index: node.ask("SELECT * FROM whatif.health") for node in nodes}
+        health = {node.index: ask(node.address, "SELECT * FROM whatif.health") for node in nodes}
         self.breach(f"not whole again after {RECOVERY_S} s; whatif.health: {health}")
         return False
 
     def expect_bad_health(self, witness):
-        if self.cluster.seems_whole_to(witness, len(self.cluster.nodes)):
+        if seems_whole_to(witness.address, len(self.cluster.nodes)):
             self.breach(f"node {witness.index} says that nothing lacks, while a node is down")
 
     def aim(self, count, rng):
-        """Victims: the leader, a write's coordinator, the holders of one shard, or just any."""
-        target = rng.choice(["leader", "coordinator", "shard", "any"])
+        """Victims: the leader, a write's coordinator, the holders of one shard, or just any.
+
+        Or neighbours in a cell, who are likely to be some node's first and second relay there.
+        """
+        target = rng.choice(["leader", "coordinator", "shard", "neighbours", "any"])
         first = []
         if target == "leader":
             first = self.cluster.voters()[: rng.choice([1, count])]
         elif target == "shard":
             first = self.cluster.holders_of_one_shard(rng)
+        elif target == "neighbours":
+            cell = rng.choice(self.cluster.cells())
+            start = rng.randrange(len(cell))
+            first = cell[start:] + cell[:start]
         elif target == "coordinator":
             deadline = now() + 3
             while not first and now() < deadline:
