@@ -68,8 +68,30 @@ up, and reported one for ever. Now only a voter's word counts.
 The window is too narrow for chance, so `quorum_lost_beside_a_learner` aims at it. Before the fix it
 stranded both of two clusters, at the second and the fourth try. After it the same two seeds pass.
 
+## Changes to tests, reviewed
+
+A test that was changed after it failed has to be as strict as before. These were read by someone who had written
+neither them nor the code under test.
+
+| Change | Verdict |
+|---|---|
+| 056153a, asking etcd with the voter's certificate | Stricter: faults now reach the leader, and a learner no longer counts as a voter. |
+| 85f86a8, the large table and harder forgetful voters | Only adds. |
+| 32ae350, a refusal after the last fault counts against promise 1 | As strict: the same calls fail a run, under another heading. |
+| df5a6c9, always an old disk for the forgetful voter | **Lost a case:** an *empty* disk with no spare nodes was never tried again. It is back, as `blank_voter_without_spares`. |
+| 110ce44, the pair of disks is chosen after the blackout | Stricter on a planted bug, but **looser on a sound system**, where no file has just two copies: the pair was then any two, and no longer two holders of one shard. In several cells they would seldom share one. Ties now go to two holders. |
+| ed521ab, the planted voter runs on five nodes | Justified: a larger cluster gives that bug no occasion. |
+| 4c2652d and cb13dc4, episodes aimed at bugs 1 and 4 | Only add, but **neither was in the deck**, so no ordinary run played them. Now both are. |
+| The simulation subtracts a reader's holding time only if it held (within 1a49785) | Stricter: less is taken off the wait. |
+| 71244ae, the simulation's last reads wait for retiring nodes to leave | Justified: a node that has left owes no answer. It adds that they must leave within 120 s, and the load still reads from them until they do. |
+| f282521, the fuzzer takes `varchar` for `text` | Justified: the promise covers names and values. All other types are still compared. |
+| f282521, the fuzzer ignores names when it compares with stand-ins | **Looser than the promise:** where PostgreSQL failed and we answered, no name was compared at all. Restored. The 8 such scenarios of `--seed 100000 --cases 5100` pass. |
+| c08fdae, `AnotherOfSeveralErrors` | As strict: the same outcomes pass, and are counted apart. |
+| fe4ed79, tests reserve their ports | No assertion, limit or wait changed. |
+
 ## Mistakes of the check
 
+- A client's thread that crashed took its share of the load with it, and the run could still pass. Now the run fails.
 - It asked etcd for its leader with a certificate that etcd does not admit, found no voters, and blamed
   the cluster in five runs. Until 056153a no fault was really aimed at the leader.
 - The planted commit on two copies was at first noticed only because `whatif.health` never returned to 0,
