@@ -1,7 +1,10 @@
 //! The running state of an aggregate, for many groups at once.
 //!
-//! Numbers are folded as 128-bit digits at one scale. A bound on their magnitude grows with each batch, and while it
-//! fits, no addition needs a check. When it no longer does, the state becomes plain values, of any size.
+//! Numbers are folded as 64-bit digits at one scale. A bound on their magnitude grows with each batch, and while it
+//! fits, no addition needs a check. When it no longer does, the digits get 128 bits, and after that the state becomes
+//! plain values, of any size.
+
+use std::ops::AddAssign;
 
 use arrow::buffer::NullBuffer;
 
@@ -20,13 +23,48 @@ enum State {
     Counts(Vec<i64>),
     /// For each group, a bit if it has had a false and another if it has had a true.
     Truths(Vec<u8>),
-    Numbers(Numbers),
+    Narrow(Numbers<i64>),
+    Wide(Numbers<i128>),
     Values(Vec<Value>),
 }
 
+/// An integer that holds a group's digits.
+trait Word: Copy + Default + Ord + AddAssign + Into<i128> {
+    const MAGNITUDE_MAX: u128;
+
+    /// For a value that is known to fit.
+    fn of(value: i128) -> Self;
+
+    fn digits(all: Vec<Self>) -> Digits;
+}
+
+impl Word for i64 {
+    const MAGNITUDE_MAX: u128 = i64::MAX as u128;
+
+    fn of(value: i128) -> i64 {
+        value as i64
+    }
+
+    fn digits(all: Vec<i64>) -> Digits {
+        Digits::from_narrow(all.into())
+    }
+}
+
+impl Word for i128 {
+    const MAGNITUDE_MAX: u128 = i128::MAX as u128;
+
+    fn of(value: i128) -> i128 {
+        value
+    }
+
+    fn digits(all: Vec<i128>) -> Digits {
+        Digits::from_wide(all.into())
+    }
+}
+
 #[derive(Default)]
-struct Numbers {
-    digits: Vec<i128>,
+struct Numbers<W> {
+    digits: Vec<W>,
     /// The places that each group shows, or `EMPTY`.
     places: Vec<i16>,
     scale: u16,
@@ -45,9 +83,7 @@ impl Accumulator {
         let Aggregate { fold, ty, .. } = *aggregate;
         let state = match fold {
             Fold::Count => State::Counts(Vec::new()),
-            _ if ty.is_number() || ty.is_moment() => {
-                State::Numbers(Numbers { scale: ty.scale(), ..Numbers::default() })
-            }
+            _ if ty.is_number() || ty.is_moment() => State::Narrow(Numbers { scale: ty.scale(), ..Numbers::default() }),
             _ if ty == Type::Bool => State::Truths(Vec::new()),
             _ => State::Values(Vec::new()),
         };
@@ -76,7 +112,15 @@ impl Accumulator {
                 let truths = values.truths();
                 rows.each(|row, group| seen[group] |= 1 << u8::from(truths.value(row)));
             }
-            State::Numbers(numbers) => {
+            State::Narrow(numbers) => {
+                if Number::of(values).and_then(|number| numbers.fold(self.fold, &number, rows)).is_none() {
+                    let Numbers { digits, places, scale, magnitude } = std::mem::take(numbers);
+                    let digits = digits.into_iter().map(i128::from).collect();
+                    self.state = State::Wide(Numbers { digits, places, scale, magnitude });
+                    return self.update(values, groups, group_count);
+                }
+            }
+            State::Wide(numbers) => {
                 if Number::of(values).and_then(|number| numbers.fold(self.fold, &number, rows)).is_none() {
                     let carrier = if self.ty.is_moment() { self.ty } else { Type::Numeric };
                     self.state = State::Values(numbers.take(numbers.digits.len(), carrier).values().collect());
@@ -92,10 +136,8 @@ impl Accumulator {
         match &mut self.state {
             State::Counts(counts) => counts.resize(count.max(counts.len()), 0),
             State::Truths(seen) => seen.resize(count.max(seen.len()), 0),
-            State::Numbers(Numbers { digits, places, .. }) => {
-                digits.resize(count.max(digits.len()), 0);
-                places.resize(digits.len(), EMPTY);
-            }
+            State::Narrow(numbers) => numbers.grow(count),
+            State::Wide(numbers) => numbers.grow(count),
             State::Values(values) => values.resize(count.max(values.len()), Value::Null),
         }
     }
@@ -116,7 +158,8 @@ impl Accumulator {
                 let truths = lanes::test(&seen, move |seen| if is_max { seen & 2 != 0 } else { seen & 1 == 0 });
                 Vector::booleans(truths, None).masked(Some(&NullBuffer::new(lanes::test(&seen, |seen| seen != 0))))
             }
-            State::Numbers(numbers) => numbers.take(group_count, unchecked),
+            State::Narrow(numbers) => numbers.take(group_count, unchecked),
+            State::Wide(numbers) => numbers.take(group_count, unchecked),
             State::Values(values) => Vector::from_values(&take_first(values, group_count), unchecked),
         }
         .cast(self.ty)
@@ -126,7 +169,8 @@ impl Accumulator {
         match &self.state {
             State::Counts(counts) => counts.capacity() * size_of::<i64>(),
             State::Truths(seen) => seen.capacity(),
-            State::Numbers(numbers) => numbers.digits.capacity() * (size_of::<i128>() + size_of::<i16>()),
+            State::Narrow(numbers) => numbers.size_bytes(),
+            State::Wide(numbers) => numbers.size_bytes(),
             // This is asked after every batch, so the last value stands for all.
             State::Values(values) => values.capacity() * values.last().map_or(size_of::<Value>(), Value::size_bytes),
         }
@@ -156,8 +200,17 @@ impl Rows<'_> {
     }
 }
 
-impl Numbers {
-    /// `None`, with no group's value changed, if 128 bits might not do.
+impl<W: Word> Numbers<W> {
+    fn grow(&mut self, count: usize) {
+        self.digits.resize(count.max(self.digits.len()), W::default());
+        self.places.resize(self.digits.len(), EMPTY);
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.digits.capacity() * (size_of::<W>() + size_of::<i16>())
+    }
+
+    /// `None`, with no group's value changed, if the word might not do.
     fn fold(&mut self, fold: Fold, number: &Number, rows: Rows) -> Option<()> {
         self.rescale(number.scale)?;
         let digits = number.digits_at(self.scale)?;
@@ -165,7 +218,7 @@ impl Numbers {
         let growth = largest.checked_mul(rows.groups.len() as u128);
         self.magnitude = match fold {
             Fold::Sum => self.room_for(growth?)?,
-            _ => self.magnitude.max(largest),
+            _ => Self::fitting(self.magnitude.max(largest))?,
         };
         let len = rows.groups.len();
         let few_groups = self.digits.len() <= len / MIN_ROWS_PER_SUBTOTAL;
@@ -217,15 +270,15 @@ impl Numbers {
         if fold == Fold::Sum {
             return rows.each(|row, group| {
                 let (value, shown) = value_of(row);
-                digits[group] += value;
-                if places[group] < shown {
-                    places[group] = shown;
-                }
+                digits[group] += W::of(value);
+                // No branch: with many groups it would wait for memory, and then often turn out to be mispredicted.
+                places[group] = places[group].max(shown);
             });
         }
         // Of equal values PostgreSQL keeps the last, with its scale.
         rows.each(|row, group| {
             let (value, shown) = value_of(row);
+            let value = W::of(value);
             let better = if fold == Fold::Min { value <= digits[group] } else { value >= digits[group] };
             if better | (places[group] == EMPTY) {
                 std::hint::cold_path();
@@ -236,22 +289,29 @@ impl Numbers {
 
     /// The bound after this growth, if it fits.
     fn room_for(&self, growth: u128) -> Option<u128> {
-        let fitting = |magnitude: u128| magnitude.checked_add(growth).filter(|sum| i128::try_from(*sum).is_ok());
-        fitting(self.magnitude).or_else(|| fitting(self.digits.iter().map(|digits| digits.unsigned_abs()).max()?))
+        let grown = |magnitude: u128| Self::fitting(magnitude.checked_add(growth)?);
+        // Looking at every group for a tighter bound is worth it only where plain values would come next.
+        let is_widest = W::MAGNITUDE_MAX == i128::MAGNITUDE_MAX;
+        let magnitudes = self.digits.iter().map(|digits| Into::<i128>::into(*digits).unsigned_abs());
+        grown(self.magnitude).or_else(|| grown(is_widest.then(|| magnitudes.max())??))
+    }
+
+    fn fitting(magnitude: u128) -> Option<u128> {
+        (magnitude <= W::MAGNITUDE_MAX).then_some(magnitude)
     }
 
     fn rescale(&mut self, scale: u16) -> Option<()> {
         if scale > self.scale {
             let factor = *TENS.get(usize::from(scale - self.scale))?;
-            self.magnitude = i128::try_from(self.magnitude).ok()?.checked_mul(factor)? as u128;
-            self.digits.iter_mut().for_each(|digits| *digits *= factor);
+            self.magnitude = Self::fitting(self.magnitude.checked_mul(factor.unsigned_abs())?)?;
+            self.digits.iter_mut().for_each(|digits| *digits = W::of(Into::<i128>::into(*digits) * factor));
             self.scale = scale;
         }
         Some(())
     }
 
     fn take(&mut self, count: usize, ty: Type) -> Vector {
-        let digits = Digits::from_wide(take_first(&mut self.digits, count).into());
+        let digits = W::digits(take_first(&mut self.digits, count));
         let places = take_first(&mut self.places, count);
         let nulls = Some(NullBuffer::new(lanes::test(&places, |places| places != EMPTY)));
         let mut number = Number::fixed(digits, self.scale);

@@ -9,6 +9,7 @@ use std::hash::BuildHasher;
 
 use arrow::array::{StringViewArray, StringViewBuilder};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+use exact::lanes::test;
 use exact::{Data, Numeric, Type, Value, Vector};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -97,12 +98,13 @@ impl Digits {
     }
 
     pub fn decode(&self, lanes: [Lane; LANES], len: usize) -> Vector {
+        if let ([Lane::Same(PLAIN), _, Lane::Same(0)], true) = (&lanes, self.ty.is_number() || self.ty.is_moment()) {
+            let [_, low, _] = lanes;
+            return Vector::narrow(low.into_values(len).into(), self.ty, None);
+        }
         let narrow = matches!(lanes[2], Lane::Same(0));
-        let [forms, low, high] = lanes.map(|lane| match lane {
-            Lane::Same(value) => vec![value; len],
-            Lane::Each(values) => values.into_owned(),
-        });
-        let nulls = forms.contains(&NULL).then(|| forms.iter().map(|form| *form != NULL).collect::<NullBuffer>());
+        let [forms, low, high] = lanes.map(|lane| lane.into_values(len));
+        let nulls = forms.contains(&NULL).then(|| NullBuffer::new(test(&forms, |form| form != NULL)));
         let data = match self.ty {
             _ if forms.contains(&ODD) || !forms.contains(&PLAIN) => {
                 let value = |row: usize| match (forms[row], self.ty) {
@@ -114,7 +116,7 @@ impl Digits {
                 };
                 return Vector::from_values(&(0..len).map(value).collect::<Vec<_>>(), self.ty);
             }
-            Type::Bool => Data::Bool(low.iter().map(|value| *value != 0).collect()),
+            Type::Bool => Data::Bool(test(&low, |value| value != 0)),
             Type::Text | Type::Json => {
                 let mut texts = StringViewBuilder::with_capacity(len);
                 low.iter().for_each(|code| texts.append_value(self.texts.text(*code as u32)));

@@ -17,6 +17,9 @@ const VACANT: u32 = u32::MAX;
 /// may be two thirds full.
 const SPARSE_SLOTS_MAX: usize = 1 << 16;
 
+/// In a larger table, a row is first looked for in so many slots at once.
+const NEAR_SLOTS: usize = 4;
+
 /// Up to here a table grows fourfold, since its size matters less than the time spent on moving it.
 const QUADRUPLED_SLOTS_MAX: usize = 1 << 20;
 
@@ -25,7 +28,7 @@ pub(super) struct Numbering {
     packing: Packing,
     /// The words of each distinct row, by its number.
     packed: Vec<u64>,
-    /// Numbers, open-addressed by their rows' hashes. A power of two.
+    /// Numbers with their tags (see [`home`]), open-addressed by their rows' hashes. A power of two.
     slots: Vec<u32>,
     /// Random, so that no choice of data makes rows collide.
     seed: u64,
@@ -96,28 +99,40 @@ impl Numbering {
         self.slots = vec![];
         self.slots = vec![VACANT; wanted];
         for (number, row) in self.packed.chunks_exact(self.packing.words).enumerate() {
-            let mut slot = hash(self.seed, row) & (wanted - 1);
+            let (mut slot, tag) = home(self.seed, row, wanted - 1);
             while self.slots[slot] != VACANT {
                 slot = (slot + 1) & (wanted - 1);
             }
-            self.slots[slot] = number as u32;
+            self.slots[slot] = tag | number as u32;
         }
     }
 
     /// The first two passes have no branch that depends on the data, so their cache misses overlap. They settle the
-    /// rows that are found at the first try, and leave in the cache what the third pass needs for the others.
+    /// rows that are found near their first slot, and leave in the cache what the third pass needs for the others.
     #[inline(always)]
     fn look_up(&mut self, packed: &[u64], words: usize) -> Vec<u32> {
-        let (mask, seed) = (self.slots.len() - 1, self.seed);
-        let mut numbers: Vec<u32> = packed.chunks_exact(words).map(|row| self.slots[hash(seed, row) & mask]).collect();
+        let (slots, mask, seed) = (&self.slots[..], self.slots.len() - 1, self.seed);
+        let rows = packed.chunks_exact(words);
+        let mut numbers: Vec<u32> = if slots.len() <= SPARSE_SLOTS_MAX {
+            rows.map(|row| home(seed, row, mask)).map(|(slot, tag)| slots[slot] ^ tag).collect()
+        } else {
+            let homes: Vec<_> = rows.map(|row| home(seed, row, mask)).collect();
+            let likeliest = |(slot, tag): (usize, u32)| {
+                let near = slots[slot..].first_chunk::<NEAR_SLOTS>();
+                near.map_or(VACANT, |near| near.iter().fold(VACANT, |least, held| least.min(held ^ tag)))
+            };
+            homes.into_iter().map(likeliest).collect()
+        };
 
         let mut unsettled: Vec<u32> = (0..numbers.len() as u32).collect();
         if let Some(last) = self.len().checked_sub(1) {
             let mut count = 0;
-            for (place, (row, &number)) in packed.chunks_exact(words).zip(&numbers).enumerate() {
-                let candidate = &self.packed[(number as usize).min(last) * words..][..words];
+            let known = &self.packed[..];
+            for (place, &number) in numbers.iter().enumerate() {
+                let row = &packed[place * words..][..words];
+                let candidate = &known[(number as usize).min(last) * words..][..words];
                 unsettled[count] = place as u32;
-                count += usize::from((number == VACANT) | differ(candidate, row));
+                count += usize::from((number as usize > last) | differ(candidate, row));
             }
             unsettled.truncate(count);
         }
@@ -125,16 +140,16 @@ impl Numbering {
         let mut next = self.len() as u32;
         for place in unsettled {
             let row = &packed[place as usize * words..][..words];
-            let mut slot = hash(seed, row) & mask;
+            let (mut slot, tag) = home(seed, row, mask);
             numbers[place as usize] = loop {
-                let number = self.slots[slot];
-                if number == VACANT {
-                    self.slots[slot] = next;
+                if self.slots[slot] == VACANT {
+                    self.slots[slot] = tag | next;
                     self.packed.extend_from_slice(row);
                     next += 1;
                     break next - 1;
                 }
-                if !differ(&self.packed[number as usize * words..][..words], row) {
+                let number = self.slots[slot] ^ tag;
+                if number < next && !differ(&self.packed[number as usize * words..][..words], row) {
                     break number;
                 }
                 slot = (slot + 1) & mask;
@@ -142,6 +157,14 @@ impl Numbering {
         }
         numbers
     }
+}
+
+/// A row's first slot, and its tag: further bits of its hash, in the part of a slot that no number needs. So
+/// `slot ^ tag` is a number if the tags agree, and larger than any number if they do not or the slot is vacant.
+#[inline(always)]
+fn home(seed: u64, row: &[u64], mask: usize) -> (usize, u32) {
+    let hash = hash(seed, row) as u64;
+    (hash as usize & mask, (hash >> u32::BITS) as u32 & !(mask as u32))
 }
 
 #[inline(always)]

@@ -40,6 +40,13 @@ pub(super) enum Lane<'a> {
 }
 
 impl Lane<'_> {
+    pub fn into_values(self, rows: usize) -> Vec<i64> {
+        match self {
+            Lane::Same(value) => vec![value; rows],
+            Lane::Each(values) => values.into_owned(),
+        }
+    }
+
     fn values(&self) -> &[i64] {
         match self {
             Lane::Same(value) => std::slice::from_ref(value),
