@@ -18,6 +18,8 @@ const ARRAY_SLOTS_MAX: usize = 1 << 22;
 
 /// The longest text that Arrow keeps inside its view.
 const INLINE_BYTES: usize = 12;
+/// The size of the cache that spares most rows of a vector the interner's maps.
+const RECENT_VIEW_BITS: u32 = 7;
 
 /// Rows numbered from 0 in the order in which their keys first appear.
 pub struct Numbered {
@@ -209,14 +211,19 @@ impl Interner {
             return (0..vector.len).map(|row| self.id(vector.value(row))).collect();
         };
         let nulls = NullBuffer::union(vector.nulls.as_ref(), texts.nulls());
+        // Within one array, rows with the same view have the same text. No text is so long that its view is all ones.
+        let mut recent = [(u128::MAX, 0); 1 << RECENT_VIEW_BITS];
         let id = |(row, &view): (usize, &u128)| {
             if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                self.id(Value::Null)
-            } else if view as u32 as usize <= INLINE_BYTES {
-                self.short_id(view)
-            } else {
-                self.long_id(texts.value(row))
+                return self.id(Value::Null);
             }
+            let hash = (view as u64 ^ (view >> u64::BITS) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let entry = &mut recent[(hash >> (u64::BITS - RECENT_VIEW_BITS)) as usize];
+            if entry.0 != view {
+                let is_short = view as u32 as usize <= INLINE_BYTES;
+                *entry = (view, if is_short { self.short_id(view) } else { self.long_id(texts.value(row)) });
+            }
+            entry.1
         };
         texts.views().iter().enumerate().map(id).collect()
     }

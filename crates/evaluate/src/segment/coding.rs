@@ -26,7 +26,7 @@ pub fn number(columns: &[&Packed], limit: usize) -> Option<(Packed, Vec<u32>)> {
         }
     }
     let rows = columns[0].len();
-    let (blocks, mut buffer) = (0..rows.div_ceil(BLOCK_ROWS), vec![]);
+    let (blocks, mut buffer) = (rows.div_ceil(BLOCK_ROWS), vec![]);
     let mut keys_of = |block: usize| {
         let mut keys = vec![0; BLOCK_ROWS.min(rows - block * BLOCK_ROWS)];
         for (column, radix) in columns.iter().zip(&radices) {
@@ -36,16 +36,23 @@ pub fn number(columns: &[&Packed], limit: usize) -> Option<(Packed, Vec<u32>)> {
     };
     let (mut ids, mut codes, mut may_fail) =
         (Ids::new(radices[columns.len()], rows), Packer::for_codes(), limit < rows);
-    for block in blocks.clone() {
+    for block in 0..blocks {
         codes.extend(&ids.number(&keys_of(block), limit)?);
         if may_fail && ids.firsts.len() > IDS_BEFORE_COUNTING {
-            let mut sketch = Sketch::default();
-            for block in blocks.clone() {
-                keys_of(block).into_iter().for_each(|key| sketch.insert(key));
-                (block % BLOCKS_A_COUNT != 0 || sketch.estimate() <= limit as u64).then_some(())?;
+            if exceeds(limit, blocks, |block, sketch| keys_of(block).into_iter().for_each(|key| sketch.insert(key))) {
+                return None;
             }
             may_fail = false;
         }
     }
     Some((codes.finish(), ids.firsts))
+}
+
+/// Whether there are more than about `limit` different values in so many blocks. It stops as soon as there are.
+pub fn exceeds(limit: usize, blocks: usize, mut insert_block: impl FnMut(usize, &mut Sketch)) -> bool {
+    let mut sketch = Sketch::default();
+    (0..blocks).step_by(BLOCKS_A_COUNT).any(|first| {
+        (first..blocks.min(first + BLOCKS_A_COUNT)).for_each(|block| insert_block(block, &mut sketch));
+        sketch.estimate() > limit as u64
+    })
 }

@@ -7,6 +7,9 @@ use super::packed::{BLOCK_ROWS, Packed, Packer};
 use crate::integers::Integers;
 use crate::numbering::Interner;
 
+/// With so many rows for each value in a column's range, it pays to flag those that occur.
+const ROWS_PER_FLAG_MIN: usize = 4;
+
 #[derive(Clone, Debug)]
 pub struct StoredColumn {
     pub ty: Type,
@@ -50,6 +53,18 @@ impl StoredColumn {
     pub fn blocks(&self) -> impl Iterator<Item = Vector> {
         let len = self.values.len();
         (0..len).step_by(BLOCK_ROWS).map(move |start| self.read(start, BLOCK_ROWS.min(len - start)))
+    }
+
+    /// Visits every value at least once, and if the range is small, only once.
+    pub fn for_each_value(&self, mut visit: impl FnMut(Vector)) {
+        let (min, max) = self.values.range();
+        if self.valid.is_some() || max.abs_diff(min) >= (self.values.len() / ROWS_PER_FLAG_MIN) as u64 {
+            return self.blocks().for_each(visit);
+        }
+        let mut seen = vec![false; max.abs_diff(min) as usize + 1];
+        self.values.for_each_block(|block| block.iter().for_each(|value| seen[(value - min) as usize] = true));
+        let values = (min..=max).zip(seen).filter_map(|(value, seen)| seen.then_some(value)).collect();
+        visit(Integers { values, nulls: None }.into_vector(self.ty, (min, max)));
     }
 
     fn vector(&self, range: (i64, i64), read: impl Fn(&Packed) -> Vec<i64>) -> Vector {

@@ -14,13 +14,12 @@ use bytes::Bytes;
 use exact::{Type, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::coding::number;
+use super::coding::{exceeds, number};
 use super::column::{Staged, Staging, StoredColumn};
 use super::dictionary::Dictionary;
 use super::format::{self, DEPTH_MAX, SEGMENT_ROWS_MAX, StoredTable};
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
 use super::reorder;
-use crate::summary::Sketch;
 use crate::{Batch, Summary};
 
 /// A dimension pays for its codes only if its rows are used this often on average.
@@ -166,11 +165,11 @@ impl Member {
     fn has_more_values_than(&self, limit: usize) -> bool {
         let values = self.parts()[0];
         let (min, max) = values.range();
-        max.abs_diff(min) >= limit as u64 && {
-            let mut sketch = Sketch::default();
-            values.for_each_block(|block| block.iter().for_each(|&value| sketch.insert(value as u64)));
-            sketch.estimate() > limit as u64
-        }
+        let mut buffer = vec![];
+        max.abs_diff(min) >= limit as u64
+            && exceeds(limit, values.blocks().len(), |block, sketch| {
+                values.read_block(block, &mut buffer).iter().for_each(|&value| sketch.insert(value as u64));
+            })
     }
 }
 
@@ -263,7 +262,7 @@ fn table(members: Vec<Member>, rows: usize, firsts: Option<&[u32]>, summary: &mu
         match member {
             Member::Integers(position, column) => {
                 let column = if let Some(firsts) = firsts { column.repack(firsts) } else { column };
-                column.blocks().for_each(|block| summary.observe_column(position, &block));
+                column.for_each_value(|values| summary.observe_column(position, &values));
                 stored.columns.push((position, column));
             }
             Member::Coded(position, codes, values) => {

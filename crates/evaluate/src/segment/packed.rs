@@ -378,29 +378,41 @@ impl Packer {
         let mut width = bits(max.abs_diff(min));
         let mut ascending = false;
         if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
-            let step = bits(values.windows(2).fold(0, |any, pair| any | pair[1].abs_diff(pair[0])));
+            let step = bits(any_step(values));
             ascending = step <= DELTA_BITS_MAX.into() && step + DELTA_SAVING_BITS <= width;
             width = if ascending { step } else { width };
         }
         let stripe = (self.bits.len() / STRIPE_BYTES) as u32;
-        self.directory.blocks.push(Block { min, max, ascending, width: width as u8, stripe });
+        let block = Block { min, max, ascending, width: width as u8, stripe };
+        pack_values(values, &block, &mut self.bits);
+        self.directory.blocks.push(block);
+        values.clear();
+    }
+}
 
+vectorised! {
+    /// The bits that are set in any difference between ascending neighbours.
+    fn any_step(values: &[i64]) -> u64 {
+        values[1..].iter().zip(values).fold(0, |any, (next, value)| any | next.wrapping_sub(*value) as u64)
+    }
+}
+
+vectorised! {
+    fn pack_values(values: &[i64], block: &Block, bits: &mut Vec<u8>) {
+        let (min, width) = (block.min, usize::from(block.width));
         for shift in (0..width).step_by(32) {
             let mut plane = [0; BLOCK_ROWS];
-            if ascending {
-                plane[1..]
-                    .iter_mut()
-                    .zip(values.windows(2))
-                    .for_each(|(out, pair)| *out = pair[1].abs_diff(pair[0]) as u32);
+            if block.ascending {
+                for (out, (next, value)) in plane[1..].iter_mut().zip(values[1..].iter().zip(values)) {
+                    *out = next.wrapping_sub(*value) as u32;
+                }
             } else {
-                plane
-                    .iter_mut()
-                    .zip(&*values)
-                    .for_each(|(out, value)| *out = (value.wrapping_sub(min) >> shift) as u32);
+                for (out, value) in plane.iter_mut().zip(values) {
+                    *out = (value.wrapping_sub(min) >> shift) as u32;
+                }
             }
-            pack_plane(&plane, (width - shift).min(32) as usize, &mut self.bits);
+            pack_plane(&plane, (width - shift).min(32), bits);
         }
-        values.clear();
     }
 }
 
