@@ -166,12 +166,15 @@ impl<'a> Gathering<'a> {
         let switch = condition.args()[0].clone();
         let passes = Expr::from(self.compute(&mut rows, call(Function::Same, vec![test, true.into()], Type::Bool)));
         rows = rows.filter(vec![Expr::any([switch.clone(), passes.clone()])]);
-        // The switch adds nothing to the meaning. With it, operators on one table share their terms' coefficients.
-        let held = Expr::all([switch, call(Function::Not, vec![passes], Type::Bool)]);
+        let fails = call(Function::Not, vec![passes], Type::Bool);
         let count = (Expr::Literal(Value::Int(1), Type::Int8), About::Count);
         for (value, about) in std::iter::once(count).chain(key).chain(subject) {
+            // The switch adds nothing to the meaning. With it, operators on one table share their terms' coefficients.
+            // Without it, the capture folds only the values of held rows, which are few as a rule.
+            let is_shared = about == About::Count || self.purpose == Purpose::Scenarios;
+            let held = if is_shared { Expr::all([switch.clone(), fails.clone()]) } else { fails.clone() };
             let ty = value.ty();
-            let column = self.compute(&mut rows, call(Function::Case, vec![held.clone(), value, Expr::null(ty)], ty));
+            let column = self.compute(&mut rows, call(Function::Case, vec![held, value, Expr::null(ty)], ty));
             for fold in if about == About::Count { &[Fold::Sum][..] } else { &[Fold::Min, Fold::Max] } {
                 let own = if *fold == Fold::Max { self.compute(&mut rows, column.into()) } else { column };
                 carried.push((Clue { operator, about: about.clone(), fold: *fold, ty }, own));
