@@ -19,6 +19,7 @@ mod budget;
 mod deferred;
 mod input;
 mod open_terms;
+mod release;
 mod shards;
 mod shuffle;
 mod step;

@@ -9,7 +9,7 @@ use evaluate::Terms;
 use exact::Result;
 use parking_lot::Mutex;
 
-/// For segments that no capture lists: a running capture reads its own again and again.
+/// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
 
 pub(crate) struct OpenTerms {

@@ -8,7 +8,7 @@ use std::time::Instant;
 use algebra::{Plan, Source};
 use arrow::array::RecordBatch;
 use cluster::Shard;
-use evaluate::{Answer, Limits, Part, Trace};
+use evaluate::{Answer, Limits, Part, Terms, Trace};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -233,7 +233,10 @@ impl Step {
             }
             Format::Terms => {
                 let parts = segments.map(|segment| async move {
-                    node.open_terms.get(segment, seals.read(cluster, &segment).await?).map(Part::Terms)
+                    let content = seals.read(cluster, &segment).await?;
+                    // A running capture would otherwise hold the dictionaries of all its levels at once.
+                    let is_kept = matches!(input, Input::Committed(..));
+                    if is_kept { node.open_terms.get(segment, content) } else { Terms::open(content) }.map(Part::Terms)
                 });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }

@@ -12,6 +12,7 @@ use exact::{Code, Error, Result};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
+use super::release::Release;
 use super::step::{Step, StepRequest};
 use super::{Executor, Inputs};
 use crate::Engine;
@@ -107,16 +108,19 @@ impl Store {
             check_budget(written_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes, budget_bytes)?;
             Terms::open(segment.clone()).map(|terms| terms.rows() as u64)
         };
+        let release = Release::around(&step.inputs);
         let writing = async move {
             while let Some(batch) = batches.try_next().await? {
                 for segment in encoder.push(&batch) {
                     staging.push(place, &segment, count(&segment)?).await?;
                 }
             }
+            drop(batches);
             let (last, summary) = encoder.finish();
             if let Some(segment) = last {
                 staging.push(place, &segment, count(&segment)?).await?;
             }
+            release.now();
             Ok((staging, summary))
         };
         let (staging, summary) = step.lane().spawn(writing).await?;
