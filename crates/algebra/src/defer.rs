@@ -20,24 +20,31 @@ pub struct Lookup {
     /// Where the narrowed plan reads the former, followed by an `integer` that numbers the latter's distinct values.
     /// The number 0 must stand for NULL in all of them.
     pub source: Source,
-    /// The places of the deferred columns among the original plan's.
+    /// The places of the deferred columns among the original plan's. If there are none, there is no number either: the
+    /// side is only read first, so that the executor has it at hand.
     pub positions: Vec<usize>,
 }
 
 struct Deferrer<'a> {
     outputs: Vec<Column>,
+    deferrable: &'a [Column],
     sources: &'a Sources,
     fits: &'a dyn Fn(&Plan) -> bool,
     fresh: Fresh,
     /// Each with the column that holds its number.
-    lookups: Vec<(Lookup, Column)>,
+    lookups: Vec<(Lookup, Option<Column>)>,
 }
 
 /// The plan with its remaining columns in their order, and then a number for each lookup. Only sides of joins that
-/// `fit` in memory are deferred.
-pub fn defer(mut plan: Plan, sources: &Sources, fits: &dyn Fn(&Plan) -> bool) -> (Plan, Vec<Lookup>) {
+/// `fit` in memory are deferred, and only `deferrable` columns.
+pub fn defer(
+    mut plan: Plan,
+    deferrable: &[Column],
+    sources: &Sources,
+    fits: &dyn Fn(&Plan) -> bool,
+) -> (Plan, Vec<Lookup>) {
     let mut deferrer =
-        Deferrer { outputs: plan.columns(), sources, fits, fresh: Fresh::after([&plan]), lookups: vec![] };
+        Deferrer { outputs: plan.columns(), deferrable, sources, fits, fresh: Fresh::after([&plan]), lookups: vec![] };
     deferrer.descend(&mut plan, BTreeSet::new());
     let mut columns = deferrer.outputs.clone();
     deferrer.substitute(&mut columns, &BTreeSet::new());
@@ -62,6 +69,7 @@ impl Deferrer<'_> {
                 self.descend(left, below.clone());
                 if matches!(kind, JoinKind::Inner | JoinKind::Left)
                     && is_small
+                    && (self.fits)(right)
                     && let Some((found, number)) = self.look_up(right, &below)
                 {
                     let args = vec![found.into(), Expr::Literal(Value::Int(0), Type::Int4)];
@@ -76,16 +84,19 @@ impl Deferrer<'_> {
     /// Replaces the side by a scan. Returns the number as the scan has it, and as the plan's top will.
     fn look_up(&mut self, side: &mut Plan, read: &BTreeSet<Column>) -> Option<(Column, Column)> {
         let own = side.columns();
-        let positions: Vec<usize> = (0..self.outputs.len()).filter(|at| own.contains(&self.outputs[*at])).collect();
+        let is_deferred = |column: &Column| own.contains(column) && self.deferrable.contains(column);
+        let positions: Vec<usize> = (0..self.outputs.len()).filter(|at| is_deferred(&self.outputs[*at])).collect();
         let deferred: Vec<Column> = positions.iter().map(|at| self.outputs[*at]).collect();
         let is_one_number = matches!(deferred[..], [column] if column.ty != Type::Text);
-        if deferred.is_empty() || is_one_number || !(self.fits)(side) {
+        // Real stages are numbered from 0 up.
+        let source = Source::Stage(u32::MAX - self.lookups.len() as u32);
+        if deferred.is_empty() || is_one_number {
+            let scan = Plan::Scan { source: source.clone(), columns: own.into_iter().enumerate().collect() };
+            self.lookups.push((Lookup { plan: std::mem::replace(side, scan), source, positions: vec![] }, None));
             return None;
         }
         let needed: Vec<Column> = own.into_iter().filter(|column| read.contains(column)).collect();
         let (found, number) = (self.fresh.column(Type::Int4), self.fresh.column(Type::Int4));
-        // Real stages are numbered from 0 up.
-        let source = Source::Stage(u32::MAX - self.lookups.len() as u32);
         let scan =
             Plan::Scan { source: source.clone(), columns: needed.iter().copied().chain([found]).enumerate().collect() };
 
@@ -95,7 +106,7 @@ impl Deferrer<'_> {
             plan = plan.extend(copy, column.into());
             columns.push(copy);
         }
-        self.lookups.push((Lookup { plan: plan.keep(columns), source, positions }, number));
+        self.lookups.push((Lookup { plan: plan.keep(columns), source, positions }, Some(number)));
         Some((found, number))
     }
 
@@ -105,7 +116,7 @@ impl Deferrer<'_> {
             columns.retain(|column| {
                 read.contains(column) || lookup.positions.iter().all(|at| self.outputs[*at] != *column)
             });
-            columns.push(*number);
+            columns.extend(*number);
         }
     }
 }

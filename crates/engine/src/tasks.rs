@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
-use crate::dataflow::{StageRequest, StoreRequest};
+use crate::dataflow::{MergeRequest, StageRequest, StoreRequest};
 use crate::errors::{decode, encode, from_cluster, to_cluster};
 use crate::load::{Compaction, SharedLoad};
 
@@ -18,6 +18,7 @@ use crate::load::{Compaction, SharedLoad};
 pub(crate) enum Request {
     Stage(StageRequest),
     Store(StoreRequest),
+    Merge(MergeRequest),
     Load(SharedLoad),
     Compact(Compaction),
 }
@@ -32,6 +33,7 @@ impl cluster::Handler for Requests {
         Ok(match decode(&task).map_err(to_cluster)? {
             Request::Stage(request) => Arc::new(request.resolve(&engine).await.map_err(to_cluster)?),
             Request::Store(request) => Errand::new(engine.clone(), request.resolve(&engine).await.map_err(to_cluster)?),
+            Request::Merge(request) => Arc::new(request.resolve(&engine).await.map_err(to_cluster)?),
             Request::Load(load) => Errand::new(engine, load),
             Request::Compact(compaction) => Errand::new(engine, compaction),
         })

@@ -1,16 +1,17 @@
-//! A chain of `Extend`s and `Filter`s, run on each batch in one go.
+//! A chain of `Extend`s, `Filter`s and lookups, run on each batch in one go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
-use exact::{Column, Expr, Result};
+use exact::{Column, Expr, Result, Vector};
 use futures::{StreamExt, TryStreamExt, future};
 
 use crate::frame::Frame;
+use crate::lookup::Index;
 use crate::step::Step;
 use crate::{Batches, batch, schema};
 
@@ -18,6 +19,18 @@ use crate::{Batches, batch, schema};
 pub(crate) enum Link {
     Extend(Column, Expr),
     Filter(Expr),
+    /// Finds each row's place in a small table.
+    LookUp {
+        side: usize,
+        key: Expr,
+        index: Arc<Index>,
+    },
+    /// A column of that table.
+    Attach {
+        side: usize,
+        column: Column,
+        values: Vector,
+    },
 }
 
 #[derive(Debug)]
@@ -27,6 +40,11 @@ enum Action {
     Filter {
         conditions: Vec<Expr>,
         live: Vec<Column>,
+    },
+    LookUp {
+        key: Expr,
+        index: Arc<Index>,
+        columns: Vec<(Column, Vector)>,
     },
 }
 
@@ -40,9 +58,18 @@ impl Chain {
     /// The chain that makes the columns `wanted` from batches of `inputs`.
     pub fn new(inputs: Vec<Column>, links: Vec<Link>, wanted: impl IntoIterator<Item = Column>) -> Chain {
         let mut live: BTreeSet<Column> = wanted.into_iter().collect();
-        let mut actions = vec![];
+        let (mut actions, mut attached) = (vec![], BTreeMap::<usize, Vec<_>>::new());
         for link in links.into_iter().rev() {
             match link {
+                Link::Attach { side, column, values } => {
+                    attached.entry(side).or_default().extend(live.contains(&column).then_some((column, values)));
+                }
+                Link::LookUp { side, key, index } => {
+                    let columns = attached.remove(&side).unwrap_or_default();
+                    columns.iter().for_each(|(column, _)| _ = live.remove(column));
+                    live.extend(key.columns());
+                    actions.push(Action::LookUp { key, index, columns });
+                }
                 Link::Extend(column, value) => {
                     live.remove(&column);
                     live.extend(value.columns());
@@ -76,6 +103,7 @@ impl Chain {
             }
             match action {
                 Action::Extend(column, value) => frame.extend(*column, value)?,
+                Action::LookUp { key, index, columns } => frame.attach(index.places(&frame.evaluate(key)?), columns),
                 Action::Filter { conditions, live } => {
                     let mut chosen = BooleanBuffer::new_set(frame.rows);
                     for condition in conditions {

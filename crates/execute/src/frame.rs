@@ -1,11 +1,11 @@
 //! A batch on its way through expressions.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::FilterBuilder;
-use exact::{Column, Expr, Result, Vector};
+use exact::{Column, Expr, Result, Vector, lanes};
 
 use crate::failure::ours;
 
@@ -14,23 +14,43 @@ use crate::failure::ours;
 pub(crate) struct Frame {
     pub rows: usize,
     slots: Vec<Slot>,
+    /// For each table that the rows were looked up in, their places there.
+    places: Vec<ScalarBuffer<u32>>,
 }
 
-/// Has at least one of its two forms.
+/// Has at least one of its forms.
+#[derive(Clone)]
 struct Slot {
     column: Column,
     array: Option<ArrayRef>,
     vector: OnceCell<Vector>,
+    /// Which of the frame's places lead to its values, and the values that they lead into.
+    looked_up: Option<(usize, Vector)>,
+}
+
+impl Slot {
+    fn new(column: Column) -> Slot {
+        Slot { column, array: None, vector: OnceCell::new(), looked_up: None }
+    }
 }
 
 impl Frame {
     pub fn new(batch: &RecordBatch, columns: &[Column]) -> Frame {
-        let slot = |(&column, array): (&Column, &ArrayRef)| Slot {
-            column,
-            array: Some(array.clone()),
-            vector: OnceCell::new(),
-        };
-        Frame { rows: batch.num_rows(), slots: columns.iter().zip(batch.columns()).map(slot).collect() }
+        let slot = |(&column, array): (&Column, &ArrayRef)| Slot { array: Some(array.clone()), ..Slot::new(column) };
+        Frame { rows: batch.num_rows(), slots: columns.iter().zip(batch.columns()).map(slot).collect(), places: vec![] }
+    }
+
+    pub fn of_vectors(rows: usize, columns: impl Iterator<Item = (Column, Vector)>) -> Frame {
+        let slots = columns.map(|(column, vector)| Slot { vector: vector.into(), ..Slot::new(column) });
+        Frame { rows, slots: slots.collect(), places: vec![] }
+    }
+
+    /// Gives each row the values at its place in these columns.
+    pub fn attach(&mut self, places: ScalarBuffer<u32>, columns: &[(Column, Vector)]) {
+        for (column, values) in columns {
+            self.slots.push(Slot { looked_up: Some((self.places.len(), values.clone())), ..Slot::new(*column) });
+        }
+        self.places.push(places);
     }
 
     fn slot(&self, column: Column) -> &Slot {
@@ -40,7 +60,10 @@ impl Frame {
 
     pub fn vector(&self, column: Column) -> Vector {
         let slot = self.slot(column);
-        let convert = || Vector::from_arrow(slot.array.as_deref().expect("a slot has one form"), column.ty);
+        let convert = || match &slot.looked_up {
+            Some((table, values)) => values.take(&self.places[*table]),
+            None => Vector::from_arrow(slot.array.as_deref().expect("a slot has one form"), column.ty),
+        };
         slot.vector.get_or_init(convert).clone()
     }
 
@@ -54,11 +77,8 @@ impl Frame {
 
     pub fn extend(&mut self, column: Column, value: &Expr) -> Result<()> {
         let slot = match value {
-            Expr::Column(other) => {
-                let Slot { array, vector, .. } = self.slot(*other);
-                Slot { column, array: array.clone(), vector: vector.clone() }
-            }
-            _ => Slot { column, array: None, vector: self.evaluate(value)?.into() },
+            Expr::Column(other) => Slot { column, ..self.slot(*other).clone() },
+            _ => Slot { vector: self.evaluate(value)?.into(), ..Slot::new(column) },
         };
         self.slots.push(slot);
         Ok(())
@@ -72,12 +92,19 @@ impl Frame {
             return Ok(());
         }
         let predicate = FilterBuilder::new(&BooleanArray::new(chosen.clone(), None)).optimize().build();
+        let kept = LazyCell::new(|| {
+            let mut kept = Vec::with_capacity(rows);
+            kept.extend(chosen.set_indices_u32());
+            kept
+        });
         for slot in &mut self.slots {
             match (&slot.array, slot.vector.take()) {
+                _ if slot.looked_up.is_some() => {}
                 (Some(array), _) => slot.array = Some(predicate.filter(array).map_err(ours)?),
-                (None, vector) => slot.vector = vector.expect("a slot has one form").filter(&chosen).into(),
+                (None, vector) => slot.vector = vector.expect("a slot has one form").take(&kept).into(),
             }
         }
+        self.places.iter_mut().for_each(|places| *places = lanes::take(places, &kept, 0));
         self.rows = rows;
         Ok(())
     }

@@ -26,6 +26,7 @@ pub type Scan = Arc<dyn Fn(&[usize]) -> Result<Batches> + Send + Sync>;
 #[derive(Clone)]
 pub enum Input {
     Parquet(Vec<PathBuf>),
+    /// A join to a single batch may be made by looking rows up in it.
     Batches(Vec<RecordBatch>),
     Scan(Scan),
 }

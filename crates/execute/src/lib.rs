@@ -11,6 +11,7 @@ mod frame;
 mod group;
 mod input;
 mod join;
+mod lookup;
 mod lower;
 mod shuffle;
 mod step;
@@ -32,6 +33,7 @@ use futures::{StreamExt, TryStreamExt};
 
 pub use crate::abandon::until_abandoned;
 use crate::failure::ours;
+pub use crate::group::Merger;
 pub use crate::input::{Input, Inputs, Scan};
 use crate::lower::Lowering;
 pub use crate::shuffle::{Addressed, Ends, Shuffle, Shuffler};

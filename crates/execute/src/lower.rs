@@ -21,6 +21,7 @@ use crate::compute::{Chain, Compute, Link};
 use crate::failure::ours;
 use crate::group::Group;
 use crate::input::Read;
+use crate::lookup::{Links, Lookup};
 use crate::step::{Operator, StepExec, partitions};
 use crate::{Input, Inputs, batch, schema};
 
@@ -32,25 +33,25 @@ pub(crate) type Wanted = BTreeSet<Column>;
 pub(crate) struct Rows {
     operator: Operator,
     columns: Vec<Column>,
-    pending: Vec<Link>,
+    pending: Links,
 }
 
 impl Rows {
     pub fn new(operator: Operator, columns: Vec<Column>) -> Rows {
-        Rows { operator, columns, pending: vec![] }
+        Rows { operator, columns, pending: Links::default() }
     }
 
     pub fn filter(&mut self, condition: Expr) {
-        self.pending.push(Link::Filter(condition));
+        self.pending.links.push(Link::Filter(condition));
     }
 
     /// An operator with just these columns.
     pub fn finish(self, columns: &[Column]) -> Operator {
         let plain = || self.operator.schema() == schema(columns.iter().map(|column| column.ty));
-        if self.pending.is_empty() && self.columns == columns && plain() {
+        if self.pending.links.is_empty() && self.columns == columns && plain() {
             return self.operator;
         }
-        let compute = Compute::new(self.columns, self.pending, columns.to_vec());
+        let compute = Compute::new(self.columns, self.pending.links, columns.to_vec());
         let schema = compute.schema.clone();
         StepExec::operator(Arc::new(compute), vec![self.operator], schema)
     }
@@ -82,12 +83,19 @@ impl<'a> Lowering<'a> {
             Plan::Keep { input, .. } => self.lower(input, wanted, first_rows),
             Plan::Extend { input, column, value } => {
                 let mut rows = self.lower(input, with_reads(), first_rows)?;
-                rows.pending.push(Link::Extend(*column, value.clone()));
+                rows.pending.extend(*column, value.clone(), &mut self.fresh);
                 Ok(rows)
             }
             Plan::Filter { input, conditions } => {
                 let mut rows = self.lower(input, with_reads(), None)?;
-                rows.pending.extend(conditions.iter().cloned().map(Link::Filter));
+                conditions.iter().for_each(|condition| rows.pending.filter(condition.clone(), &mut self.fresh));
+                Ok(rows)
+            }
+            Plan::Join { left, .. } if let Some(mut lookup) = Lookup::of(plan, self.inputs, &mut self.fresh) => {
+                let (mut rows, conditions) =
+                    (self.lower(left, with_reads(), None)?, std::mem::take(&mut lookup.conditions));
+                rows.pending.look_up(lookup, &mut self.fresh);
+                conditions.into_iter().for_each(|condition| rows.pending.filter(condition, &mut self.fresh));
                 Ok(rows)
             }
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, &wanted),
@@ -127,7 +135,7 @@ impl<'a> Lowering<'a> {
             return column;
         }
         let column = self.fresh.column(value.ty());
-        rows.pending.push(Link::Extend(column, value));
+        rows.pending.extend(column, value, &mut self.fresh);
         column
     }
 
@@ -135,9 +143,9 @@ impl<'a> Lowering<'a> {
         let input = self.inputs.get(source).ok_or_else(|| Error::internal(format!("no input for {source}")))?;
         let mut columns: Vec<_> = columns.iter().filter(|(_, column)| wanted.contains(column)).copied().collect();
         columns.sort();
-        let mut pending = vec![];
+        let mut pending = Links::default();
         columns.dedup_by(|(position, copy), (first_position, first)| {
-            pending.extend((position == first_position).then(|| Link::Extend(*copy, Expr::Column(*first))));
+            pending.links.extend((position == first_position).then(|| Link::Extend(*copy, Expr::Column(*first))));
             position == first_position
         });
         let (positions, columns): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
@@ -167,9 +175,15 @@ impl<'a> Lowering<'a> {
             };
             rows = Rows::new(together, columns);
         }
-        let group = Group::new(Chain::new(rows.columns, rows.pending, reads), keys, aggregates, additive);
+        let (mut keys, mut aggregates) = (keys.to_vec(), aggregates.to_vec());
+        aggregates.iter_mut().for_each(|(_, aggregate)| rows.pending.hoist(&mut aggregate.argument, &mut self.fresh));
+        let numbered = rows.pending.number(&mut keys, &mut self.fresh);
+        let reads = aggregates.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).chain(keys.clone());
+        let group = Group::new(Chain::new(rows.columns, rows.pending.links, reads), &keys, &aggregates, additive);
         let (columns, schema) = (group.outputs.clone(), group.schema.clone());
-        Ok(Rows::new(StepExec::operator(Arc::new(group), vec![rows.operator], schema), columns))
+        let mut groups = Rows::new(StepExec::operator(Arc::new(group), vec![rows.operator], schema), columns);
+        numbered.into_iter().for_each(|lookup| groups.pending.look_up(lookup, &mut self.fresh));
+        Ok(groups)
     }
 
     fn sort(&mut self, mut rows: Rows, mut columns: Vec<Column>, keys: &[SortKey], first_rows: Option<usize>) -> Rows {

@@ -46,10 +46,15 @@ impl Held {
         self.batches.iter().map(|batch| batch.rows as u64).sum()
     }
 
-    /// Fails rather than waits: statements that each hold a part and wait for more would wait for ever.
     pub fn push(&mut self, batch: Batch) -> Result<()> {
+        self.count(batch.size_bytes())?;
+        self.batches.extend((batch.rows > 0).then_some(batch));
+        Ok(())
+    }
+
+    /// Fails rather than waits: statements that each hold a part and wait for more would wait for ever.
+    pub fn count(&mut self, bytes: usize) -> Result<()> {
         if let Some(budget) = &self.budget {
-            let bytes = batch.size_bytes();
             self.bytes += bytes;
             let reserved_bytes = if self.bytes > SMALL_BYTES { budget.limit_bytes / RESERVED_ONE_IN } else { 0 };
             if budget.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > budget.limit_bytes - reserved_bytes {
@@ -59,7 +64,6 @@ impl Held {
                 ));
             }
         }
-        self.batches.extend((batch.rows > 0).then_some(batch));
         Ok(())
     }
 

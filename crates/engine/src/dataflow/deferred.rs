@@ -5,7 +5,7 @@ use std::sync::Arc;
 use algebra::{Lookup, Plan};
 use cluster::Shard;
 use evaluate::Dictionary;
-use exact::{Result, Vector};
+use exact::{Column, Result, Vector};
 use futures::TryStreamExt;
 
 use super::budget::Held;
@@ -15,20 +15,30 @@ use crate::Batch;
 use crate::lanes::Turn;
 
 /// The most rows of a join's side that one run numbers in advance.
-const LOOKUP_ROWS_MAX: f64 = 500_000.0;
+pub(super) const LOOKUP_ROWS_MAX: usize = 500_000;
 
 impl Step {
     /// A step that gives numbers in place of some columns, and the dictionaries for those numbers.
     pub(super) async fn deferred(&self, shards: &[Shard], turn: &Turn) -> Result<(Step, Vec<Dictionary>)> {
+        self.prepared(&self.plan.columns(), shards, turn).await
+    }
+
+    /// The same step, with the small sides of its joins in memory.
+    pub(super) async fn with_sides_at_hand(&self, shards: &[Shard], turn: &Turn) -> Result<Step> {
+        Ok(self.prepared(&[], shards, turn).await?.0)
+    }
+
+    async fn prepared(&self, deferrable: &[Column], shards: &[Shard], turn: &Turn) -> Result<(Step, Vec<Dictionary>)> {
         // The fast executor keeps a join's side factored by itself.
         if self.executor == Executor::Fast || self.waits_for_others() {
             return Ok((self.clone(), vec![]));
         }
         let (plan, lookups) = {
             let sources = facts(&self.inputs);
-            let fits =
-                |side: &Plan| algebra::estimate_rows(side, &sources) / self.runs_over(side, shards) <= LOOKUP_ROWS_MAX;
-            algebra::defer((*self.plan).clone(), &sources, &fits)
+            let fits = |side: &Plan| {
+                algebra::estimate_rows(side, &sources) / self.runs_over(side, shards) <= LOOKUP_ROWS_MAX as f64
+            };
+            algebra::defer((*self.plan).clone(), deferrable, &sources, &fits)
         };
         let (mut inputs, mut dictionaries) = ((*self.inputs).clone(), vec![]);
         for Lookup { plan, source, positions } in lookups {
@@ -40,15 +50,18 @@ impl Step {
                     Vector::concat(&batches.iter().map(|batch| batch.columns[at].clone()).collect::<Vec<_>>(), ty)
                 };
                 let mut columns: Vec<Vector> = types.into_iter().enumerate().map(column).collect();
+                let rows = batches.iter().map(|batch| batch.rows).sum();
+                if positions.is_empty() {
+                    return Ok((None, Batch { rows, columns }));
+                }
                 let deferred = columns.split_off(columns.len() - positions.len());
                 let (dictionary, numbers) = Dictionary::new(positions, &deferred);
-                let rows = numbers.len;
                 columns.push(numbers);
-                Ok((dictionary, Batch { rows, columns }))
+                Ok((Some(dictionary), Batch { rows, columns }))
             };
             let (dictionary, rows) = self.lane().spawn(numbering).await?;
             inputs.insert(source, Input::Rows(Arc::new(Held::uncounted(vec![rows]))));
-            dictionaries.push(dictionary);
+            dictionaries.extend(dictionary);
         }
         Ok((Step::new(self.engine.clone(), plan, &inputs, self.executor), dictionaries))
     }

@@ -18,6 +18,7 @@
 mod budget;
 mod deferred;
 mod input;
+mod merge;
 mod open_terms;
 mod release;
 mod shards;
@@ -35,11 +36,13 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use budget::Budget;
 pub(crate) use input::{Input, Inputs, batch_of, facts};
+pub(crate) use merge::MergeRequest;
 pub(crate) use open_terms::OpenTerms;
 pub(crate) use shards::StageRequest;
 pub(crate) use store::{StoreRequest, Stored, Storing};
 pub(crate) use wire::{from_arrow, to_arrow};
 
+use self::merge::MergeTask;
 use self::shards::ShardTask;
 use self::step::Step;
 use crate::{Batches, Engine};
@@ -71,7 +74,7 @@ impl Engine {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub(crate) async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
         let staged = self.stage(plan, &inputs, Goal::Answer)?;
-        let (last, mut route) = self.run_to_last(staged.stages, inputs, executor, |step| step).await?;
+        let (last, mut route) = self.run_to_last(staged.stages, inputs, executor, Goal::Answer).await?;
         let (batches, trace) = last.stream().await?;
         route.traces.push(trace);
         Ok(Flow { batches, route })
@@ -87,13 +90,14 @@ impl Engine {
         mut stages: Vec<Stage>,
         mut inputs: Inputs,
         executor: Executor,
-        schedule: fn(Step) -> Step,
+        goal: Goal,
     ) -> Result<(Step, Route)> {
         let mut route = Route { nodes: 1, traces: vec![] };
         stages.reverse();
         loop {
             let Stage { plan, runs } = stages.pop().expect("a plan has a last stage");
-            let step = schedule(Step::new(self.clone(), plan, &inputs, executor));
+            let step = Step::new(self.clone(), plan, &inputs, executor);
+            let step = if goal == Goal::Answer { step } else { step.in_background() };
             if stages.is_empty() {
                 return Ok((step, route));
             }
@@ -104,6 +108,13 @@ impl Engine {
                     let (result, nodes) = self.shuffle(step, key).await?;
                     route.nodes = route.nodes.max(nodes);
                     (result, None)
+                }
+                Runs::PerShard { combine: Some(combine) }
+                    if goal == Goal::Merge
+                        && stages.len() == 1
+                        && let Some(task) = MergeTask::new(&step, &combine) =>
+                {
+                    (Input::Rows(Arc::new(task.gather().await?)), None)
                 }
                 Runs::PerShard { combine } => {
                     let task = Arc::new(ShardTask::new(step, combine, source.clone()));

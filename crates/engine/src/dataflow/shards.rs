@@ -122,17 +122,8 @@ impl cluster::Task for ShardTask {
         self.run_together(&[shard]).await
     }
 
-    /// The fast executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
-    /// The general one gets a shard at a time, which keeps its tables small and lets other statements take turns.
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
-        let together = match (self.step.executor, self.step.priority) {
-            (_, Priority::Interactive) => shards.len(),
-            (Executor::Fast, _) if !self.step.is_better_by_shard(shards.len()) => {
-                shards.len().div_ceil(self.step.engine.node.cores)
-            }
-            _ => 1,
-        };
-        try_join_all(shards.chunks(together.max(1)).map(|shards| self.run_together(shards))).await
+        try_join_all(shards.chunks(self.step.shards_a_run(shards.len())).map(|shards| self.run_together(shards))).await
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {

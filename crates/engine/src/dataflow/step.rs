@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
+use super::deferred::LOOKUP_ROWS_MAX;
 use super::wire::{Packed, compacted, from_arrow, to_arrow};
 use super::{Executor, Input, Inputs, facts};
 use crate::catalog::Found;
@@ -131,9 +132,19 @@ impl Step {
         }
     }
 
+    /// The fast executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
+    /// The general one gets a shard at a time, which keeps its tables small and lets other statements take turns.
+    pub fn shards_a_run(&self, shards: usize) -> usize {
+        match (self.executor, self.priority) {
+            (_, Priority::Interactive) => shards.max(1),
+            (Executor::Fast, _) if !self.is_better_by_shard(shards) => shards.div_ceil(self.engine.node.cores).max(1),
+            _ => 1,
+        }
+    }
+
     /// Whether running several shards together would make tables of all their rows, which a shard at a time stay in the
     /// cache, and whether that outweighs preparing the other inputs anew for each.
-    pub fn is_better_by_shard(&self, shards: usize) -> bool {
+    fn is_better_by_shard(&self, shards: usize) -> bool {
         let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_whole());
         let reads_shards =
             |plan: &Plan| plan.sources().iter().filter_map(|source| self.inputs.get(source)).any(is_sharded);
@@ -295,6 +306,12 @@ impl Opened {
         match self {
             Opened::Parquet(paths) => execute::Input::Parquet(paths),
             Opened::Scan(scan) => execute::Input::Scan(scan),
+            Opened::Parts(ref parts)
+                if let [Part::Rows(batch)] = &parts[..]
+                    && batch.rows <= LOOKUP_ROWS_MAX =>
+            {
+                execute::Input::Batches(vec![to_arrow(batch)])
+            }
             Opened::Parts(parts) => execute::Input::Scan(Arc::new(move |positions| {
                 let positions = positions.to_vec();
                 Ok(stream::iter(parts.clone()).flat_map(move |part| scan_part(&part, &positions)).boxed())

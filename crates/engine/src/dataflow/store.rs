@@ -53,7 +53,7 @@ impl Engine {
     ) -> Result<Stored> {
         let goal = if storing.whole { Goal::Merge } else { Goal::Store };
         let staged = self.stage(plan, &inputs, goal)?;
-        let (step, _) = self.run_to_last(staged.stages, inputs, executor, Step::in_background).await?;
+        let (step, _) = self.run_to_last(staged.stages, inputs, executor, goal).await?;
         let (types, budget_bytes) = (step.types(), storing.budget_bytes);
         let job = Store::new(step, storing);
         let written = match staged.distribution {

@@ -6,6 +6,7 @@
 //! this same step, which may split it again. `DISTINCT` aggregates have no parts, and fail if memory runs out.
 
 mod digits;
+mod merger;
 mod numbering;
 mod packing;
 mod spill;
@@ -19,7 +20,8 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use exact::{Accumulator, Aggregate, Column, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use self::numbering::Numbering;
+pub use self::merger::Merger;
+pub(crate) use self::numbering::{Numbering, hash};
 use self::spill::Spill;
 use crate::compute::Chain;
 use crate::failure::ours;
@@ -167,7 +169,12 @@ impl Table {
         self.groups.size_bytes() + self.accumulators.iter().map(each).sum::<usize>()
     }
 
-    fn into_batches(mut self, schema: SchemaRef) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+    fn into_batches(self, schema: SchemaRef) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+        let arrays = |vectors: Vec<Vector>| vectors.iter().map(Vector::to_arrow).collect();
+        Ok(self.into_vectors()?.map(move |(rows, vectors)| batch(&schema, arrays(vectors), rows)))
+    }
+
+    fn into_vectors(mut self) -> Result<impl Iterator<Item = (usize, Vec<Vector>)> + use<>> {
         self.groups.close();
         let (groups, count) = (&self.groups, self.groups.len());
         let results = self.accumulators.into_iter().map(|(mut accumulator, _)| accumulator.take(groups.len()));
@@ -175,8 +182,7 @@ impl Table {
         Ok((0..count).step_by(BATCH_ROWS).map(move |start| {
             let rows = BATCH_ROWS.min(count - start);
             let results = results.iter().map(|result| result.slice(start, rows));
-            let vectors = self.groups.keys(start..start + rows).into_iter().chain(results);
-            batch(&schema, vectors.map(|vector| vector.to_arrow()).collect(), rows)
+            (rows, self.groups.keys(start..start + rows).into_iter().chain(results).collect())
         }))
     }
 }

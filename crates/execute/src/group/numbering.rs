@@ -23,7 +23,7 @@ const NEAR_SLOTS: usize = 4;
 /// Up to here a table grows fourfold, since its size matters less than the time spent on moving it.
 const QUADRUPLED_SLOTS_MAX: usize = 1 << 20;
 
-pub(super) struct Numbering {
+pub(crate) struct Numbering {
     columns: Vec<Digits>,
     packing: Packing,
     /// The words of each distinct row, by its number.
@@ -174,7 +174,7 @@ fn differ(a: &[u64], b: &[u64]) -> bool {
 
 /// Folded multiplication. The last round spreads the high bits of a packed word, which one round alone does badly.
 #[inline(always)]
-pub(super) fn hash(seed: u64, words: &[u64]) -> usize {
+pub(crate) fn hash(seed: u64, words: &[u64]) -> usize {
     let mix = |value: u64| {
         let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
         product as u64 ^ (product >> 64) as u64

@@ -16,11 +16,12 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
 
     #[test]
-    fn the_executor_agrees_with_the_interpreter(seed: u64, parallelism in 1..=2_usize) {
+    fn the_executor_agrees_with_the_interpreter(seed: u64, parallelism in 1..=2_usize, at_hand: bool) {
         let Case { plan, tables, sources } = case(seed);
         let expected = bag(interpret(&fill_in(plan.clone()), &tables)?);
         let plan = fill_in(if seed.is_multiple_of(3) { plan } else { optimize(plan, &sources)? });
-        let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows, &TYPES, 4))).collect();
+        let batch_rows = if at_hand { usize::MAX } else { 4 };
+        let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows, &TYPES, batch_rows))).collect();
         let rows = run(&executor(1 << 30).0, &plan, &inputs, parallelism);
         prop_assert_eq!(rows.map(bag), Ok(expected), "\n{}", plan);
     }
