@@ -238,8 +238,14 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
 fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
     let service = start(5)?;
     for (node, is_cut) in [(1, false), (2, true)] {
+        let mut damaged = 0;
         for file in fs::read_dir(service.data(node).join("store/segments"))? {
-            let (path, mut content) = file.and_then(|file| Ok((file.path(), fs::read(file.path())?)))?;
+            let path = file?.path();
+            let mut content = match fs::read(&path) {
+                // The node is running, and collects the segments that no manifest lists.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                content => content?,
+            };
             let middle = content.len() / 2;
             if is_cut {
                 content.truncate(middle)
@@ -247,7 +253,9 @@ fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
                 content[middle] ^= 1
             }
             fs::write(path, content)?;
+            damaged += 1;
         }
+        assert!(damaged > 0);
     }
     assert_eq!(factors(&service, 0..5, "total")?, [Some(1)]);
     await_health(&service, 0)?;
