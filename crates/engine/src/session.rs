@@ -213,6 +213,16 @@ fn cpu_seconds() -> Result<String> {
 async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
     let scope = &Arc::new(call.engine.scope(statement.relations()).await?);
     let statement = call.engine.with_scenarios(statement, scope, call.settings.scenario()).await?;
+    match (carry_out(call, scope, &statement).await, statement.command.what_if()) {
+        // The statements of a sweep or a search mean nothing apart from a point.
+        (Err(error), Some(Some(what_if))) if !matches!(statement.command, Command::Explore { .. }) => {
+            Err(ask::first_fault(call, scope, what_if, error).boxed().await)
+        }
+        (outcome, _) => outcome,
+    }
+}
+
+async fn carry_out(call: &Call, scope: &Arc<Scope>, statement: &Statement) -> Result<Outcome> {
     match &statement.command {
         Command::CreateTable(create) => tables::create(call, create).await,
         Command::DropTables { names, if_exists } => tables::drop(call, Kind::Table, names, *if_exists).await,

@@ -1,12 +1,15 @@
 //! What can be done with a scenario's statements before they are bound.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use exact::{Code, Error, Result, Type};
+use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
 use crate::syntax::{Step, Verb};
-use crate::{Declaration, Name, WhatIf, quote};
+use crate::{Change, Declaration, Edit, Name, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
@@ -51,6 +54,13 @@ impl WhatIf {
         types.find(|ty| ty.is_integer() || matches!(ty, Type::Decimal { .. })).map(Type::scale)
     }
 
+    /// The columns that the statements set and read, without their values: enough to tell which classes they fit,
+    /// even if they cannot be bound.
+    pub fn outline(&self, declaration: &Declaration) -> Scenario {
+        let changes = self.0.iter().filter_map(|step| step.outline(declaration.tables.get(&step.target.text)?));
+        Scenario { changes: changes.collect(), parameters: Vec::new() }
+    }
+
     /// Refuses a statement whose table or parameter none of the captures that are asked knows. A named scenario serves
     /// many captures, so its statements were checked only when it was made.
     pub fn check_known(&self, asked: &[&Declaration]) -> Result<()> {
@@ -75,6 +85,22 @@ impl Step {
             position: Some(self.position),
             ..error
         }
+    }
+
+    fn outline(&self, table: &Table) -> Option<Change> {
+        let (edit, written): (_, Vec<_>) = match &self.verb {
+            Verb::Update { set, condition } => {
+                let positions = set.iter().filter_map(|(column, _)| table.position(column).ok());
+                let nulls = positions.map(|at| (at, Expr::null(table.columns[at].ty))).collect();
+                let values = set.iter().flat_map(|(_, value)| value);
+                (Edit::Update { set: nulls, condition: false.into() }, values.chain(condition).collect())
+            }
+            Verb::Delete { condition } => (Edit::Delete { condition: false.into() }, condition.iter().collect()),
+            Verb::Insert(_) => (Edit::Insert { rows: Vec::new() }, Vec::new()),
+            Verb::Set(_) | Verb::Scenario => return None,
+        };
+        let reads: BTreeSet<_> = written.into_iter().flat_map(|expr| columns_named(expr, table)).collect();
+        Some(Change { table: table.name.clone(), edit, reads: reads.into_iter().collect(), position: self.position })
     }
 
     fn type_assigned(&self, input: &str, declaration: &Declaration) -> Option<Type> {
@@ -122,4 +148,19 @@ impl Step {
             .with_hint(format!("Ask a capture whose query uses it, made with ALLOW ({line})."))
             .at(self.target.position)
     }
+}
+
+/// The positions of the table's columns that an expression names.
+fn columns_named(expr: &ast::Expr, table: &Table) -> Vec<usize> {
+    let mut positions = Vec::new();
+    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions(expr, |part| {
+        let name = match part {
+            ast::Expr::Identifier(name) => Some(name),
+            ast::Expr::CompoundIdentifier(path) => path.last(),
+            _ => None,
+        };
+        positions.extend(name.and_then(|name| table.position(&Name::of(name)).ok()));
+        ControlFlow::Continue(())
+    });
+    positions
 }

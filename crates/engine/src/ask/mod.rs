@@ -6,6 +6,7 @@
 mod answer;
 pub(crate) mod describe;
 mod explain;
+mod fault;
 
 use algebra::{Plan, Source};
 use exact::{Code, Error, Result, Type, Value};
@@ -20,6 +21,7 @@ use crate::capture::{Capture, Shelved};
 use crate::catalog::{Found, Kind, Scope};
 use crate::dataflow::{Executor, Flow, facts};
 pub(crate) use answer::{Asked, Question, splice};
+pub(crate) use fault::first_fault;
 
 /// How many terms `SHOW POLYNOMIAL` prints unless told.
 const SHOWN_TERMS: u64 = 100;
