@@ -159,6 +159,9 @@ impl Connection {
         for (index, bytes) in bind.parameters.iter().enumerate() {
             let is_binary = formats.is_binary(index);
             let ty = match prepared.declared[index] {
+                None if is_binary && prepared.oids.get(index).is_some_and(|oid| is_array(*oid)) => {
+                    return Err(Error::unsupported("an array in binary form").with_hint("Send it as text.").into());
+                }
                 None if is_binary && bytes.is_some() => Some(self.description(&prepared).await?.parameters[index]),
                 declared => declared,
             };
@@ -280,6 +283,10 @@ fn unknown_portal(name: &str) -> Error {
     Error::new(Code::new(b"34000"), format!("portal \"{name}\" does not exist"))
 }
 
+fn is_array(oid: u32) -> bool {
+    pgwire::api::Type::from_oid(oid).is_some_and(|named| named.name().starts_with('_'))
+}
+
 /// None if the client leaves the type to us.
 fn declared_type(oid: u32) -> exact::Result<Option<Type>> {
     use Type::*;
@@ -288,6 +295,8 @@ fn declared_type(oid: u32) -> exact::Result<Option<Type>> {
     match named {
         _ if oid == 0 => Ok(None),
         Some(Named::UNKNOWN) => Ok(None),
+        // Its members take their type from what `= ANY` compares them with.
+        _ if is_array(oid) => Ok(None),
         Some(Named::VARCHAR | Named::BPCHAR | Named::NAME | Named::CHAR) => Ok(Some(Text)),
         Some(Named::OID) => Ok(Some(Int4)),
         _ => [Bool, Int2, Int4, Int8, Numeric, Text, Date, Timestamp, Timestamptz, Interval, Float4, Float8]

@@ -19,6 +19,10 @@ class Psycopg(TestCase):
                 rows = self.db.execute(CUT, [Decimal("0.9"), "Basic"], binary=binary, prepare=prepare).fetchall()
                 self.assertEqual(rows, [("Basic", Decimal("1.35")), ("Plus", Decimal("0.2"))])
 
+    def test_a_list_is_an_array_for_any(self):
+        self.assertEqual(self.db.execute("SELECT 2 = ANY(%s), 2 = ANY(%s)", [[1, 2], [3]]).fetchone(), (True, False))
+        self.assertRaises(psycopg.errors.FeatureNotSupported, self.db.execute, "SELECT 2 = ANY(%b)", [[1, 2]])
+
     def test_values_come_back_as_they_went(self):
         values = (True, -7, 2**40, 10**30, Decimal("-0.000123400"), "né'e", date(1999, 12, 31), None)
         values += (datetime(2026, 3, 1, 12, 0, 0, 250), timedelta(days=2, seconds=5), 0.1)
