@@ -173,8 +173,15 @@ impl<'a> Editor<'a> {
     /// Adds the conjuncts that move to `WHERE` to `moved`.
     fn edit_joins(&self, item: &mut ast::TableWithJoins, moved: &mut Vec<Expr>) {
         for source in std::iter::once(&mut item.relation).chain(item.joins.iter_mut().map(|join| &mut join.relation)) {
-            if let TableFactor::NestedJoin { table_with_joins, .. } = source {
-                self.edit_joins(table_with_joins, moved);
+            let TableFactor::NestedJoin { table_with_joins, alias } = source else { continue };
+            let mut own = Vec::new();
+            self.edit_joins(table_with_joins, &mut own);
+            if alias.is_none() || own.is_empty() {
+                moved.extend(own);
+            } else {
+                // The alias hides the tables that these conjuncts name, so they get a WHERE of their own.
+                let (lateral, subquery) = (has_lateral(table_with_joins), selection(table_with_joins, own));
+                *source = TableFactor::Derived { lateral, subquery, alias: alias.take(), sample: None };
             }
         }
         for join in &mut item.joins {
@@ -215,6 +222,23 @@ impl<'a> Editor<'a> {
         });
         conjunct
     }
+}
+
+/// `SELECT * FROM item WHERE conjuncts`, at the item's position, by which a join to it is known.
+fn selection(item: &ast::TableWithJoins, conjuncts: Vec<Expr>) -> Box<ast::Query> {
+    let mut query = parse::query("SELECT *").expect("it is a query");
+    let SetExpr::Select(select) = &mut *query.body else { unreachable!("it is a SELECT") };
+    select.select_token.0.span.start.column = source_position(&item.relation).unwrap_or_default().into();
+    (select.from, select.selection) = (vec![item.clone()], conjunction(conjuncts));
+    query.into()
+}
+
+fn has_lateral(item: &ast::TableWithJoins) -> bool {
+    std::iter::once(&item.relation).chain(item.joins.iter().map(|join| &join.relation)).any(|source| match source {
+        TableFactor::Derived { lateral, .. } => *lateral,
+        TableFactor::NestedJoin { table_with_joins, .. } => has_lateral(table_with_joins),
+        _ => false,
+    })
 }
 
 fn is_key(conjunct: &Expr, join: &Operator) -> bool {

@@ -39,6 +39,7 @@ impl Binder<'_> {
         let mut conditions = Vec::new();
         let pulled = if computes_fallibly(&right) { None } else { self.pull(right.clone(), &outer, &mut conditions) };
         let (right, mut conditions) = match pulled {
+            Some(right) if conditions.iter().any(fails_on_rows) => (right, [self.guards.clone(), conditions].concat()),
             Some(right) => (right, conditions),
             None => {
                 let domain = self.domain(&left, &right, &[]);

@@ -48,14 +48,15 @@ impl Binder<'_> {
     pub(super) fn domain(&mut self, mut left: &Plan, right: &Plan, also: &[&Expr]) -> Domain {
         let mut outer = left.columns();
         outer.retain(|column| depends(right, &[*column]) || also.iter().any(|expr| expr.columns().contains(column)));
+        let read: Vec<_> = outer.iter().copied().chain(self.guards.iter().flat_map(Expr::columns)).collect();
         // The joins of earlier subqueries add no values, and copying them would double the plan each time.
         while let Plan::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } | Plan::Extend { input, .. } =
             left
-            && outer.iter().all(|column| input.columns().contains(column))
+            && read.iter().all(|column| input.columns().contains(column))
         {
             left = input;
         }
-        Domain { values: left.clone().aggregate(outer.clone(), Vec::new()), outer }
+        Domain { values: left.clone().filter(self.guards.clone()).aggregate(outer.clone(), Vec::new()), outer }
     }
 
     /// The plan's rows for every value of the domain, and the columns that tell for which.

@@ -107,10 +107,14 @@ impl Binder<'_> {
                 let columns = rows.columns();
                 (rows.plan, None, columns, alias)
             }
-            TableFactor::NestedJoin { table_with_joins, alias } => match self.joined(table_with_joins, moved)? {
-                (plan, scope) if alias.is_some() => (plan, None, scope.columns, alias),
-                unaliased => return Ok(unaliased),
-            },
+            TableFactor::NestedJoin { table_with_joins, alias: None } => return self.joined(table_with_joins, moved),
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                // The alias hides the joined tables from WHERE, so conjuncts move only as far as the parenthesis.
+                let mut conditions = Vec::new();
+                let (plan, scope) =
+                    self.joined(table_with_joins, Moved { padded: false, to_where: &mut conditions })?;
+                (self.filter(plan, conditions)?, None, scope.columns, alias)
+            }
             TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } => {
                 let name = Name::of_relation(name);
                 return Err(Error::unsupported(format_args!("function {} in FROM", name.text)).at(name.position));

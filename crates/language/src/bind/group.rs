@@ -4,7 +4,7 @@ use algebra::Plan;
 use exact::{Aggregate, Code, Column, Error, Expr, Fold, Result};
 
 use super::scope::Frame;
-use super::{Binder, canonical};
+use super::{Binder, canonical, size};
 
 /// Some value of a group, where it is known that all are equal or that there is at most one.
 pub(super) fn any_value(argument: Expr) -> Aggregate {
@@ -39,7 +39,7 @@ impl Binder<'_> {
         mut plan: Plan,
         frame: Frame,
         keys: Vec<Expr>,
-        above: Vec<&mut Expr>,
+        mut above: Vec<&mut Expr>,
         mentioned: usize,
     ) -> Result<Plan> {
         let Frame { scope, mut aggregates, .. } = frame;
@@ -50,6 +50,9 @@ impl Binder<'_> {
             }
         }
         let groups_by_subquery = written.iter().any(|key| self.has_subquery(key));
+        for key in written.iter().filter(|key| self.has_subquery(key)) {
+            above.iter_mut().for_each(|expr| self.recognize(key, expr));
+        }
         let mut values = written.clone();
         let below = values.iter_mut().chain(aggregates.iter_mut().map(|(_, aggregate)| &mut aggregate.argument));
         plan = self.attach(plan, below)?;
@@ -77,7 +80,7 @@ impl Binder<'_> {
         let Some(stray) = stray else { return Ok(plan) };
         let name = scope.name_of(stray).unwrap_or_default();
         if groups_by_subquery {
-            // PostgreSQL recognises a subquery that is written twice as one key. To us they are two.
+            // PostgreSQL may recognise the key where we do not, since it compares meanings and not spellings.
             let hint = "Group by the output column's position, or compute the key in a subquery in FROM.";
             return Err(
                 Error::unsupported(format_args!("reading \"{name}\" after GROUP BY a subquery")).with_hint(hint)
@@ -87,6 +90,14 @@ impl Binder<'_> {
             format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");
         let position = self.mentions[mentioned..].iter().find(|(column, _)| *column == stray).map(|(_, at)| *at);
         Err(Error { position, ..Error::new(Code::GROUPING, message) })
+    }
+
+    /// Puts a key in the place of the parts that are the same but for having bound its subqueries again.
+    fn recognize(&self, key: &Expr, expr: &mut Expr) {
+        let nodes = size(key);
+        expr.replace(&mut |part| {
+            (size(part) == nodes && self.with_subqueries_of(key, part.clone()) == *key).then(|| key.clone())
+        });
     }
 
     /// A column of `plan` for each value, all different.

@@ -15,10 +15,12 @@ mod domain;
 mod expr;
 mod from;
 mod group;
+mod guard;
 mod membership;
 pub(crate) mod naming;
 mod operand;
 mod order;
+mod pull_up;
 mod qualify;
 mod query;
 mod relax;
@@ -28,13 +30,13 @@ mod set;
 mod subquery;
 mod types;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Fresh, Plan};
 use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 
 pub(crate) use self::change::{column_default, free_constant};
-use self::query::Rows;
+use self::query::{NamedQuery, Rows};
 use self::relax::Relaxing;
 use self::scope::{Clause, Frame, Scope};
 use self::subquery::Subquery;
@@ -82,9 +84,15 @@ pub struct Binder<'a> {
     /// What names can refer to, outermost first.
     frames: Vec<Frame>,
     /// The `WITH` queries in sight, outermost first.
-    named_queries: Vec<(String, Rows)>,
+    named_queries: Vec<NamedQuery>,
+    /// The output columns of the subqueries that PostgreSQL would pull up.
+    pullable: BTreeSet<Column>,
     /// By the column that stands for each one's value in expressions.
     subqueries: BTreeMap<Column, Subquery>,
+    /// The text of each subquery that may be a group key or a use of one, by its stand-in.
+    spellings: BTreeMap<Column, String>,
+    /// While a subquery is attached: what holds of the outer rows for which its value is read.
+    guards: Vec<Expr>,
     /// What each scalar subquery calls its column, by its position.
     scalar_names: BTreeMap<u32, String>,
     /// Each use of a column outside an aggregate, and its position.
@@ -114,6 +122,9 @@ impl<'a> Binder<'a> {
             fresh: Fresh::default(),
             frames: Vec::new(),
             named_queries: Vec::new(),
+            pullable: BTreeSet::new(),
+            spellings: BTreeMap::new(),
+            guards: Vec::new(),
             subqueries: BTreeMap::new(),
             scalar_names: BTreeMap::new(),
             mentions: Vec::new(),
@@ -136,7 +147,7 @@ impl<'a> Binder<'a> {
         // A capture is asked many times, and must pick the same rows each time.
         let Rows { mut plan, outputs } = self.rows(&select.0, self.parameters.is_some())?;
         if !self.describing {
-            plan = plan.rewrite(&mut simplify_operator)?;
+            plan = pull_up::behind_guards(plan.rewrite(&mut simplify_operator)?, &self.pullable)?;
         }
         let fields = outputs.into_iter().map(|output| Field { name: output.name, ty: output.column.ty }).collect();
         Ok(Query { plan, fields })
@@ -185,7 +196,14 @@ impl<'a> Binder<'a> {
     fn copy_plan(&mut self, plan: &Plan) -> Result<Plan> {
         let mut parts = 0;
         plan.walk(&mut |node| parts += 1 + node.defines().len() + node.exprs().into_iter().map(size).sum::<usize>());
-        self.count_copied(parts).map(|()| plan.renumbered(&mut self.fresh))
+        self.count_copied(parts)?;
+        let copy = plan.renumbered(&mut self.fresh);
+        for (original, copied) in defined_in(plan).into_iter().zip(defined_in(&copy)) {
+            if self.pullable.contains(&original) {
+                self.pullable.insert(copied);
+            }
+        }
+        Ok(copy)
     }
 
     fn count_copied(&mut self, parts: usize) -> Result<()> {
@@ -202,6 +220,12 @@ impl<'a> Binder<'a> {
         *plan = plan.take().extend(column, value);
         column
     }
+}
+
+fn defined_in(plan: &Plan) -> Vec<Column> {
+    let mut columns = Vec::new();
+    plan.walk(&mut |node| columns.extend(node.defines()));
+    columns
 }
 
 fn size(expr: &Expr) -> usize {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use exact::Type;
 use sqlparser::ast::{self, DataType, Expr, SetExpr, TrimWhereField};
 
 use super::types::declared;
@@ -159,18 +160,24 @@ fn fallback_name(expr: &Expr) -> &'static str {
 
 /// The name in PostgreSQL's catalog.
 fn type_name(name: &DataType) -> &'static str {
-    use exact::Type;
-    match declared(name).map(|(ty, _)| ty) {
-        Ok(Type::Bool) => "bool",
-        Ok(Type::Int2) => "int2",
-        Ok(Type::Int4) => "int4",
-        Ok(Type::Int8) => "int8",
-        Ok(Type::Text) if *name != DataType::Text => "varchar",
-        Ok(Type::Timestamp) => "timestamp",
-        Ok(Type::Timestamptz) => "timestamptz",
-        Ok(Type::Float4) => "float4",
-        Ok(Type::Float8) => "float8",
-        Ok(other) => other.name(),
+    match declared(name) {
+        Ok((Type::Text, _)) if *name != DataType::Text => "varchar",
+        Ok((ty, _)) => cast_name(ty),
         Err(_) => "?column?",
+    }
+}
+
+/// What a column is called that is a literal cast to the type.
+pub(super) fn cast_name(ty: Type) -> &'static str {
+    match ty {
+        Type::Bool => "bool",
+        Type::Int2 => "int2",
+        Type::Int4 => "int4",
+        Type::Int8 => "int8",
+        Type::Timestamp => "timestamp",
+        Type::Timestamptz => "timestamptz",
+        Type::Float4 => "float4",
+        Type::Float8 => "float8",
+        other => other.name(),
     }
 }

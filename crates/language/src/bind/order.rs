@@ -25,6 +25,10 @@ pub(super) struct Tail<'q> {
 }
 
 impl<'q> Tail<'q> {
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty() && self.offset.is_none() && self.count.is_none()
+    }
+
     pub fn of(query: &'q ast::Query, repeatable: bool) -> Result<Tail<'q>> {
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             Some(OrderByKind::Expressions(keys)) if keys.len() > MAX_COLUMNS => {

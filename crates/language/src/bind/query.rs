@@ -17,6 +17,16 @@ pub(super) struct Rows {
     pub outputs: Vec<Output>,
 }
 
+/// A query that `WITH` names.
+pub(super) struct NamedQuery {
+    name: String,
+    rows: Rows,
+    /// What it says about `MATERIALIZED`, if anything.
+    materialized: Option<bool>,
+    /// The columns of each copy so far.
+    uses: Vec<Vec<Column>>,
+}
+
 #[derive(Clone)]
 pub(super) struct Output {
     pub name: String,
@@ -55,7 +65,13 @@ impl Binder<'_> {
                 self.order_result(rows, &tail)?
             }
         };
-        self.named_queries.truncate(in_sight);
+        for NamedQuery { materialized, uses, .. } in self.named_queries.drain(in_sight..) {
+            if materialized.unwrap_or(uses.len() > 1) {
+                for column in uses.iter().flatten() {
+                    self.pullable.remove(column);
+                }
+            }
+        }
         if depth(&rows.plan) > MAX_PLAN_DEPTH {
             return Err(too_complex("steps of computation on top of one another", MAX_PLAN_DEPTH));
         }
@@ -82,24 +98,28 @@ impl Binder<'_> {
         let first = self.named_queries.len();
         for cte in &with.cte_tables {
             let name = &cte.alias.name;
-            if self.named_queries[first..].iter().any(|(known, _)| *known == name.value) {
+            if self.named_queries[first..].iter().any(|known| known.name == name.value) {
                 let message = format!("WITH query name \"{}\" specified more than once", name.value);
                 return Err(Error::new(Code::new(b"42712"), message).at(start(name.span)));
             }
             self.count_relation()?;
             let mut rows = self.rows(&cte.query, true)?;
             rename(rows.outputs.iter_mut().map(|output| &mut output.name), &cte.alias)?;
-            self.named_queries.push((name.value.clone(), rows));
+            let materialized = cte.materialized.map(|said| said == ast::CteAsMaterialized::Materialized);
+            self.named_queries.push(NamedQuery { name: name.value.clone(), rows, materialized, uses: Vec::new() });
         }
         Ok(())
     }
 
     /// A copy of the `WITH` query of this name, if there is one.
     pub(super) fn named_query(&mut self, name: &str) -> Result<Option<Rows>> {
-        let Some((_, rows)) = self.named_queries.iter().rfind(|(known, _)| known == name) else { return Ok(None) };
+        let Some(place) = self.named_queries.iter().rposition(|known| known.name == name) else { return Ok(None) };
+        let rows = &self.named_queries[place].rows;
         let (plan, names) =
             (rows.plan.clone(), rows.outputs.iter().map(|output| output.name.clone()).collect::<Vec<_>>());
-        Ok(Some(Rows::named(self.copy_plan(&plan)?, names)))
+        let copy = self.copy_plan(&plan)?;
+        self.named_queries[place].uses.push(copy.columns());
+        Ok(Some(Rows::named(copy, names)))
     }
 
     fn values(&mut self, values: &ast::Values) -> Result<Rows> {

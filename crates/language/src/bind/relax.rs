@@ -243,7 +243,7 @@ pub(super) fn movable(condition: Expr, switch: &Expr) -> (Expr, Expr) {
 }
 
 /// One of `columns` that is not NULL wherever the expression is not.
-fn never_null_in(expr: &Expr, columns: &[Column]) -> Option<Column> {
+pub(super) fn never_null_in(expr: &Expr, columns: &[Column]) -> Option<Column> {
     match expr {
         Expr::Column(column) => columns.contains(column).then_some(*column),
         Expr::Call { function, args, .. } if function.is_strict() => {

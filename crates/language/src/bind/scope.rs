@@ -43,6 +43,7 @@ pub(super) enum Clause {
     Plain(&'static str),
 }
 
+pub(super) const GROUP_KEYS: Clause = Clause::Row("GROUP BY");
 pub(super) const JOIN_CONDITIONS: Clause = Clause::Row("JOIN conditions");
 
 impl Scope {

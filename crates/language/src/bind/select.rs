@@ -5,11 +5,11 @@ use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifie
 
 use super::Binder;
 use super::expr::blame;
-use super::naming::{column_name, unparenthesized};
+use super::naming::{cast_name, column_name, unparenthesized};
 use super::operand::{Operand, Untyped};
 use super::order::Tail;
 use super::query::{Output, Rows};
-use super::scope::{Clause, find};
+use super::scope::{Clause, GROUP_KEYS, find};
 use crate::OperatorKind;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
@@ -66,10 +66,11 @@ impl Binder<'_> {
         let having = self.conjuncts(select.having.as_ref(), "HAVING")?;
         let mut having = self.droppable(having, OperatorKind::Having);
         let places = self.sort_targets(tail.order, &mut targets)?;
-        let keys = self.in_clause(Clause::Row("GROUP BY"), |binder| binder.group_keys(group_by, &targets[..shown]))?;
+        let keys = self.in_clause(GROUP_KEYS, |binder| binder.group_keys(group_by, &targets[..shown]))?;
         let frame = self.leave();
 
-        if !group_by.is_empty() || select.having.is_some() || !frame.aggregates.is_empty() {
+        let grouped = !group_by.is_empty() || select.having.is_some() || !frame.aggregates.is_empty();
+        if grouped {
             let above = targets.iter_mut().map(|target| &mut target.value).chain(&mut having);
             plan = self.group(plan, frame, keys, above.collect(), mentioned)?;
             plan = self.filter(plan, having)?;
@@ -78,6 +79,9 @@ impl Binder<'_> {
         let (values, labels): (Vec<_>, Vec<_>) =
             targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
         let mut columns = self.materialize(&mut plan, values);
+        if !grouped && !distinct && tail.is_empty() {
+            self.pullable.extend(&columns);
+        }
         if distinct {
             if let Some(hidden) = places.iter().position(|place| *place >= shown) {
                 let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
@@ -96,7 +100,14 @@ impl Binder<'_> {
             match item {
                 SelectItem::UnnamedExpr(expr) => {
                     let unnamed = self.target(expr)?;
-                    targets.push(Target { name: column_name(expr, &self.scalar_names), ..unnamed });
+                    let name = match (unparenthesized(expr), &unnamed.value) {
+                        // As in a rerun, where it is a literal cast to its type.
+                        (ast::Expr::Value(_), Expr::Parameter(_, ty)) if self.parameters.is_some() => {
+                            cast_name(*ty).to_owned()
+                        }
+                        _ => column_name(expr, &self.scalar_names),
+                    };
+                    targets.push(Target { name, ..unnamed });
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     targets.push(Target { name: alias.value.clone(), ..self.target(expr)? });

@@ -12,16 +12,18 @@
 //! that it sees the count of an empty group, and raises no error in a `CASE` branch that is not taken.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use algebra::{JoinKind, Plan};
 use exact::{Aggregate, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::group::any_value;
+use super::guard::guards;
 use super::naming::query_position;
 use super::operand::Operand;
 use super::query::Rows;
-use super::scope::Clause;
+use super::scope::{Clause, GROUP_KEYS};
 use super::{Binder, bigint, is_null, not, size, split, substitute, test};
 
 /// An expression is no longer written into those above it once they have this many nodes.
@@ -63,12 +65,12 @@ impl Binder<'_> {
         };
         let column = output.column;
         self.scalar_names.extend(query_position(query).map(|position| (position, output.name.clone())));
-        Ok(self.stand_in(column.ty, rows.plan, Question::Scalar(column.into())))
+        Ok(self.stand_in(column.ty, rows.plan, Question::Scalar(column.into()), format_args!("({query})")))
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
         let rows = self.subquery(query)?;
-        Ok(self.stand_in(Type::Bool, without_projection(rows.plan), Question::Exists))
+        Ok(self.stand_in(Type::Bool, without_projection(rows.plan), Question::Exists, format_args!("EXISTS ({query})")))
     }
 
     pub(super) fn any_row(&mut self, value: &ast::Expr, comparison: Function, query: &ast::Query) -> Result<Expr> {
@@ -79,8 +81,8 @@ impl Binder<'_> {
             return Err(Error::new(Code::SYNTAX, format!("subquery has too {how} columns")));
         }
         let columns = rows.outputs.iter().map(|output| Operand::Typed(output.column.into())).collect();
-        let comparison = self.compare_rows(row, comparison, columns)?;
-        Ok(self.stand_in(Type::Bool, rows.plan, Question::Any(comparison)))
+        let question = Question::Any(self.compare_rows(row, comparison.clone(), columns)?);
+        Ok(self.stand_in(Type::Bool, rows.plan, question, format_args!("{value} {comparison:?} ANY ({query})")))
     }
 
     fn subquery(&mut self, query: &ast::Query) -> Result<Rows> {
@@ -93,8 +95,12 @@ impl Binder<'_> {
         }
     }
 
-    fn stand_in(&mut self, ty: Type, plan: Plan, question: Question) -> Expr {
+    fn stand_in(&mut self, ty: Type, plan: Plan, question: Question, spelling: fmt::Arguments) -> Expr {
         let column = self.fresh.column(ty);
+        // WHY NOT could relax one of two subqueries and leave the other, and then they would be alike no more.
+        if matches!(self.frame().clause, Clause::Result | GROUP_KEYS) && self.relaxing.is_none() {
+            self.spellings.insert(column, spelling.to_string());
+        }
         self.subqueries.insert(column, Subquery::Pending { plan, question });
         column.into()
     }
@@ -108,6 +114,19 @@ impl Binder<'_> {
 
     pub(super) fn has_subquery(&self, expr: &Expr) -> bool {
         !self.stand_ins(expr).is_empty()
+    }
+
+    /// The expression with the stand-ins of `model` for those of its own subqueries that are spelled the same.
+    pub(super) fn with_subqueries_of(&self, model: &Expr, mut expr: Expr) -> Expr {
+        let known = self.stand_ins(model);
+        let twins = self.stand_ins(&expr).into_iter().filter(|own| !known.contains(own)).filter_map(|own| {
+            let spelling = self.spellings.get(&own)?;
+            let twin = known.iter().find(|other| self.spellings.get(other) == Some(spelling))?;
+            Some((own, Expr::from(*twin)))
+        });
+        let twins = twins.collect();
+        substitute(&mut expr, &twins);
+        expr
     }
 
     /// Calls `visit` on every expression of the subqueries in `expr` that are not yet attached.
@@ -140,7 +159,10 @@ impl Binder<'_> {
             Subquery::Pending { plan: rows, mut question } => {
                 *plan = self.attach(plan.take(), question.expr_mut())?;
                 let switches = self.correlation_switches(plan, &rows);
-                self.answer_for_each_setting(plan, rows, question, &switches)?
+                self.guards = guards(plan, &rows, stand_in, expr);
+                let value = self.answer_for_each_setting(plan, rows, question, &switches)?;
+                self.guards.clear();
+                value
             }
         };
         substitute(expr, &BTreeMap::from([(stand_in, self.copy_expr(&value)?)]));

@@ -1,0 +1,90 @@
+//! Computing a subquery's column only where a guard lets it be read.
+//!
+//! PostgreSQL *pulls up* a subquery in `FROM` that neither groups, sorts nor limits: it writes the expressions of its
+//! select list wherever the outer query names them. So this never divides by zero there:
+//!
+//! ```sql
+//! SELECT CASE WHEN b <> 0 THEN q END FROM (SELECT b, a / b AS q FROM t) s
+//! ```
+//!
+//! We do the same, but only where it can be told: for a value that can fail, read in a place that is not always
+//! reached. The column is still defined where it was, and is pruned if that was its last use.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{JoinKind, Plan};
+use exact::{Column, Expr, Function, Result};
+
+use super::relax::never_null_in;
+use super::{size, substitute};
+
+/// The most nodes that are written out for one use of a column.
+const MAX_PULLED_NODES: usize = 200;
+
+/// `pullable` has the output columns of the subqueries that PostgreSQL pulls up.
+pub(super) fn behind_guards(plan: Plan, pullable: &BTreeSet<Column>) -> Result<Plan> {
+    plan.rewrite(&mut |mut node| {
+        let mut guarded = BTreeSet::new();
+        node.exprs().into_iter().for_each(|expr| find_guarded(expr, &mut guarded));
+        if guarded.is_disjoint(pullable) {
+            return Ok(node);
+        }
+        let (columns, mut values) = (node.columns(), BTreeMap::new());
+        for column in guarded.intersection(pullable) {
+            let mut puller = Puller { pullable, nodes_left: MAX_PULLED_NODES };
+            let value = node.inputs_mut().into_iter().find_map(|input| puller.value(input, *column));
+            values.extend(value.map(|value| (*column, value)));
+        }
+        node.exprs_mut().into_iter().for_each(|expr| substitute(expr, &values));
+        Ok(node.keep(columns))
+    })
+}
+
+/// Finds the columns that the expression may leave unread.
+fn find_guarded(expr: &Expr, guarded: &mut BTreeSet<Column>) {
+    expr.walk(&mut |part| {
+        if let Expr::Call {
+            function: Function::Case | Function::Coalesce | Function::And | Function::Or, args, ..
+        } = part
+        {
+            guarded.extend(args.iter().skip(1).flat_map(Expr::columns));
+        }
+    });
+}
+
+struct Puller<'a> {
+    pullable: &'a BTreeSet<Column>,
+    nodes_left: usize,
+}
+
+impl Puller<'_> {
+    /// The column as an expression over the plan's rows, if it can fail. The plan then hands on all that it reads.
+    fn value(&mut self, plan: &mut Plan, column: Column) -> Option<Expr> {
+        match plan {
+            Plan::Extend { input, column: defined, value } if *defined == column => {
+                self.nodes_left =
+                    self.nodes_left.checked_sub(size(value)).filter(|_| self.pullable.contains(&column))?;
+                let inner = value.columns().into_iter().filter_map(|read| Some((read, self.value(input, read)?)));
+                let (inner, mut value) = (inner.collect(), value.clone());
+                substitute(&mut value, &inner);
+                (value.can_fail() && size(&value) <= MAX_PULLED_NODES).then_some(value)
+            }
+            Plan::Extend { input, .. } | Plan::Filter { input, .. } => self.value(input, column),
+            Plan::Keep { input, columns } if columns.contains(&column) => {
+                let value = self.value(input, column)?;
+                let hidden: Vec<_> = value.columns().into_iter().filter(|read| !columns.contains(read)).collect();
+                columns.extend(hidden);
+                Some(value)
+            }
+            Plan::Join { kind, left, right, .. } => {
+                let (side, padded) = match left.columns().contains(&column) {
+                    true => (left, *kind == JoinKind::Full),
+                    false => (right, *kind != JoinKind::Inner),
+                };
+                // On a padded row the column is NULL, so the expression has to be too.
+                self.value(side, column).filter(|value| !padded || never_null_in(value, &side.columns()).is_some())
+            }
+            _ => None,
+        }
+    }
+}
