@@ -21,6 +21,8 @@ use crate::{Answer, Campaign, Connection, Outcome, Service};
 /// Further operators are pinned with `EXCEPT`.
 const MAX_FREE_OPERATORS: usize = 6;
 const SCENARIOS_A_CASE: usize = 3;
+/// How the message starts for the one kind of query that can be captured, but not with `WHY NOT`.
+const KNOWN_REFUSAL: &str = "relaxing a group key's subquery";
 const QUESTIONS_A_SCENARIO: usize = 8;
 const SETTINGS: &str = "SET statement_timeout = '2s'; SET client_min_messages = error";
 
@@ -114,7 +116,8 @@ impl<'a> Trial<'a> {
         let create = format!("CREATE CAPTURE {} AS {}\nALLOW ({allow})", capture.name, capture.query);
         self.script.push(create.clone());
         if let Err(failure) = self.ours.run(&create)? {
-            let is_its_own = self.ours.run(&capture.create())?.is_ok() && !failure.is_about_data();
+            let is_excused = failure.is_about_data() || failure.message.starts_with(KNOWN_REFUSAL);
+            let is_its_own = self.ours.run(&capture.create())?.is_ok() && !is_excused;
             self.count(if is_its_own { Verdict::Difference } else { Verdict::Unjudged }, &[]);
             return Ok(is_its_own.then(|| format!("the capture fails only with WHY NOT: {failure}")));
         }

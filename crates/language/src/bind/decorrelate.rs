@@ -34,12 +34,11 @@ impl Binder<'_> {
     pub(super) fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
         let outer = left.columns();
         if !depends(&right, &outer) {
-            return Ok(left.join(kind, right, on));
+            return Ok(left.join(kind, right, self.guarded(on)));
         }
         let mut conditions = Vec::new();
         let pulled = if computes_fallibly(&right) { None } else { self.pull(right.clone(), &outer, &mut conditions) };
         let (right, mut conditions) = match pulled {
-            Some(right) if conditions.iter().any(fails_on_rows) => (right, [self.guards.clone(), conditions].concat()),
             Some(right) => (right, conditions),
             None => {
                 let domain = self.domain(&left, &right, &[]);
@@ -48,7 +47,12 @@ impl Binder<'_> {
             }
         };
         conditions.extend(on);
-        Ok(left.join(kind, right, conditions))
+        Ok(left.join(kind, right, self.guarded(conditions)))
+    }
+
+    /// A join's conditions, after the guards of the subquery at hand if they can fail.
+    fn guarded(&self, on: Vec<Expr>) -> Vec<Expr> {
+        if on.iter().any(fails_on_rows) { [self.guards.clone(), on].concat() } else { on }
     }
 
     /// Prepares `rows` to be aggregated for all rows of `left` at once. Gives the group keys, and the conditions that

@@ -79,7 +79,11 @@ impl Binder<'_> {
         }
         let Some(stray) = stray else { return Ok(plan) };
         let name = scope.name_of(stray).unwrap_or_default();
-        if groups_by_subquery {
+        if self.relaxing.is_some() {
+            // The query has been bound once already, so only the switches can have set two subqueries apart.
+            let hint = "Compute the key in a subquery in FROM, or pin the operators in it with WHY NOT EXCEPT (…).";
+            return Err(Error::unsupported("relaxing a group key's subquery that is written twice").with_hint(hint));
+        } else if groups_by_subquery {
             // PostgreSQL may recognise the key where we do not, since it compares meanings and not spellings.
             let hint = "Group by the output column's position, or compute the key in a subquery in FROM.";
             return Err(

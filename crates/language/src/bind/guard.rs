@@ -5,7 +5,8 @@
 //! ```
 //!
 //! PostgreSQL runs the subquery only in that branch, whereas we join it to all rows first. So if it can fail, its
-//! domain is taken only from the rows that pass the guards. The others get some answer that nobody reads.
+//! domain is taken only from the rows that pass the guards, and a join tests the guards first. The other rows get some
+//! answer that nobody reads.
 
 use algebra::Plan;
 use exact::{Column, Expr, Function};

@@ -112,6 +112,10 @@ impl Binder<'_> {
         Some(Expr::Parameter(relaxing.first_switch + relaxing.found.len() - 1, Type::Bool))
     }
 
+    pub(super) fn operator_count(&self) -> usize {
+        self.relaxing.as_ref().map_or(0, |relaxing| relaxing.found.len())
+    }
+
     fn newest_operator(&mut self) -> &mut Operator {
         &mut self.relaxing.as_mut().and_then(|relaxing| relaxing.found.last_mut()).expect("it has a switch").0
     }

@@ -59,21 +59,26 @@ impl Question {
 
 impl Binder<'_> {
     pub(super) fn scalar(&mut self, query: &ast::Query) -> Result<Expr> {
+        let operators = self.operator_count();
         let rows = self.subquery(query)?;
         let [output] = &rows.outputs[..] else {
             return Err(Error::new(Code::SYNTAX, "subquery must return only one column"));
         };
         let column = output.column;
         self.scalar_names.extend(query_position(query).map(|position| (position, output.name.clone())));
-        Ok(self.stand_in(column.ty, rows.plan, Question::Scalar(column.into()), format_args!("({query})")))
+        let stand_in = self.stand_in(column.ty, rows.plan, Question::Scalar(column.into()));
+        Ok(self.spelled(stand_in, format_args!("({query})"), operators))
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
+        let operators = self.operator_count();
         let rows = self.subquery(query)?;
-        Ok(self.stand_in(Type::Bool, without_projection(rows.plan), Question::Exists, format_args!("EXISTS ({query})")))
+        let stand_in = self.stand_in(Type::Bool, without_projection(rows.plan), Question::Exists);
+        Ok(self.spelled(stand_in, format_args!("EXISTS ({query})"), operators))
     }
 
     pub(super) fn any_row(&mut self, value: &ast::Expr, comparison: Function, query: &ast::Query) -> Result<Expr> {
+        let operators = self.operator_count();
         let row = self.row(value)?;
         let rows = self.subquery(query)?;
         if rows.outputs.len() != row.len() {
@@ -82,7 +87,8 @@ impl Binder<'_> {
         }
         let columns = rows.outputs.iter().map(|output| Operand::Typed(output.column.into())).collect();
         let question = Question::Any(self.compare_rows(row, comparison.clone(), columns)?);
-        Ok(self.stand_in(Type::Bool, rows.plan, question, format_args!("{value} {comparison:?} ANY ({query})")))
+        let stand_in = self.stand_in(Type::Bool, rows.plan, question);
+        Ok(self.spelled(stand_in, format_args!("{value} {comparison:?} ANY ({query})"), operators))
     }
 
     fn subquery(&mut self, query: &ast::Query) -> Result<Rows> {
@@ -95,14 +101,19 @@ impl Binder<'_> {
         }
     }
 
-    fn stand_in(&mut self, ty: Type, plan: Plan, question: Question, spelling: fmt::Arguments) -> Expr {
+    fn stand_in(&mut self, ty: Type, plan: Plan, question: Question) -> Column {
         let column = self.fresh.column(ty);
-        // WHY NOT could relax one of two subqueries and leave the other, and then they would be alike no more.
-        if matches!(self.frame().clause, Clause::Result | GROUP_KEYS) && self.relaxing.is_none() {
-            self.spellings.insert(column, spelling.to_string());
-        }
         self.subqueries.insert(column, Subquery::Pending { plan, question });
-        column.into()
+        column
+    }
+
+    /// Notes a subquery's text, by which a group key is recognised. One that has added to the count of `operators` is
+    /// like no other, since `WHY NOT` could relax it alone.
+    fn spelled(&mut self, stand_in: Column, spelling: fmt::Arguments, operators: usize) -> Expr {
+        if matches!(self.frame().clause, Clause::Result | GROUP_KEYS) && self.operator_count() == operators {
+            self.spellings.insert(stand_in, spelling.to_string());
+        }
+        stand_in.into()
     }
 
     fn stand_ins(&self, expr: &Expr) -> Vec<Column> {
