@@ -29,8 +29,8 @@ written: each has to read what happened instead. The simulation repeats one tran
 - **Counting a silent voter as a loss was not enough.** The independent fault check had a bare three voters
   acknowledge a load, kept two of them away for 45 s and gave the third an old disk. It resumed with the two laggards,
   and the load was gone. A change now waits for a fourth voter (2c28b0c). Five nodes with two down cannot have one, and
-  keep this hole. That wait was at first bounded by `unreachable_timeout`, and on a crowded machine a capture was
-  refused while two lost voters were still being replaced. It now lasts longer as long as the catalog answers.
+  refuse changes ([why](faults.md)). That wait was at first bounded by `unreachable_timeout`, and on a crowded machine a capture was
+  refused while two lost voters were still being replaced. It now lasts longer if the catalog answers and four nodes are up.
 - **The test still failed after that**, with two voters paused. A new etcd asks every seat for its version and waits
   long for a paused one: the first learner took 21 s, and the second, with no paused seat left, 3 s. Silent seats are
   now all removed before a learner starts.

@@ -35,7 +35,7 @@ shard declines the first order, and is to be asked again later to run it anyhow.
 were then *silent* rather than dead, the hedge against them retried until the deadline, with the first
 holder still on its list of nodes not to ask. Now every further round asks those that declined again.
 
-## 3. Acknowledged loads lost after a commit on a bare quorum (fixed in 2c28b0c, but for five nodes)
+## 3. Acknowledged loads lost after a commit on a bare quorum (fixed in 2c28b0c, and later for five nodes)
 
 **Seen** in four runs (seeds 23, 24, 33 and 42). Four of seven nodes are cut off, and the other three
 acknowledge loads. Two of those three then stay away for 45 s, and the third returns on an old disk.
@@ -51,10 +51,15 @@ return, from which they ought to recover. No rule at that moment can tell the tw
 
 **Options.** Never give up on a silent voter: then a blackout that destroys two machines needs an operator.
 Or never let a change rest on just three logs: with four, any quorum has two of them, so one may be old.
-We chose the second. A write waits for `min(4, nodes − 2)` voters before it begins, before its swap, and
-before it is acknowledged. The price is that with two voters down, writes wait until one has been replaced.
-On exactly five nodes with two down there is no fourth voter. There we chose to go on taking writes, and
-the hole remains.
+We chose the second. A write waits for four voters before it begins, before its swap, and before it is
+acknowledged. The price is that with two voters down, writes wait until one has been replaced.
+
+**Five nodes** with two down have no fourth voter. At first they went on taking writes, and
+`forgetful_voter_and_a_long_absence` went on failing there. We looked for a way to keep both, such as having
+the three note in the catalog that they are alone. But the old disk may be from before the note, and the two
+laggards never saw it, so those three again look just like the survivors of a power cut. One of three things
+has to go: writes with two down, reads after a power cut that two machines do not survive, or safety. Only
+the first is not promised. Such writes now get `WI002`, until a node returns or an operator retires one.
 
 ## 4. The cluster never returned, because a learner still believed in its leader (fixed in 2b96375)
 

@@ -21,12 +21,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::catalog::record::{self, Beat, Superseded, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction};
 use crate::message::encode;
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
+use crate::placement::voters_for_a_change;
 use crate::snapshot::Manifest;
 use crate::{Error, Place, Result, Segment, Snapshot, Staged, WriteId};
 
@@ -300,16 +301,28 @@ impl Node {
     /// Comes before a swap, so that nothing is shown that could be forgotten, and again before it is acknowledged.
     pub async fn await_margin(&self, patience: Duration) -> Result<()> {
         let hopeless = async {
+            let deadline = Instant::now() + patience;
             sleep(patience / 4).await;
-            // A catalog that answers has a leader, which is replacing the lost voters.
-            if matches!(timeout(patience - patience / 4, self.refresh()).await, Ok(Ok(_))) {
-                sleep(VOTER_REPLACED_WITHIN).await;
+            let has_leader = matches!(timeout_at(deadline, self.refresh()).await, Ok(Ok(_)));
+            let replaced_by = Instant::now() + VOTER_REPLACED_WITHIN;
+            sleep_until(deadline).await;
+            // A leader replaces the lost voters, if there are nodes to take their seats.
+            let map = self.view().map;
+            let (up, needed) = (map.up().count(), voters_for_a_change(map.node_count()));
+            if up < needed {
+                return format!(
+                    "a change needs {needed} nodes and {up} are up: start or add one, or retire a lost one"
+                );
             }
+            if has_leader {
+                sleep_until(replaced_by).await;
+            }
+            "too few of the catalog's voters are reachable to make a change".into()
         };
         tokio::select! {
             biased;
             () = self.catalog.with_margin() => Ok(()),
-            () = hopeless => Err(Error::Unreachable("too few of the catalog's voters are reachable to make a change".into())),
+            reason = hopeless => Err(Error::Unreachable(reason)),
         }
     }
 

@@ -37,7 +37,7 @@ pub(crate) trait Catalog: Send + Sync {
     /// Returns when the catalog has all its voters, or as many as the nodes that are up can give it.
     async fn at_strength(&self) {}
 
-    /// Returns when a change would reach more voters than a bare quorum, where the cluster is large enough.
+    /// Returns when a change would reach more voters than a bare quorum.
     async fn with_margin(&self) {}
 
     /// Tells the catalog which nodes could be voters.

@@ -158,6 +158,12 @@ pub(crate) fn voters_wanted(nodes: usize) -> usize {
     }
 }
 
+/// One more than a quorum. Then every quorum has two logs with the change, and one of them may be an old disk's.
+pub(crate) fn voters_for_a_change(nodes: usize) -> usize {
+    let voters = voters_wanted(nodes);
+    (voters / 2 + 2).min(voters)
+}
+
 /// How many voters hold no shards. A large cluster's beats take half of a voter's core, and every answer that needed
 /// its shards would wait for it.
 pub(crate) fn voters_spared(nodes: usize) -> usize {

@@ -9,7 +9,7 @@
 //! A voter that does not answer may be the one with the write. It is waited for, but not for ever: once
 //! it is given up, it counts as one of the two losses, along with any disk that is old or wiped. Two silent
 //! voters and an old disk are one loss more, and cannot be told from two silent voters and a good disk. That
-//! is why a change waits for a fourth voter (`has_margin`), which only a cluster of five nodes may do without.
+//! is why a change waits for a fourth voter (`has_margin`), and five nodes with two down take none.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

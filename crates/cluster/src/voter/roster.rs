@@ -15,7 +15,7 @@ use crate::Result;
 use crate::disk::{blocking, replace_file};
 use crate::grpc::VOTER_METHOD;
 use crate::message::{decode, encode};
-use crate::placement::{losses_survived, voters_wanted};
+use crate::placement::{voters_for_a_change, voters_wanted};
 
 const ROSTER_FILE: &str = "roster";
 const FIRST_NODES_ASKED: usize = 8;
@@ -95,13 +95,10 @@ impl Voter {
         self.are_in_touch(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await
     }
 
-    /// Whether one voter more than a quorum is in touch with a leader, if the losses that the cluster has to
-    /// survive leave so many nodes. Then every quorum has two logs with a change, and one may be an old disk's.
+    /// Whether so many voters are in touch with a leader that a change may be made.
     pub async fn has_margin(&self) -> bool {
         let nodes = self.known.lock().map.as_ref().map_or(0, |map| map.node_count());
-        let (voters, spared) = (voters_wanted(nodes), nodes - losses_survived(nodes));
-        let quorum = voters / 2 + 1;
-        self.are_in_touch((quorum + 1).min(voters).min(spared)).await
+        self.are_in_touch(voters_for_a_change(nodes)).await
     }
 
     async fn are_in_touch(&self, wanted: usize) -> bool {

@@ -278,6 +278,35 @@ fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
 }
 
 #[test]
+fn five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired() -> Result<()> {
+    let mut service = start(5)?;
+    let mut client = service.connect(0)?;
+    let mut peer = |node: usize| {
+        let query = format!("SELECT address FROM whatif.nodes WHERE sql = '{}'", service.addresses()[node]);
+        anyhow::Ok(client.execute(&query)?.scalar().context("no such node")?.to_owned())
+    };
+    let (via, lost) = (peer(0)?, peer(4)?);
+    under_load(&mut service, &[1], |service| {
+        [3, 4].into_iter().try_for_each(|node| service.wipe(node))?;
+        assert_eq!(client.run(&capture("later", 2))?.unwrap_err().code, "WI002");
+
+        service.restart(3)?;
+        await_answer(service, 0, "SELECT count(*) FROM whatif.nodes WHERE voter", "4")?;
+        client.execute(&capture("later", 3))?;
+
+        service.wipe(3)?;
+        let retire = ["cluster", "retire", &lost, "--via", &via, "--credentials"];
+        ensure!(
+            Command::new(WHATIF).args(retire).arg(service.data(0).with_file_name("credentials")).status()?.success()
+        );
+        await_health(service, 0)?;
+        client.execute(&capture("later", 4))?;
+        assert_eq!(factors(service, 0..3, "later")?, [Some(4)]);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_voter_retires_and_joins_again_and_a_stranger_is_turned_away() -> Result<()> {
     let mut service = start(6)?;
     let peer = service.connect(5)?.execute("SELECT min(address) FROM whatif.nodes")?.scalar().unwrap().to_owned();
