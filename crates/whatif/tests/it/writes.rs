@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bench::{Connection, Login, Service};
 use larkspur::{Generator, Table, Workload};
@@ -12,6 +12,8 @@ use crate::WHATIF;
 
 const WRITERS: usize = 3;
 const POLL: Duration = Duration::from_millis(5);
+/// Only keeps a test that cannot pass from running for ever.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(600);
 
 /// What a client was told of each numbered write.
 #[derive(Default)]
@@ -26,8 +28,8 @@ fn rows_of(write: u64) -> u64 {
 }
 
 fn keep_writing(addresses: &[String], next: &AtomicU64, done: &AtomicU64, stop: &AtomicBool) -> History {
-    let mut history = History::default();
-    while !stop.load(SeqCst) {
+    let (mut history, began) = (History::default(), Instant::now());
+    while !stop.load(SeqCst) && began.elapsed() < GIVE_UP_AFTER {
         let write = next.fetch_add(1, SeqCst);
         let address = &addresses[write as usize % addresses.len()];
         let Ok(mut connection) = Connection::open(address, &Login::default(), Duration::from_secs(5)) else {
@@ -58,6 +60,7 @@ fn writes_are_whole_or_absent(nodes: usize, victims: &[&[usize]]) {
         for (round, victims) in victims.iter().enumerate() {
             let enough = done.load(SeqCst) + 5 + round as u64;
             while done.load(SeqCst) < enough {
+                assert!(!writers.iter().all(|writer| writer.is_finished()), "writes stay out\n{}", service.log_tail());
                 thread::sleep(POLL);
             }
             victims.iter().for_each(|victim| service.kill(*victim).unwrap());
