@@ -34,9 +34,11 @@ shortcut. For every row nothing folds: it is 43 million multiplications and 227,
 of two matrices, terms by plans and plans by points, with the new rates computed only once for each plan and point. A kernel
 for that was not built.
 
-**A risk that was taken.** A cut can miss an error that the uncut plan raises. The scenario's own statements are safe, since
-their trials run at every point. For errors in the capture's query there is only the twin test, and a few probes by hand
-(overflow, and division by zero before and after an aggregate), which all raised the error at the right point.
+**Errors.** A cut can miss an error that the uncut plan raises. The scenario's own statements are safe, since their trials
+run at every point. For the capture's query we first trusted a few probes by hand, which all raised the error. They had not
+tried a `WHERE` on the capture, which the cut moves below the failing division, nor a failing group key, which the roll-up
+drops (`sweep_over_a_failing_query.slt`). Now the shortcut declines if anything but the last expressions of the `SELECT` can
+fail. Larkspur's `revenue` has nothing of the kind; a capture that divides by a variable is swept point by point.
 
 ## Seek
 

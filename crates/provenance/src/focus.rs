@@ -18,6 +18,11 @@ pub struct Focus {
 }
 
 impl Polynomials {
+    /// A level's plan, with no scenario filled in.
+    pub fn residual(&self, level: usize) -> &Plan {
+        &self.levels[level].residual
+    }
+
     /// Cuts a plan over stored terms, in which only the `open` parameters have yet to be filled in.
     ///
     /// It may raise errors about data that the plan would not, fewer if it is `cautious`, and miss some that it would.

@@ -4,12 +4,13 @@
 //! that they do not touch, the `SELECT`'s own sums included, is done once. If few terms are left, as 200 are of the total
 //! of Larkspur's revenue under a price cut, the rest is done for all points at once (see [`super::lift`]).
 //!
-//! It is a shortcut, and gives no errors of its own: at any doubt the points are asked one by one.
+//! It is a shortcut, and gives no errors of its own: at any doubt the points are asked one by one. Nor may it hide
+//! any. The cut drops rows and keys early, so a plan in which those could still fail is not cut.
 
 use std::sync::Arc;
 
 use algebra::{Fresh, Plan, Source};
-use exact::{Code, Result, Type, Value};
+use exact::{Code, Expr, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Coordinate, Declaration, Domain, Field, Parameter};
 use provenance::{Admission, Line, Terrain, Way};
@@ -77,12 +78,19 @@ impl Together<'_> {
             shards: call.engine.cluster.shard_count().into(),
         };
         let route = capture.polynomials.reader.route(admission.hoped(), Way::Direct, terrain)?;
-        let mut plan = query.plan;
-        let mut fresh = Fresh::after([&plan]);
-        ask::splice(&mut plan, &source, &route.plan, &mut fresh);
+        let over = |rows: &Plan| {
+            let mut plan = query.plan.clone();
+            ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan]));
+            plan
+        };
+        // The residual has none of the scenario's statements, whose errors the trials have shown.
+        if can_fail_midway(&algebra::prune(over(capture.polynomials.reader.residual(route.level)))) {
+            return Ok(None);
+        }
 
+        let plan = roll_up(over(&route.plan));
         let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
-        let focus = capture.polynomials.reader.focus(roll_up(plan), &self.declaration(), &open, false)?;
+        let focus = capture.polynomials.reader.focus(plan, &self.declaration(), &open, false)?;
         let Some(terms) = self.gather(focus.terms).await? else { return Ok(None) };
         let Some(plan) = self.lifter(&focus.residual).by_point(focus.residual) else { return Ok(None) };
         self.run(plan, terms).await
@@ -164,6 +172,14 @@ impl Together<'_> {
     fn lifter(&self, plan: &Plan) -> Lifter {
         let (types, first_parameter) = (self.types(), self.first_parameter());
         Lifter { points: points_source(), types, first_parameter, fresh: Fresh::after([plan]) }
+    }
+}
+
+/// Whether anything can fail but the values that are computed last, for every row of the answer.
+fn can_fail_midway(plan: &Plan) -> bool {
+    match plan {
+        Plan::Extend { input, .. } | Plan::Keep { input, .. } | Plan::Sort { input, .. } => can_fail_midway(input),
+        _ => plan.contains(&|node| node.exprs().into_iter().any(Expr::can_fail)),
     }
 }
 
