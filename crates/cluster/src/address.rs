@@ -1,13 +1,30 @@
 //! A node's peer address, and the two ports after it that its voter uses.
 
 use std::fmt;
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
+use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep};
+
+use crate::folder::PREDECESSOR_DIES_WITHIN;
+use crate::node::RETRY_AFTER;
 use crate::{Error, Result};
 
 /// How many ports in a row a node may use, from its peer address up.
 pub const PEER_PORTS: u16 = 3;
+
+/// Listens on the first of these that it can. A node that was killed a moment ago may still hold the port.
+pub async fn listen(addresses: &[SocketAddr]) -> io::Result<TcpListener> {
+    let deadline = Instant::now() + PREDECESSOR_DIES_WITHIN;
+    loop {
+        match TcpListener::bind(addresses).await {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => sleep(RETRY_AFTER).await,
+            listener => return listener,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Address {

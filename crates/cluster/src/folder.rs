@@ -13,8 +13,8 @@ use crate::{Error, Result};
 
 const LOCK_FILE: &str = "lock";
 const CLAIM_FILE: &str = "cluster-id";
-/// How long an earlier process may take to die and let go of the folder.
-const LOCK_WAIT: Duration = Duration::from_secs(5);
+/// How long an earlier process may take to die and let go of the folder and the ports.
+pub(crate) const PREDECESSOR_DIES_WITHIN: Duration = Duration::from_secs(5);
 
 /// The process that runs a node on this folder, if any does.
 pub fn process_using(folder: &Path) -> Result<Option<u32>> {
@@ -35,7 +35,7 @@ pub(crate) fn was_claimed(folder: &Path) -> bool {
 
 pub(crate) async fn lock_folder(folder: &Path) -> Result<File> {
     let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK_FILE))?;
-    let deadline = Instant::now() + LOCK_WAIT;
+    let deadline = Instant::now() + PREDECESSOR_DIES_WITHIN;
     loop {
         match file.try_lock() {
             // Of a fixed width, so that it overwrites the last one and needs no room on a full disk.

@@ -117,7 +117,7 @@ impl Network for Links {
 }
 
 /// Serves the peer port until the node stops. Methods that are not ours go to what is `mounted`.
-pub(crate) fn listen(
+pub(crate) async fn listen(
     address: &Address,
     tls: Option<&Tls>,
     node: Weak<Node>,
@@ -150,7 +150,8 @@ pub(crate) fn listen(
         server =
             server.tls_config(tls.server().timeout(CONNECT_TIMEOUT)).map_err(|error| invalid(error.to_string()))?;
     }
-    let incoming = TcpIncoming::bind(address.socket()).map_err(|error| invalid(error.to_string()))?;
+    let listener = crate::listen(&[address.socket()]).await.map_err(|error| invalid(error.to_string()))?;
+    let incoming = TcpIncoming::from(listener);
     let routes = Routes::from(router.fallback(others));
     let serving =
         server.serve_with_incoming_shutdown(routes, incoming.with_nodelay(Some(true)), stop.cancelled_owned());

@@ -50,7 +50,7 @@ mod view;
 mod voter;
 mod write;
 
-pub use address::PEER_PORTS;
+pub use address::{PEER_PORTS, listen};
 pub use cluster::Cluster;
 pub use config::{Config, Peering};
 pub use credentials::{has_credentials, make_credentials};

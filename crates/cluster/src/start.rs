@@ -64,7 +64,8 @@ impl Machine {
         let node = Node::new(settings, catalog, machine.links.clone(), disk, machine.stop.clone());
         if let Some(peering) = &config.peering {
             let (tls, voter, mounted) = (machine.links.tls.as_ref(), machine.voter.clone(), machine.mounted.clone());
-            grpc::listen(&peering.address.parse()?, tls, Arc::downgrade(&node), voter, mounted, node.stop.clone())?;
+            grpc::listen(&peering.address.parse()?, tls, Arc::downgrade(&node), voter, mounted, node.stop.clone())
+                .await?;
             tracing::info!(address = peering.address, seeds = ?peering.seeds, "looking for the cluster");
         }
         if let Some(voter) = &machine.voter {

@@ -124,5 +124,5 @@ async fn resolve(address: Option<&String>) -> Result<Vec<SocketAddr>> {
 }
 
 async fn listen(addresses: &[SocketAddr]) -> Result<TcpListener> {
-    TcpListener::bind(addresses).await.with_context(|| format!("cannot listen on {addresses:?}"))
+    cluster::listen(addresses).await.with_context(|| format!("cannot listen on {addresses:?}"))
 }
