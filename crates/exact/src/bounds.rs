@@ -109,7 +109,7 @@ impl Expr {
             SplitPart => !literal_other_than(2, &[0]),
             PadLeft | PadRight => !matches!(literal(1), Some(Value::Int(..0x1_0000))),
             Varchar { cut, .. } => !cut,
-            NotNull(_) | OnlyRow | Power | MakeDate | Repeat | Chr => true,
+            NotNull(_) | OnlyRow | Power | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
             _ => false,
         }
     }

@@ -109,6 +109,35 @@ pub(crate) fn add_interval(micros: i64, interval: Interval) -> Result<i64> {
     timestamp(i128::from(micros) + i128::from(interval.micros))
 }
 
+/// Field by field. Days that have to be borrowed are those of the earlier moment's month.
+pub(crate) fn age(later: i64, earlier: i64) -> Interval {
+    if later < earlier {
+        let Interval { months, days, micros } = age(earlier, later);
+        return Interval { months: -months, days: -days, micros: -micros };
+    }
+    let [to, from] = [later, earlier].map(|micros| Civil::from_days(micros.div_euclid(DAY)));
+    let micros = later.rem_euclid(DAY) - earlier.rem_euclid(DAY);
+    let days = to.day - from.day + micros.div_euclid(DAY);
+    let borrowed = i64::from(days < 0);
+    let months = (to.year - from.year) * 12 + to.month - from.month - borrowed;
+    Interval {
+        months: months as i32,
+        days: (days + borrowed * from.month_length()) as i32,
+        micros: micros.rem_euclid(DAY),
+    }
+}
+
+/// The last moment up to `micros` that is a whole number of strides from `origin`.
+pub(crate) fn bin(stride: Interval, micros: i64, origin: i64) -> Result<i64> {
+    let out_of_range = |problem| Err(Error::new(Code::DATETIME_OVERFLOW, problem));
+    match (i64::try_from(stride.span()), micros.checked_sub(origin)) {
+        _ if stride.months != 0 => Err(Error::unsupported("binning by an interval with months or years")),
+        (Ok(..=0), _) => out_of_range("stride must be greater than zero"),
+        (Ok(stride), Some(offset)) => timestamp(i128::from(micros) - i128::from(offset.rem_euclid(stride))),
+        _ => out_of_range("interval out of range"),
+    }
+}
+
 /// A unit of time, or a field for `extract`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Unit {

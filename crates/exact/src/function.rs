@@ -107,6 +107,14 @@ pub enum Function {
     Repeat,
     Ascii,
     Chr,
+    /// `later, earlier`: their difference in years, months and days of the calendar.
+    Age,
+    /// `stride, source, origin`.
+    DateBin,
+    /// `value, first bound, last bound, count`.
+    WidthBucket,
+    /// The square root of a numeric, rounded to as many places as that shows. It is how PostgreSQL ends `stddev`.
+    Root,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -126,6 +134,9 @@ const NAMES: &[(&str, Function)] = &[
     ("div", Function::Quotient),
     ("power", Function::Power),
     ("pow", Function::Power),
+    ("width_bucket", Function::WidthBucket),
+    ("age", Function::Age),
+    ("date_bin", Function::DateBin),
     ("date_trunc", Function::DateTrunc),
     ("extract", Function::Extract),
     ("make_date", Function::MakeDate),
@@ -181,9 +192,9 @@ const VOLATILE: &[&str] = &[
 ];
 
 /// Common functions of PostgreSQL's that we lack, so that nobody is told that they do not exist.
-const LACKING: &str = "age date_bin format gcd justify_days justify_hours justify_interval lcm make_interval \
-    make_timestamp md5 overlay regexp_match regexp_replace regexp_substr scale timezone to_date to_number to_timestamp \
-    trim_scale width_bucket";
+const LACKING: &str = "format gcd isfinite justify_days justify_hours justify_interval lcm make_timestamp md5 \
+    num_nonnulls num_nulls overlay regexp_match regexp_replace regexp_substr scale timezone to_date to_number \
+    to_timestamp trim_scale";
 
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.
@@ -243,6 +254,7 @@ impl Function {
             Function::NotNull(_) => "not_null",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
+            Function::Root => "root",
             _ => "CAST",
         })
     }

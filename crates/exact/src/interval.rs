@@ -74,7 +74,7 @@ impl Interval {
         let mut sum = Sum::default();
         let read = match lower.strip_prefix('p') {
             Some(iso) => sum.read_iso(iso),
-            None => sum.read(lower.trim_start_matches('@')),
+            None => sum.read(&lower.trim_start_matches('@').replace("- ", "-").replace("+ ", "+")),
         };
         if read.is_none() || sum.units.is_empty() {
             return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type interval: \"{text}\"")));

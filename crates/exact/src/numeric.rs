@@ -168,6 +168,12 @@ impl Numeric {
         Type::decimal(Some(self.digit_count()), self.scale)
     }
 
+    /// The square root of its magnitude, to the nearest with as many places.
+    pub(crate) fn root(&self) -> Numeric {
+        let doubled = (self.digits.abs() * big_ten(self.scale.into()) * 4u32).sqrt();
+        Numeric::new((doubled + 1u32) / 2u32, self.scale)
+    }
+
     /// The equal value with the fewest places.
     pub fn normalized(&self) -> Numeric {
         let mut value = self.clone();

@@ -51,6 +51,16 @@ impl Function {
             (Round | Truncate, _) if index == 1 => Type::Int4,
             (Round | Truncate | Ceil | Floor | Sign | Abs | Negate | Quotient | Power, _) => Type::Numeric,
             (DateTrunc | Extract, _) if index == 1 => Type::Timestamptz,
+            (WidthBucket, _) => {
+                if index == 3 {
+                    Type::Int4
+                } else {
+                    Type::Numeric
+                }
+            }
+            (DateBin, _) if index == 0 => Type::Interval,
+            (Age | DateBin, _) if args.contains(&Some(Type::Timestamp)) => Type::Timestamp,
+            (Age | DateBin, _) => Type::Timestamptz,
             (ToChar, _) if index == 0 => Type::Timestamptz,
             (DateTrunc | Extract | ToChar | Append | Concat | ConcatWith, _) => Type::Text,
             (Add, Some(Type::Timestamp | Type::Timestamptz)) => Type::Interval,
@@ -194,6 +204,23 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             unchanged(Type::decimal(digits, 0))
         }
         (Power, [a, b]) if a.is_number() && b.is_number() => unchanged(Type::Numeric),
+        (Root, [Type::Numeric]) => unchanged(Type::Numeric),
+        (WidthBucket, [bounds @ .., Int2 | Int4]) if bounds.len() == 3 && bounds.iter().all(|ty| ty.is_number()) => {
+            if bounds.iter().all(|ty| ty.is_integer()) {
+                return Err(Error::unsupported("width_bucket of integers")
+                    .with_hint("PostgreSQL computes it in floats. Write width_bucket(x::numeric, …)."));
+            }
+            unchanged(Int4)
+        }
+        (Age, [ty]) if ty.is_moment() => {
+            return Err(Error::unsupported("age with one argument")
+                .with_hint("Its result changes from day to day. Give the later date first: age(DATE '…', x)."));
+        }
+        (Age, &[a, b]) if a.is_moment() && b.is_moment() => (vec![timestamp(a.max(b)); 2], Interval),
+        (DateBin, &[Interval, a, b]) if a.is_moment() && b.is_moment() => {
+            let ty = if a.max(b) == Date { Timestamptz } else { a.max(b) };
+            (vec![Interval, ty, ty], ty)
+        }
         (Add | Subtract, [Date, Int2 | Int4]) | (Add, [Int2 | Int4, Date]) => unchanged(Date),
         (Subtract, [Date, Date]) => unchanged(Int4),
         (Subtract, &[a, b]) if a.is_moment() && b.is_moment() => (vec![a.max(b); 2], Interval),

@@ -150,6 +150,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
             temporal(function, args, types, ty)?
         }
         _ if types[0] == Type::Text || *function == Chr => text::apply(function, args)?,
+        (WidthBucket, _) => Value::integer(width_bucket(args)?, ty)?,
         _ if ty.is_integer() => Value::integer(integer(function, args)?, ty)?,
         _ => Value::Numeric(numeric(function, args)?),
     })
@@ -183,6 +184,7 @@ fn numeric(function: &Function, args: &[Value]) -> Result<Numeric> {
         (Function::Negate, Some(a), _) => a.negated(),
         (Function::Abs, Some(a), _) => Numeric::new(a.digits.abs(), a.scale),
         (Function::Sign, Some(a), _) => Numeric::new(a.digits.signum(), 0),
+        (Function::Root, Some(a), _) => a.root(),
         (Function::Add, Some(a), Some(b)) => a.plus(&b),
         (Function::Subtract, Some(a), Some(b)) => a.plus(&b.negated()),
         (Function::Multiply, Some(a), Some(b)) => a.times(&b),
@@ -192,6 +194,25 @@ fn numeric(function: &Function, args: &[Value]) -> Result<Numeric> {
         (Function::Power, Some(a), Some(b)) => a.power(&b)?,
         _ => return Err(mistyped(function, args)),
     })
+}
+
+fn width_bucket(args: &[Value]) -> Result<i128> {
+    let numbers: Vec<_> = args.iter().filter_map(Value::to_numeric).collect();
+    let ([value, first, last, count], Some(buckets)) = (&numbers[..], args[3].digits()) else {
+        return Err(mistyped(&Function::WidthBucket, args));
+    };
+    let (offset, width) = (value.plus(&first.negated()), last.plus(&first.negated()));
+    let invalid = |problem| Err(Error::new(Code::new(b"2201G"), problem));
+    match args[1].compare(&args[2]) {
+        _ if buckets <= 0 => invalid("count must be greater than zero"),
+        Ordering::Equal => invalid("lower bound cannot equal upper bound"),
+        order if args[0].compare(&args[1]) == order => Ok(0),
+        order if args[0].compare(&args[2]) != order => Ok(buckets + 1),
+        _ => {
+            let passed = Value::Numeric(offset.times(count).over(&width)?.round(0, Rounding::Floor));
+            Ok(passed.digits().expect("it is at most the count").min(buckets - 1) + 1)
+        }
+    }
 }
 
 fn temporal(function: &Function, args: &[Value], types: &[Type], ty: Type) -> Result<Value> {
@@ -221,6 +242,10 @@ fn temporal(function: &Function, args: &[Value], types: &[Type], ty: Type) -> Re
             0.0 => return Err(division_by_zero()),
             divisor => Span(span.scale(|field| field / divisor)?),
         },
+        (Age, &[Timestamp(later), Timestamp(earlier)]) => Span(calendar::age(later, earlier)),
+        (DateBin, &[Span(stride), Timestamp(micros), Timestamp(origin)]) => {
+            Timestamp(calendar::bin(stride, micros, origin)?)
+        }
         (DateTrunc, [Text(unit), Timestamp(micros)]) => Timestamp(Unit::to_truncate(unit, ty)?.truncate(*micros)?),
         (Extract, [Text(unit), source]) => {
             let unit = Unit::to_extract(unit, types[1])?;

@@ -84,6 +84,7 @@ const PATTERNS: &[&str] = &[
     "",
 ];
 const NAMED: &[&str] = &[
+    "age",
     "coalesce",
     "nullif",
     "greatest",

@@ -13,12 +13,16 @@ pub(super) enum Statistic {
     Average,
     /// `bool_and` is the least of its values, and `bool_or` the greatest.
     Logical(Fold),
+    /// The variance, or its root.
+    Dispersion {
+        of_sample: bool,
+        is_root: bool,
+    },
 }
 
 /// PostgreSQL's aggregates that we lack.
 const OTHERS: &str = "array_agg bit_and bit_or bit_xor corr covar_pop covar_samp grouping json_agg jsonb_agg mode \
-    percentile_cont percentile_disc regr_intercept regr_slope stddev stddev_pop stddev_samp string_agg var_pop \
-    var_samp variance";
+    percentile_cont percentile_disc regr_intercept regr_slope string_agg";
 
 /// Where an aggregate's own argument and filter stand.
 const ARGUMENT: Clause = Clause::Row("the argument of an aggregate");
@@ -33,9 +37,13 @@ impl Statistic {
             "avg" => Statistic::Average,
             "bool_and" | "every" => Statistic::Logical(Fold::Min),
             "bool_or" => Statistic::Logical(Fold::Max),
+            "variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop" => {
+                Statistic::Dispersion { of_sample: !name.ends_with("pop"), is_root: name.starts_with("stddev") }
+            }
             _ if OTHERS.split(' ').any(|other| other == name) => {
-                return Err(Error::unsupported(format_args!("aggregate {name}"))
-                    .with_hint("The aggregates are count, sum, avg, min, max, bool_and and bool_or."));
+                return Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(
+                    "The aggregates are count, sum, avg, min, max, variance, stddev, bool_and and bool_or.",
+                ));
             }
             _ => return Ok(None),
         }))
@@ -46,6 +54,7 @@ impl Statistic {
             Statistic::Plain(Fold::Min | Fold::Max) => ty != Type::Bool,
             Statistic::Logical(_) => ty == Type::Bool,
             Statistic::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,
+            Statistic::Dispersion { .. } => ty.is_number() || ty.is_float(),
             Statistic::Plain(_) => true,
         }
     }
@@ -77,7 +86,32 @@ impl Binder<'_> {
                 let exact = sum.ty().as_numeric();
                 Expr::call(Function::Divide, vec![sum.cast(exact)?, count])
             }
+            Statistic::Dispersion { .. } if distinct => Err(Error::unsupported(format_args!("{name} with DISTINCT"))),
+            Statistic::Dispersion { of_sample, is_root } => {
+                let variance = self.variance(argument, of_sample)?;
+                if is_root { Expr::call(Function::Root, vec![variance]) } else { Ok(variance) }
+            }
         }
+    }
+
+    /// `(n Σx² - (Σx)²) / (n (n - 1))`, in the steps that give PostgreSQL's digits.
+    fn variance(&mut self, argument: Expr, of_sample: bool) -> Result<Expr> {
+        let call = |function, a, b| Expr::call(function, vec![a, b]);
+        let exact = |value: Expr| {
+            let ty = value.ty().as_numeric();
+            value.cast(ty)
+        };
+        let square = call(Function::Multiply, exact(self.copy_expr(&argument)?)?, self.copy_expr(&argument)?)?;
+        let copy = self.copy_expr(&argument)?;
+        let (count, sum) = (exact(self.count(copy, false)?)?, exact(self.sum(argument, false)?)?);
+        let squares = call(Function::Multiply, count.clone(), self.sum(square, false)?)?;
+        let spread = call(Function::Subtract, squares, call(Function::Multiply, sum.clone(), sum)?)?;
+        let freedom = call(Function::Subtract, count.clone(), Expr::integer(of_sample.into()))?;
+        let quotient = call(Function::Divide, spread.clone(), call(Function::Multiply, count, freedom.clone())?)?;
+        let is_positive = |value| call(Function::Greater, value, Expr::integer(0));
+        let branches =
+            [is_positive(spread)?, quotient, is_positive(freedom)?, Expr::integer(0), Expr::null(Type::Numeric)];
+        Expr::call(Function::Case, branches.into())
     }
 
     fn check_aggregate_allowed(&mut self) -> Result<()> {

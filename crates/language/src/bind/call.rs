@@ -1,6 +1,6 @@
 //! Calls of functions, by name and in SQL's worded forms.
 
-use exact::{Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Coercion, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{
     self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments, TrimWhereField,
 };
@@ -8,6 +8,8 @@ use sqlparser::ast::{
 use super::Binder;
 use super::aggregate::Statistic;
 use crate::Name;
+
+const INTERVAL_UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
@@ -18,6 +20,8 @@ impl Binder<'_> {
             return Err(Error::unsupported(format_args!("window function {name}")).with_hint(hint));
         } else if let Some(statistic) = Statistic::named(name)? {
             return self.aggregate(statistic, name, call);
+        } else if name == "make_interval" {
+            return self.make_interval(call);
         }
         let cast = match name {
             "date" => Some(Type::Date),
@@ -82,6 +86,39 @@ impl Binder<'_> {
         }
     }
 
+    /// The sum of so many of each unit. Its arguments are given by place or by name.
+    fn make_interval(&mut self, call: &ast::Function) -> Result<Expr> {
+        let unknown = || {
+            Error::new(Code::UNKNOWN_FUNCTION, "function make_interval does not take these arguments").with_hint(
+                format!("It takes {}, each at most once. All but the last are integers.", INTERVAL_UNITS.join(", ")),
+            )
+        };
+        let FunctionArguments::List(list) = &call.args else { return Err(unknown()) };
+        let (mut sum, mut unused) = (Expr::quoted("0", Type::Interval)?, INTERVAL_UNITS.to_vec());
+        for (place, argument) in list.args.iter().enumerate() {
+            let (unit, count) = match argument {
+                FunctionArg::Unnamed(count) => (INTERVAL_UNITS.get(place).copied(), count),
+                FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. }
+                | FunctionArg::Named { name, arg, .. } => (Some(name.value.as_str()), arg),
+                FunctionArg::ExprNamed { .. } => return Err(unknown()),
+            };
+            let (Some(at), FunctionArgExpr::Expr(count)) = (unused.iter().position(|it| Some(*it) == unit), count)
+            else {
+                return Err(unknown());
+            };
+            let (unit, count) = (unused.remove(at), self.operand(count)?);
+            let ty = if unit == "secs" { Type::Numeric } else { Type::Int4 };
+            let count = self.typed(count, ty)?;
+            if count.ty().coercion(ty) != Some(Coercion::Implicit) {
+                return Err(unknown());
+            }
+            let part =
+                Expr::call(Function::Multiply, vec![count, Expr::quoted(&format!("1 {unit}"), Type::Interval)?])?;
+            sum = Expr::call(Function::Add, vec![sum, part])?;
+        }
+        Ok(sum)
+    }
+
     /// In UTC, it changes only the type.
     fn at_time_zone(&mut self, moment: &ast::Expr, zone: &ast::Expr) -> Result<Expr> {
         if !matches!(self.expr(zone)?, Expr::Literal(Value::Text(zone), _) if zone.eq_ignore_ascii_case("utc")) {
@@ -101,7 +138,7 @@ pub(super) fn plain_arguments<'c>(name: &str, call: &'c ast::Function) -> Result
     let distinct = matches!(&call.args, FunctionArguments::List(list) if list.duplicate_treatment.is_some());
     if distinct || call.filter.is_some() {
         let message = format!("DISTINCT or FILTER specified, but {name} is not an aggregate function");
-        return Err(Error::new(exact::Code::new(b"42809"), message));
+        return Err(Error::new(Code::new(b"42809"), message));
     }
     arguments(name, call)
 }

@@ -24,3 +24,12 @@ SELECT count(*), sum(k), avg(k) FROM nothing
 SELECT 1 FROM nothing HAVING true
 SELECT k FROM a GROUP BY k HAVING sum(x) > 1 ORDER BY max(id)
 SELECT 'all', 7 AS seven, count(*) FROM a GROUP BY 1, seven
+SELECT age(d, DATE '1999-03-31'), age('2024-02-29 12:00', d), age(d + INTERVAL '1 hour', TIMESTAMP '2023-01-31 13:00'), extract(year FROM age(d, '1980-02-29')) FROM a
+SELECT date_bin('7 days', d, '2024-02-05'), date_bin('90 minutes', d + INTERVAL '100 minutes', TIMESTAMP '2001-01-01') FROM a
+SELECT date_bin('0 days', d, d) FROM a
+SELECT d + make_interval(days => id), make_interval(1, k, secs => x), make_interval(), d + INTERVAL '1 month - 1 day' FROM a
+SELECT make_interval(days => x) FROM a
+SELECT width_bucket(x, 0, 2.25, 3), width_bucket(x, 2.25, -4, id), width_bucket(id, 0.5, '7', 4) FROM a
+SELECT width_bucket(x, 0, k - 1, 3) FROM a
+SELECT k, variance(x), var_samp(id), var_pop(x), stddev(x), stddev_samp(id), stddev_pop(x / 7), stddev(id) FILTER (WHERE id > 1) FROM a GROUP BY k
+SELECT variance(id), stddev(y), stddev_pop(id * 1000000007), (SELECT var_pop(k) FROM nothing) FROM b
