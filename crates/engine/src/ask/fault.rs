@@ -13,7 +13,8 @@ use crate::catalog::Scope;
 
 /// The error to report, given the one that asking under the scenario raised.
 pub(crate) async fn first_fault(call: &Call, scope: &Scope, what_if: &WhatIf, mut error: Error) -> Error {
-    if !is_fault(error.code) {
+    // Without its captures a scenario cannot be judged.
+    if !is_fault(error.code) || error.code == Code::UNKNOWN_RELATION {
         return error;
     }
     let (mut sound, mut faulty) = (0, what_if.texts().count());
