@@ -1,7 +1,8 @@
 //! Correcting a coarser answer, when a scenario changes few of the finest variables.
 //!
 //! A sum over all terms is the sum with those variables left alone, which a coarser level gives, plus the changed terms
-//! as they are now, minus the changed terms as they were.
+//! as they are now, minus the changed terms as they were. Finding those terms is most of the work, so it is done once:
+//! each is doubled, and the statements act on only one of the two copies.
 //!
 //! Subtraction cannot tell a sum of zero from a sum of nothing, which is NULL or a group that has vanished. So a
 //! corrected sum of zero raises an error, and the scenario is answered by a full scan instead.
@@ -10,7 +11,7 @@ use algebra::{Fresh, JoinKind, Plan, Vary, estimate_rows};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};
 use language::Edit;
 
-use crate::build::{is_null, is_true, not, only_if};
+use crate::build::{choose, is_null, is_true, name, not, only_if};
 use crate::classes::{Classes, Line};
 use crate::levels::Polynomials;
 use crate::valuation::{Edited, Valuation};
@@ -80,20 +81,15 @@ impl Corrector<'_> {
         }
         let shelf = &self.polynomials.shelf;
         let mut changed = shelf.expand(plan.clone(), &self.now.touched(), &mut self.fresh)?;
-        if !self.narrow(changed.inputs_mut().remove(0)) {
+        let is_now = self.fresh.column(Type::Bool);
+        if !self.narrow_groups(&mut changed, is_now) {
             return Ok(None);
         }
         let unchanged = shelf.expand(plan.clone(), &self.before.touched(), &mut self.fresh)?;
-        let parts = [
-            (self.before.apply(unchanged)?, false),
-            (self.now.apply(changed.clone())?, false),
-            (self.before.apply(changed)?, true),
-        ];
-        let mut inputs = vec![];
-        for (part, subtracts) in parts {
-            let part = part.renumbered(&mut self.fresh);
-            inputs.push(self.signed(part, keys.len(), subtracts)?);
-        }
+        let unchanged = self.before.apply(unchanged)?.renumbered(&mut self.fresh);
+        let changed = self.now.apply(changed)?.renumbered(&mut self.fresh);
+        let inputs =
+            vec![unchanged.extend(self.fresh.column(Type::Bool), true.into()), self.signed(changed, keys.len())?];
         self.total(inputs, keys, aggregates).map(Some)
     }
 
@@ -101,26 +97,33 @@ impl Corrector<'_> {
         matches!(plan, Plan::Vary { vary, .. } if vary.classes.iter().any(|(class, _)| self.few.contains(&Line::Edit(*class))))
     }
 
-    /// Makes the plan read only the changed terms. Fails if they are many, or if its rows are no sum over them.
-    fn narrow(&self, plan: &mut Plan) -> bool {
-        let acts_in = |plan: &Plan| plan.contains(&|node| self.acts_here(node));
+    fn acts_in(&self, plan: &Plan) -> bool {
+        plan.contains(&|node| self.acts_here(node))
+    }
+
+    /// Makes the plan read only the changed terms, each twice: as it `is_now`, and as it was. Fails if they are many, or
+    /// if its rows are no sum over them.
+    fn narrow(&mut self, plan: &mut Plan, is_now: Column) -> bool {
         let acts_here = self.acts_here(plan);
         match plan {
             Plan::Vary { input, vary } if acts_here => {
                 let picked = self.picked(vary);
-                let is_worthwhile = !acts_in(input) && self.picks_few(input, picked.clone());
-                **input = input.take().filter(vec![picked]);
+                let is_worthwhile = !self.acts_in(input) && self.picks_few(input, picked.clone());
+                **input = self.doubled(input.take().filter(vec![picked]), vary, is_now);
                 is_worthwhile
             }
-            Plan::Filter { input, .. }
-            | Plan::Extend { input, .. }
-            | Plan::Keep { input, .. }
-            | Plan::Vary { input, .. } => self.narrow(input),
-            Plan::Aggregate { input, aggregates, additive: true, .. } => {
-                aggregates.iter().all(|(_, aggregate)| is_subtractable(aggregate)) && self.narrow(input)
+            Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Vary { input, .. } => {
+                self.narrow(input, is_now)
             }
-            Plan::Join { kind, left, right, .. } if *kind != JoinKind::Full && !acts_in(right) => self.narrow(left),
-            Plan::Join { kind: JoinKind::Inner, left, right, .. } if !acts_in(left) => self.narrow(right),
+            Plan::Keep { input, columns } => {
+                columns.push(is_now);
+                self.narrow(input, is_now)
+            }
+            Plan::Aggregate { additive: true, .. } => self.narrow_groups(plan, is_now),
+            Plan::Join { kind, left, right, .. } if *kind != JoinKind::Full && !self.acts_in(right) => {
+                self.narrow(left, is_now)
+            }
+            Plan::Join { kind: JoinKind::Inner, left, right, .. } if !self.acts_in(left) => self.narrow(right, is_now),
             _ => false,
         }
     }
@@ -137,6 +140,24 @@ impl Corrector<'_> {
         picked <= (MAX_CHANGED_SHARE * estimate_rows(rows, &shelf.sources)).max(1.0)
     }
 
+    /// Narrows an aggregate, whose last key becomes `is_now`.
+    fn narrow_groups(&mut self, plan: &mut Plan, is_now: Column) -> bool {
+        let Plan::Aggregate { input, keys, aggregates, .. } = plan else { return false };
+        keys.push(is_now);
+        aggregates.iter().all(|(_, aggregate)| is_subtractable(aggregate)) && self.narrow(input, is_now)
+    }
+
+    /// Each row twice. The classes that are corrected for are confined to the copy that `is_now`.
+    fn doubled(&mut self, rows: Plan, vary: &mut Vary, is_now: Column) -> Plan {
+        let copies = Plan::Values { columns: vec![is_now], rows: vec![vec![true.into()], vec![false.into()]] };
+        let mut plan = rows.join(JoinKind::Inner, copies, vec![]);
+        for (_, scope) in vary.classes.iter_mut().filter(|(class, _)| self.few.contains(&Line::Edit(*class))) {
+            let within = Expr::all(scope.iter().chain([&is_now]).copied().map(Expr::from));
+            *scope = Some(name(&mut plan, within, &mut self.fresh));
+        }
+        plan
+    }
+
     /// Whether some statement picks the row. The first one to do so sees the captured values, so these are enough.
     fn picked(&self, vary: &Vary) -> Expr {
         let captured = Edited { plan: Plan::unit(), row: vary.before.iter().copied().collect() };
@@ -146,28 +167,27 @@ impl Corrector<'_> {
         }))
     }
 
-    /// A part's keys, its sums with their sign, and whether it is the one that subtracts.
-    fn signed(&mut self, mut part: Plan, keys: usize, subtracts: bool) -> Result<Plan> {
+    /// The changed terms' keys, their sums with a sign, and whether they add.
+    fn signed(&mut self, mut part: Plan, keys: usize) -> Result<Plan> {
         let mut columns = part.columns();
-        for sum in columns[keys..].iter_mut().filter(|_| subtracts) {
+        let is_now = columns.remove(keys);
+        for sum in &mut columns[keys..] {
             let negated = Expr::call(Function::Negate, vec![(*sum).into()])?.cast(sum.ty)?;
-            *sum = self.fresh.column(sum.ty);
-            part = part.extend(*sum, negated);
+            *sum = name(&mut part, choose(is_now.into(), (*sum).into(), negated), &mut self.fresh);
         }
-        let mark = self.fresh.column(Type::Bool);
-        columns.push(mark);
-        Ok(part.extend(mark, subtracts.into()).keep(columns))
+        columns.push(is_now);
+        Ok(part.keep(columns))
     }
 
     fn total(&mut self, inputs: Vec<Plan>, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Result<Plan> {
         let partials: Vec<Column> = aggregates.iter().map(|(column, _)| self.fresh.column(column.ty)).collect();
-        let (subtracts, has_lost) = (self.fresh.column(Type::Bool), self.fresh.column(Type::Bool));
-        let union = Plan::Union { inputs, columns: [keys, &partials, &[subtracts]].concat() };
+        let (adds, has_lost) = (self.fresh.column(Type::Bool), self.fresh.column(Type::Bool));
+        let union = Plan::Union { inputs, columns: [keys, &partials, &[adds]].concat() };
         let merged = aggregates
             .iter()
             .zip(partials)
             .map(|((column, aggregate), partial)| (*column, aggregate.merge(partial.into())));
-        let merged = merged.chain([(has_lost, Aggregate::new(Fold::Max, subtracts.into(), false)?)]).collect();
+        let merged = merged.chain([(has_lost, Aggregate::new(Fold::Max, not(adds.into()), false)?)]).collect();
 
         let sums = || aggregates.iter().map(|(column, _)| Expr::from(*column));
         let zeros = sums().map(|sum| Expr::call(Function::Equal, vec![sum, Expr::integer(0)]).map(is_true));
@@ -178,6 +198,14 @@ impl Corrector<'_> {
         let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
         Ok(union.aggregate(keys.to_vec(), merged).filter(vec![check]).keep(columns))
     }
+}
+
+/// Whether it is an aggregate that only adds up, and has no other below it that does more.
+pub(crate) fn is_correctable(plan: &Plan) -> bool {
+    let Plan::Aggregate { input, aggregates, additive: false, .. } = plan else { return false };
+    !aggregates.is_empty()
+        && aggregates.iter().all(|(_, aggregate)| is_subtractable(aggregate))
+        && !input.contains(&|node| matches!(node, Plan::Aggregate { additive: false, .. }))
 }
 
 /// The places that a sum of `Type::Numeric` shows are the most of any of its rows, and cannot be taken back.

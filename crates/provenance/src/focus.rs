@@ -28,7 +28,7 @@ impl Polynomials {
     /// It may raise errors about data that the plan would not, fewer if it is `cautious`, and miss some that it would.
     pub fn focus(&self, plan: Plan, declaration: &Declaration, open: &Classes, cautious: bool) -> Result<Focus> {
         let mut shelf = self.shelf.clone();
-        let residual = Cut { declaration, live: open, cautious }.split(plan, &mut shelf)?;
+        let residual = Cut { cautious, ..Cut::new(declaration, open) }.split(plan, &mut shelf)?;
         let terms = (self.shelf.len()..shelf.len()).map(|id| (id, shelf.get(id).definition.clone())).collect();
         Ok(Focus { terms, residual: optimize(residual, &shelf.sources)? })
     }

@@ -105,7 +105,7 @@ impl Subject<'_> {
         let estimate = |line: Option<Line>| {
             let live = line.map_or(whole.live.clone(), |line| self.always.iter().copied().chain([line]).collect());
             let mut shelf = Shelf::new(self.tables);
-            let level = whole.cut(Cut { declaration: self.declaration, live: &live, cautious: false }, &mut shelf)?;
+            let level = whole.cut(Cut::new(self.declaration, &live), &mut shelf)?;
             let terms = shelf.terms_read(&level.residual);
             let values = terms_in(&level.residual)
                 .map(|id| shelf.facts(id).rows.saturating_mul(shelf.get(id).known.len() as u64))
@@ -166,7 +166,7 @@ impl Polynomials {
         let declaration = subject.declaration;
         let whole = subject.checked_whole(keeper).await?;
         let mut shelf = Shelf::new(subject.tables);
-        let finest = whole.capture(Cut { declaration, live: &whole.live, cautious: false }, &mut shelf, keeper).await?;
+        let finest = whole.capture(Cut::new(declaration, &whole.live), &mut shelf, keeper).await?;
         let mut polynomials = Polynomials { shelf, levels: vec![Level { on_spine: true, ..finest }] };
 
         let mut groups = subject.by_table(&whole);
@@ -205,7 +205,10 @@ impl Polynomials {
         if !on_spine && live.len() > 1 {
             worthwhile = worthwhile.min(keeper.merge_limit_terms());
         }
-        let (first, cut) = (self.shelf.len(), Cut { declaration, live, cautious: false });
+        let (first, mut cut) = (self.shelf.len(), Cut::new(declaration, live));
+        if live.is_empty() && self.terms(finer) > keeper.merge_limit_terms() {
+            cut.keeps_sums = self.has_few_sums(finer, cut)?;
+        }
 
         let draft = self.levels[finer].cut(cut, &mut self.shelf)?;
         // Estimates of folding err far on the high side, so on the spine whatever folds at all is tried.
@@ -225,6 +228,16 @@ impl Polynomials {
             _ => self.shelf.truncate(first),
         }
         Ok(())
+    }
+
+    /// Whether the baseline, if it stopped short at the level's sums, would still be much the smaller. Those sums can be
+    /// corrected, and a finished answer cannot.
+    fn has_few_sums(&mut self, level: usize, baseline: Cut) -> Result<bool> {
+        let first = self.shelf.len();
+        let draft = self.levels[level].cut(Cut { keeps_sums: true, ..baseline }, &mut self.shelf)?;
+        let sums = self.shelf.terms_read(&draft.residual);
+        self.shelf.truncate(first);
+        Ok(sums as f64 * SIDE_GAIN <= self.terms(level) as f64)
     }
 
     /// The level with the fewest terms in which all these classes are live; of equals, the coarser.
@@ -251,6 +264,6 @@ impl Polynomials {
     }
 }
 
-fn is_aggregate(plan: &Plan) -> bool {
+pub(crate) fn is_aggregate(plan: &Plan) -> bool {
     matches!(plan, Plan::Aggregate { .. })
 }

@@ -4,7 +4,7 @@ use algebra::{Distribution, Fresh, Plan};
 use exact::Result;
 
 use crate::classes::Classes;
-use crate::levels::Polynomials;
+use crate::levels::{Polynomials, is_aggregate};
 use crate::shelf::terms_in;
 use crate::valuation::Valuation;
 
@@ -70,6 +70,7 @@ impl Polynomials {
         while boldest >= Way::Factorised
             && is_long(last)
             && let Some(next) = self.next_on_spine(last, &touched)
+            && !self.levels[next].live.is_empty()
             && self.terms_a_shard(last, terrain.shards) >= DESCENT_GAIN * self.terms_a_shard(next, terrain.shards)
         {
             last = next;
@@ -85,7 +86,8 @@ impl Polynomials {
     /// The level that sums up this one, if it still has work to do and can be recomputed for these classes.
     pub(crate) fn next_on_spine(&self, level: usize, touched: &Classes) -> Option<usize> {
         self.levels.iter().position(|next| {
-            next.on_spine && next.finer == Some(level) && !next.live.is_empty() && next.held.is_disjoint(touched)
+            let has_work = || !next.live.is_empty() || next.residual.contains(&is_aggregate);
+            next.on_spine && next.finer == Some(level) && has_work() && next.held.is_disjoint(touched)
         })
     }
 

@@ -20,6 +20,7 @@ use exact::{Column, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
+use crate::correct::is_correctable;
 use crate::shelf::{Shelf, terms_in};
 use region::Region;
 
@@ -28,9 +29,15 @@ pub struct Cut<'a> {
     pub declaration: &'a Declaration,
     pub live: &'a Classes,
     pub cautious: bool,
+    /// Whether sums that could be corrected stay in the residual even where they are fixed, with a term for each group.
+    pub keeps_sums: bool,
 }
 
-impl Cut<'_> {
+impl<'a> Cut<'a> {
+    pub fn new(declaration: &'a Declaration, live: &'a Classes) -> Cut<'a> {
+        Cut { declaration, live, cautious: false, keeps_sums: false }
+    }
+
     /// Adds the plan's term queries to the shelf, and returns its residual.
     pub fn split(self, plan: Plan, shelf: &mut Shelf) -> Result<Plan> {
         let is_finest = terms_in(&plan).next().is_none();
@@ -54,7 +61,9 @@ struct Splitter<'a> {
 
 impl Splitter<'_> {
     fn is_fixed(&self, plan: &Plan) -> bool {
-        acting_in(plan, self.cut.declaration).is_disjoint(self.cut.live) && terms_in(plan).all(|id| id < self.first)
+        acting_in(plan, self.cut.declaration).is_disjoint(self.cut.live)
+            && terms_in(plan).all(|id| id < self.first)
+            && !(self.cut.keeps_sums && plan.contains(&is_correctable))
     }
 
     fn has_live_parameter(&self, expr: &Expr) -> bool {
