@@ -62,10 +62,15 @@ impl Index {
         lanes::take(&self.firsts, &numbers, ABSENT)
     }
 
+    /// The next row with the same key, or [`ABSENT`].
+    pub fn after(&self, row: u32) -> u32 {
+        self.next.get(row as usize).copied().unwrap_or(ABSENT)
+    }
+
     /// A first row and all after it with its key.
     pub fn rows_from(&self, first: u32) -> impl Iterator<Item = u32> {
         let present = |row: u32| (row != ABSENT).then_some(row);
-        std::iter::successors(present(first), move |row| present(self.next[*row as usize]))
+        std::iter::successors(present(first), move |row| present(self.after(*row)))
     }
 }
 

@@ -39,6 +39,11 @@ pub fn of_value(value: &Value, ty: Type) -> Option<i64> {
     }
 }
 
+/// The same numbers with one number of places for all, and perhaps without their NULLs.
+pub fn fixed(vector: &Vector) -> &Vector {
+    if let Data::Scaled(scaled) = &vector.data { &scaled.fixed } else { vector }
+}
+
 /// A vector's integers. Those under NULLs mean nothing.
 pub struct Integers {
     pub values: ScalarBuffer<i64>,

@@ -16,10 +16,12 @@ use crate::frame::Frame;
 use crate::index::Index;
 use crate::integers::Integers;
 use crate::ranks::ABSENT;
-use crate::table::{Columns, Table};
+use crate::table::{Columns, Table, set_rows};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
 const PAIRS_TESTED_MAX: usize = 1 << 13;
+/// How many partners are tried one at a time, where any one will do.
+const SINGLE_TRIES: usize = 2;
 
 pub struct Join<'a> {
     kind: JoinKind,
@@ -77,11 +79,7 @@ impl<'a> Join<'a> {
             _ if self.rest.is_empty() => {}
             _ => {
                 let (mut table, found) = (left.settle(&needed, context)?, context.fresh.column(Type::Bool));
-                let mut founds = vec![false; table.rows];
-                self.each_pair(&table, partner, context, |lefts, _, _| {
-                    lefts.iter().for_each(|&row| founds[row as usize] = true);
-                    Ok(())
-                })?;
+                let founds = self.any_pair(&table, partner, context)?;
                 table.columns.push((found, Vector::booleans(founds.into(), None)));
                 (left, matched) = (table.into(), found.into());
             }
@@ -105,11 +103,30 @@ impl<'a> Join<'a> {
         home.attach(lanes::map(&partners, move |row| row.min(last)), right);
     }
 
-    /// Reports the left and right rows of the pairs that meet all conditions, some at a time.
+    /// Whether each left row is in some pair. Most that are, are in one of their first, and need try no more.
+    fn any_pair(&self, left: &Table, partner: Column, context: &mut Context) -> Result<Vec<bool>> {
+        let (mut founds, mut untried) = (vec![false; left.rows], partners(left, partner));
+        // Whether there is an error must not depend on the order of the partners.
+        let single_tries = if self.rest.iter().any(Expr::can_fail) { 0 } else { SINGLE_TRIES };
+        for tries in std::iter::repeat_n(1, single_tries).chain([usize::MAX]) {
+            self.each_pair(left, (&untried, tries), context, |lefts, _, _| {
+                lefts.iter().for_each(|&row| founds[row as usize] = true);
+                Ok(())
+            })?;
+            if tries == 1 {
+                let next = |(&row, &found): (&u32, &bool)| self.index.after(if found { ABSENT } else { row });
+                untried = untried.iter().zip(&founds).map(next).collect();
+            }
+        }
+        Ok(founds)
+    }
+
+    /// Reports the left and right rows of the pairs that meet all conditions, some at a time. Each left row tries so
+    /// many partners, from its own of `firsts` on.
     fn each_pair(
         &self,
         left: &Table,
-        partner: Column,
+        (firsts, tries): (&[u32], usize),
         context: &mut Context,
         mut report: impl FnMut(&[u32], &[u32], &mut Context) -> Result<()>,
     ) -> Result<()> {
@@ -120,8 +137,11 @@ impl<'a> Join<'a> {
             for condition in self.rest {
                 let sides = [left_read.take(lefts), right_read.take(rights)];
                 let input = |column| sides[usize::from(!sides[0].has(column))].vector(column);
-                let truths = condition.evaluate(lefts.len(), &input)?.truths();
-                (*lefts, *rights) = truths.set_indices().map(|pair| (lefts[pair], rights[pair])).unzip();
+                let passing = set_rows(&condition.evaluate(lefts.len(), &input)?.truths());
+                for rows in [&mut *lefts, &mut *rights] {
+                    passing.iter().enumerate().for_each(|(place, &pair)| rows[place] = rows[pair as usize]);
+                    rows.truncate(passing.len());
+                }
             }
             report(lefts, rights, context)?;
             lefts.clear();
@@ -129,8 +149,8 @@ impl<'a> Join<'a> {
             Ok(())
         };
         let (mut lefts, mut rights) = (vec![], vec![]);
-        for (row, &first) in (0..).zip(partners(left, partner).iter()) {
-            for other in self.index.rows_from(first) {
+        for (row, &first) in (0..).zip(firsts) {
+            for other in self.index.rows_from(first).take(tries) {
                 lefts.push(row);
                 rights.push(other);
                 if lefts.len() == PAIRS_TESTED_MAX {
@@ -143,7 +163,7 @@ impl<'a> Join<'a> {
 
     fn pairs(&self, left: Table, partner: Column, context: &mut Context) -> Result<Table> {
         let (mut left_rows, mut right_rows) = (vec![], vec![]);
-        self.each_pair(&left, partner, context, |lefts, rights, context| {
+        self.each_pair(&left, (&partners(&left, partner), usize::MAX), context, |lefts, rights, context| {
             left_rows.extend_from_slice(lefts);
             right_rows.extend_from_slice(rights);
             context.claim(lefts.len(), 1)

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use algebra::Fresh;
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Result, Value, Vector, lanes};
 
 use crate::numbering::{Keys, Numbered};
@@ -50,6 +50,19 @@ impl Classes {
 pub fn compose(codes: &[u32], rows: &[u32]) -> ScalarBuffer<u32> {
     assert!(rows.is_empty() || (lanes::extremes(rows).1 as usize) < codes.len(), "a row is past the end");
     lanes::take(codes, rows, 0)
+}
+
+/// The places of the set bits.
+pub fn set_rows(truths: &BooleanBuffer) -> ScalarBuffer<u32> {
+    let mut rows = Vec::with_capacity(truths.count_set_bits());
+    for (mut word, start) in truths.bit_chunks().iter_padded().zip((0..).step_by(64)) {
+        rows.extend((0..word.count_ones()).map(|_| {
+            let bit = word.trailing_zeros();
+            word &= word - 1;
+            start + bit
+        }));
+    }
+    rows.into()
 }
 
 impl Table {

@@ -14,7 +14,7 @@ use exact::{Column, Vector, lanes};
 
 use super::linear::{Linear, Monomial};
 use crate::frame::Chunk;
-use crate::integers::Integers;
+use crate::integers::{Integers, fixed};
 use crate::segment::Ahead;
 
 /// The rows added between two requests for the next chunk's bits.
@@ -140,7 +140,10 @@ impl Lanes {
             match addend {
                 Addend::Tabulated { coefficients, dimension, table } => {
                     let (codes, table) = (&chunk.codes(*dimension)[..], &table[..]);
-                    let factors = |rows: Range<usize>| codes[rows].iter().map(|&code| table[code as usize]);
+                    assert!(all_below(codes, table.len()), "a code is past the end");
+                    // SAFETY: all codes were just checked.
+                    let factor = move |&code: &u32| unsafe { *table.get_unchecked(code as usize) };
+                    let factors = move |rows: Range<usize>| codes[rows].iter().map(factor);
                     let times = |([x, y], [a, b]): (Words, Words)| [x.wrapping_mul(a), y.wrapping_mul(b)];
                     let coefficients = coefficients.map(|column| column.map(|column| integers(chunk, column)));
                     match coefficients.each_ref().map(Option::as_deref) {
@@ -212,8 +215,15 @@ vectorised! {
     }
 }
 
+vectorised! {
+    /// One such pass costs far less than a check in each turn of a loop that cannot be vectorised.
+    fn all_below(numbers: &[u32], end: usize) -> bool {
+        numbers.is_empty() || (numbers.iter().fold(0, |max, number| max.max(*number)) as usize) < end
+    }
+}
+
 fn integers(chunk: &Chunk, column: Column) -> ScalarBuffer<i64> {
-    Integers::of(&chunk.vector(column)).expect("coefficients are integers").values
+    Integers::of(fixed(&chunk.vector(column))).expect("coefficients are integers").values
 }
 
 fn side_by_side<'a>(low: &'a [i64], high: &'a [i64], rows: Range<usize>) -> impl Iterator<Item = Words> {
@@ -239,9 +249,11 @@ impl Scatter<'_> {
         };
         let mut ahead = if fetches { chunk.ahead() } else { Ahead::default() };
         let lines = ahead.lines().div_ceil(slots.len().div_ceil(STRIP_ROWS)) + 1;
+        assert!(all_below(slots, sums.len()), "a slot is past the end");
         let mut add = |slots: &[u32], addends: I| {
             for (&slot, addend) in slots.iter().zip(addends) {
-                let sum = &mut sums[slot as usize];
+                // SAFETY: all slots were just checked.
+                let sum = unsafe { sums.get_unchecked_mut(slot as usize) };
                 *sum = plus(*sum, addend);
             }
         };

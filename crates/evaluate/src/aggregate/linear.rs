@@ -5,17 +5,22 @@
 //! ```
 //!
 //! All is in digits, with scales folded into the factors. An expression counts as linear only if bounds prove that no
-//! part of it is NULL or overflows its type in any row, and that its sum over the whole frame fits 63 bits. Then
-//! wrapping arithmetic, in any order, gives the exact sum.
+//! part of it overflows its type in any row, and that its sum over the whole frame fits 63 bits. Then wrapping
+//! arithmetic, in any order, gives the exact sum. A `CASE` that a dimension decides is a factor of 0 or 1, and so is
+//! being NULL.
 
+use algebra::Fresh;
 use arrow::buffer::ScalarBuffer;
-use exact::{Aggregate, Column, Expr, Fold, Function, lanes};
+use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, lanes};
 
+use super::shown::{Mask, NULL, Parts, Shown};
 use crate::frame::{Frame, Plain};
 use crate::integers::{self, Bounds, Integers};
 
 /// Multiplying out a longer expression is no faster than computing it.
 const MONOMIALS_MAX: usize = 8;
+/// Far below the scale at which PostgreSQL begins to round products.
+const SCALE_MAX: u16 = 100;
 
 #[derive(Clone)]
 pub struct Linear {
@@ -38,16 +43,54 @@ pub struct Monomial {
     positive: bool,
 }
 
-impl Linear {
-    /// What each row adds to the aggregate.
-    pub fn of(aggregate: &Aggregate, frame: &Frame) -> Option<Linear> {
-        let argument = &aggregate.argument;
-        let linear = match aggregate.fold {
-            Fold::Count => never_null(argument, frame).then(|| Linear::count(frame.rows))?,
-            Fold::Sum if integers::scale(aggregate.ty)? == integers::scale(argument.ty())? => expand(argument, frame)?,
+/// An expression's value in each row. Its digits mean nothing where it is NULL.
+struct Number {
+    digits: Linear,
+    scale: u16,
+    shown: Shown,
+}
+
+/// An aggregate as linear sums.
+pub struct Packing {
+    pub sums: Vec<(Column, Linear)>,
+    /// None if the only sum is the aggregate itself.
+    pub parts: Option<Parts>,
+}
+
+impl Packing {
+    pub fn of(column: Column, aggregate: &Aggregate, frame: &Frame, fresh: &mut Fresh) -> Option<Packing> {
+        let fits = |linear: &Linear| limit(aggregate.ty).is_some_and(|limit| linear.total() <= limit);
+        let alone = |linear| Packing { sums: vec![(column, linear)], parts: None };
+        let number = match aggregate.fold {
+            Fold::Count => return present(&aggregate.argument, frame).filter(fits).map(alone),
+            Fold::Sum => Number::of(&aggregate.argument, frame)?.of_type(aggregate.ty, frame.rows)?,
             _ => return None,
         };
-        (linear.total() <= integers::limit(aggregate.ty)? as u128).then_some(linear)
+        let Number { mut digits, scale, shown } = number;
+        if let Some(present) = shown.present() {
+            digits = digits.times(&Linear::indicator(&present, frame.rows))?;
+        }
+        let (least_places, steps) = fits(&digits).then(|| shown.steps())??;
+        let ty = if aggregate.ty == Type::Numeric { Type::decimal(None, scale) } else { aggregate.ty };
+        if ty == aggregate.ty && least_places != NULL {
+            return Some(alone(digits));
+        }
+        let mut parts = Parts { digits: fresh.column(ty), least_places, steps: vec![] };
+        let mut sums = vec![(parts.digits, digits)];
+        for (places, rows) in steps {
+            let count = fresh.column(Type::Int8);
+            parts.steps.push((places, count));
+            sums.push((count, Linear::indicator(&rows, frame.rows)));
+        }
+        Some(Packing { sums, parts: Some(parts) })
+    }
+}
+
+impl Linear {
+    /// 1 in the mask's rows, and 0 in the others.
+    fn indicator((dimension, mask): &Mask, rows: usize) -> Linear {
+        let factor = Some((*dimension, mask.iter().map(i64::from).collect()));
+        Linear { monomials: vec![Monomial { factor, ..Monomial::between((0, 1), rows) }] }
     }
 
     pub fn count(rows: usize) -> Linear {
@@ -66,6 +109,10 @@ impl Linear {
     /// Whether a sum of zero means that there were no rows.
     pub fn is_positive(&self) -> bool {
         self.monomials.iter().all(|monomial| monomial.positive)
+    }
+
+    fn plus(self, other: Linear) -> Linear {
+        Linear { monomials: [self.monomials, other.monomials].concat() }
     }
 
     fn times(&self, other: &Linear) -> Option<Linear> {
@@ -99,54 +146,154 @@ impl Monomial {
     }
 }
 
-fn never_null(expr: &Expr, frame: &Frame) -> bool {
-    match expr {
-        Expr::Literal(value, _) => *value != exact::Value::Null,
-        _ => expand(expr, frame).is_some(),
-    }
+/// The greatest digits that are sure to fit the type.
+fn limit(ty: Type) -> Option<u128> {
+    if ty == Type::Numeric { Some(i64::MAX as u128) } else { integers::limit(ty).map(|limit| limit as u128) }
 }
 
-fn expand(expr: &Expr, frame: &Frame) -> Option<Linear> {
-    let scale = integers::scale(expr.ty())?;
-    let at_scale = |arg: &Expr, sign: i64| {
-        let more_places = scale.checked_sub(integers::scale(arg.ty())?)?;
-        expand(arg, frame)?.times(&Linear::constant(sign * 10_i64.checked_pow(more_places.into())?, frame.rows))
-    };
-    let plus = |a: Linear, b: Linear| Linear { monomials: [a.monomials, b.monomials].concat() };
-    let linear = match expr {
-        Expr::Literal(value, ty) => Linear::constant(integers::of_value(value, *ty)?, frame.rows),
-        Expr::Column(column) => Linear { monomials: vec![of_column(*column, frame)?] },
-        Expr::Call { function, args, .. } => match (function, &args[..]) {
-            (Function::Cast, [arg]) => at_scale(arg, 1)?,
-            (Function::Negate, [arg]) => at_scale(arg, -1)?,
-            (Function::Coalesce, [arg, ..]) => at_scale(arg, 1)?,
-            (Function::Add, [a, b]) => plus(at_scale(a, 1)?, at_scale(b, 1)?),
-            (Function::Subtract, [a, b]) => plus(at_scale(a, 1)?, at_scale(b, -1)?),
-            (Function::Multiply, [a, b])
-                if integers::scale(a.ty())?.checked_add(integers::scale(b.ty())?)? == scale =>
-            {
-                expand(a, frame)?.times(&expand(b, frame)?)?
-            }
-            _ => return None,
+/// 1 where the expression is not NULL.
+fn present(expr: &Expr, frame: &Frame) -> Option<Linear> {
+    let mask = match expr {
+        Expr::Literal(value, _) => return Some(Linear::constant((*value != Value::Null).into(), frame.rows)),
+        Expr::Column(column) if frame.is_never_null(*column) => None,
+        Expr::Column(column) => {
+            let dimension = frame.dimension_of(*column)?;
+            Some((dimension, frame.dimensions[dimension].1.vector(*column).present()))
+        }
+        _ => match Number::of(expr, frame)?.shown {
+            Shown::Always(NULL) => return Some(Linear::constant(0, frame.rows)),
+            shown => shown.present(),
         },
-        Expr::Parameter(..) => return None,
     };
-    let peak = linear.monomials.iter().map(|monomial| monomial.peak).fold(0, u128::saturating_add);
-    (peak <= integers::limit(expr.ty())? as u128 && linear.monomials.len() <= MONOMIALS_MAX).then_some(linear)
+    Some(mask.map_or_else(|| Linear::count(frame.rows), |mask| Linear::indicator(&mask, frame.rows)))
 }
 
-fn of_column(column: Column, frame: &Frame) -> Option<Monomial> {
-    let without_nulls =
-        |vector| Integers::of(vector).filter(|integers| integers.nulls.is_none()).map(|integers| integers.values);
-    if let Some(dimension) = frame.dimension_of(column) {
-        let vector = frame.dimensions[dimension].1.vector(column);
-        let values = without_nulls(&vector)?;
-        let range = lanes::extremes(&values);
-        return Some(Monomial { factor: Some((dimension, values)), ..Monomial::between(range, frame.rows) });
+impl Number {
+    fn of(expr: &Expr, frame: &Frame) -> Option<Number> {
+        let (limit, rows) = (limit(expr.ty()).filter(|_| expr.ty().is_number())?, frame.rows);
+        let of = |arg| Number::of(arg, frame);
+        let number = match expr {
+            Expr::Literal(value, _) => Number::literal(value, rows)?,
+            Expr::Column(column) => Number::column(*column, frame)?,
+            Expr::Call { function, args, .. } => match (function, &args[..]) {
+                (Function::Cast, [arg]) => of(arg)?,
+                (Function::Negate, [arg]) => of(arg)?.negated(rows)?,
+                (Function::Add, [a, b]) => of(a)?.plus(of(b)?, rows)?,
+                (Function::Subtract, [a, b]) => of(a)?.plus(of(b)?.negated(rows)?, rows)?,
+                (Function::Multiply, [a, b]) => of(a)?.times(&of(b)?)?,
+                (Function::Case, _) => Number::case(args, frame)?,
+                (Function::Coalesce, _) => Number::coalesce(args, frame)?,
+                _ => return None,
+            },
+            Expr::Parameter(..) => return None,
+        };
+        let number = number.of_type(expr.ty(), rows)?;
+        let monomials = &number.digits.monomials;
+        let peak = monomials.iter().map(|monomial| monomial.peak).fold(0, u128::saturating_add);
+        (peak <= limit && monomials.len() <= MONOMIALS_MAX).then_some(number)
     }
-    let Bounds { range, total } = match frame.plain(column)? {
-        Plain::Stored(stored) => stored.valid.is_none().then(|| stored.values.bounds())?,
-        Plain::Memory(vector) => integers::bounds(&without_nulls(vector)?),
-    };
-    Some(Monomial { coefficient: Some(column), total, ..Monomial::between(range, frame.rows) })
+
+    fn literal(value: &Value, rows: usize) -> Option<Number> {
+        let (digits, scale, places) = match value {
+            Value::Null => (0, 0, NULL),
+            Value::Int(whole) => (*whole, 0, 0),
+            Value::Numeric(number) => (i64::try_from(&number.digits).ok()?, number.scale, number.scale.into()),
+            _ => return None,
+        };
+        Some(Number { digits: Linear::constant(digits, rows), scale, shown: Shown::Always(places) })
+    }
+
+    fn column(column: Column, frame: &Frame) -> Option<Number> {
+        let number = |monomial, scale, shown| Number { digits: Linear { monomials: vec![monomial] }, scale, shown };
+        if let Some(dimension) = frame.dimension_of(column) {
+            let vector = frame.dimensions[dimension].1.vector(column);
+            let fixed = integers::fixed(&vector);
+            let values = Integers::of(fixed)?.values;
+            let bounded = Monomial::between(lanes::extremes(&values), frame.rows);
+            let shown = Shown::of(&vector, Some(dimension))?;
+            return Some(number(Monomial { factor: Some((dimension, values)), ..bounded }, fixed.ty.scale(), shown));
+        }
+        let (Bounds { range, total }, scale, shown) = match frame.plain(column)? {
+            Plain::Stored(stored) => {
+                let scale = column.ty.scale();
+                (stored.valid.is_none().then(|| stored.values.bounds())?, scale, Shown::Always(scale.into()))
+            }
+            Plain::Memory(vector) => {
+                let (shown, fixed) = (Shown::of(vector, None)?, integers::fixed(vector));
+                (integers::bounds(&Integers::of(fixed)?.values), fixed.ty.scale(), shown)
+            }
+        };
+        Some(number(
+            Monomial { coefficient: Some(column), total, ..Monomial::between(range, frame.rows) },
+            scale,
+            shown,
+        ))
+    }
+
+    fn case(args: &[Expr], frame: &Frame) -> Option<Number> {
+        match args {
+            [otherwise] => Number::of(otherwise, frame),
+            [Expr::Column(when), then, rest @ ..] => {
+                let dimension = frame.dimension_of(*when)?;
+                let mask = (dimension, frame.dimensions[dimension].1.vector(*when).truths());
+                Number::of(then, frame)?.or(mask, Number::case(rest, frame)?, frame.rows)
+            }
+            _ => None,
+        }
+    }
+
+    fn coalesce(args: &[Expr], frame: &Frame) -> Option<Number> {
+        let (first, rest) = args.split_first()?;
+        let first = Number::of(first, frame)?;
+        match (&first.shown, first.shown.present()) {
+            _ if rest.is_empty() => Some(first),
+            (Shown::Always(NULL), _) => Number::coalesce(rest, frame),
+            (_, Some(present)) => first.or(present, Number::coalesce(rest, frame)?, frame.rows),
+            _ => Some(first),
+        }
+    }
+
+    /// None if a cast to the type would round.
+    fn of_type(self, ty: Type, rows: usize) -> Option<Number> {
+        if ty == Type::Numeric {
+            return Some(self);
+        }
+        let scale = integers::scale(ty)?;
+        let shown = self.shown.with(&Shown::Always(scale.into()), i64::max)?;
+        Some(Number { digits: self.digits_at(scale, rows)?, scale, shown })
+    }
+
+    fn digits_at(self, scale: u16, rows: usize) -> Option<Linear> {
+        match scale.checked_sub(self.scale)? {
+            0 => Some(self.digits),
+            more => self.digits.times(&Linear::constant(10_i64.checked_pow(more.into())?, rows)),
+        }
+    }
+
+    fn negated(self, rows: usize) -> Option<Number> {
+        Some(Number { digits: self.digits.times(&Linear::constant(-1, rows))?, ..self })
+    }
+
+    fn plus(self, other: Number, rows: usize) -> Option<Number> {
+        let (scale, shown) = (self.scale.max(other.scale), self.shown.with(&other.shown, i64::max)?);
+        Some(Number { digits: self.digits_at(scale, rows)?.plus(other.digits_at(scale, rows)?), scale, shown })
+    }
+
+    fn times(&self, other: &Number) -> Option<Number> {
+        let scale = self.scale.checked_add(other.scale).filter(|scale| *scale <= SCALE_MAX)?;
+        let shown = self.shown.with(&other.shown, |a, b| a + b)?;
+        Some(Number { digits: self.digits.times(&other.digits)?, scale, shown })
+    }
+
+    /// Itself in the mask's rows, and the other elsewhere.
+    fn or(self, mask: Mask, other: Number, rows: usize) -> Option<Number> {
+        let (scale, shown) = (self.scale.max(other.scale), Shown::choose(&mask, &self.shown, &other.shown)?);
+        let inside = self.digits_at(scale, rows)?.times(&Linear::indicator(&mask, rows))?;
+        let outside = other.digits_at(scale, rows)?;
+        if outside.total() == 0 {
+            return Some(Number { digits: inside, scale, shown });
+        }
+        let outside = outside.times(&Linear::indicator(&(mask.0, !&mask.1), rows))?;
+        Some(Number { digits: inside.plus(outside), scale, shown })
+    }
 }

@@ -1,12 +1,14 @@
 //! Aggregation, where nearly all of a scenario's time goes.
 //!
 //! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
-//! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`lanes`). Any other
+//! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`lanes`), and so
+//! are the counts that tell their NULLs and places (`shown`). Any other
 //! aggregate is computed by `exact`. The result is factored like the input: its keys are codes into the same dimensions.
 
 mod groups;
 mod lanes;
 mod linear;
+mod shown;
 
 use algebra::Fresh;
 use arrow::buffer::BooleanBuffer;
@@ -18,7 +20,7 @@ use crate::frame::{Frame, Scan};
 use crate::table::{Columns, Table};
 use groups::Groups;
 use lanes::Lanes;
-use linear::Linear;
+use linear::Packing;
 
 type Aggregates = [(Column, Aggregate)];
 
@@ -108,17 +110,20 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     let read = hoisted.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).collect();
     let (mut frame, mut groups) = Groups::new(frame, keys, &read, context)?;
 
-    let (mut packed, mut general, mut constants) = (vec![], vec![], vec![]);
+    let (mut packed, mut in_parts, mut general, mut constants) = (vec![], vec![], vec![], vec![]);
     for (column, aggregate) in hoisted {
-        match Linear::of(&aggregate, &frame) {
-            Some(linear) => packed.push((column, linear)),
+        match Packing::of(column, &aggregate, &frame, &mut context.fresh) {
+            Some(Packing { sums, parts }) => {
+                context.trace.packed_sums += 1;
+                packed.extend(sums);
+                in_parts.extend(parts.map(|parts| (column, parts)));
+            }
             None if let (Fold::Min | Fold::Max, Some(value)) = (aggregate.fold, aggregate.argument.literal()) => {
                 constants.push((column, value.clone()));
             }
             None => general.push((column, Accumulator::new(&aggregate), aggregate.argument)),
         }
     }
-    context.trace.packed_sums += packed.len() as u64;
     context.trace.general_aggregates += general.len() as u64;
     let mut lanes = Lanes::new(packed, frame.rows);
     for (dimension, passing) in frame.take_filters(&general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>())
@@ -152,6 +157,10 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     }
     let mut table = groups.keys_of(&used);
     table.columns.extend(lanes.sums(used.len()));
+    for (column, parts) in in_parts {
+        let sum = parts.assemble(column.ty, &mut table);
+        table.columns.push((column, sum));
+    }
     table
         .columns
         .extend(constants.into_iter().map(|(column, value)| (column, Vector::constant(value, column.ty, used.len()))));

@@ -1,12 +1,12 @@
 //! Filters that few rows pass, applied at once so that all that follows costs in proportion to those rows.
 
-use exact::{Column, Expr};
+use exact::{Column, Expr, Vector, lanes};
 
 use super::ranges::RangeTest;
 use super::{Codes, Digit, Frame, Plain};
 use crate::context::Context;
 use crate::segment::Packed;
-use crate::table::{Table, compose};
+use crate::table::{Table, compose, set_rows};
 
 /// A filter is selective if it keeps at most one row in this many.
 const SELECTIVE: usize = 32;
@@ -25,11 +25,7 @@ impl Frame {
         let [(Digit::Stored(codes), _)] = &digits[..] else { return None };
         let at_home = self.can_pick().then(|| table.source(column))??.truths();
         (at_home.count_set_bits() <= at_home.len() / SELECTIVE).then_some(())?;
-        let truths = table.vector(column).truths();
-
-        let mut passing = vec![false; table.rows];
-        truths.set_indices().for_each(|code| passing[code] = true);
-        sift(codes, &passing, self.rows / SELECTIVE)
+        sift(codes, &table.vector(column), self.rows / SELECTIVE)
     }
 
     /// Earlier steps will see only the rows picked, so they must have no error to raise on the others.
@@ -64,15 +60,15 @@ impl Frame {
 }
 
 /// The rows whose code passes, unless they are more than `limit`.
-fn sift(codes: &Packed, passing: &[bool], limit: usize) -> Option<Vec<u32>> {
-    let (mut rows, mut found) = (vec![], [0; SIFT_ROWS]);
+fn sift(codes: &Packed, passing: &Vector, limit: usize) -> Option<Vec<u32>> {
+    // Whole words, since those can be gathered by vector instructions.
+    let mut words = vec![0_u32; passing.len.div_ceil(32) + 1];
+    passing.truths().set_indices().for_each(|code| words[code / 32] |= 1 << (code % 32));
+    let (words, last, mut rows) = (&words[..], words.len() - 1, vec![]);
     for start in (0..codes.len()).step_by(SIFT_ROWS) {
-        let mut count = 0;
-        for (row, code) in (start as u32..).zip(codes.read_codes(start, SIFT_ROWS.min(codes.len() - start))) {
-            found[count % SIFT_ROWS] = row;
-            count += usize::from(passing[code as usize]);
-        }
-        rows.extend_from_slice(&found[..count]);
+        let codes = codes.read_codes(start, SIFT_ROWS.min(codes.len() - start));
+        let bits = lanes::map(&codes, move |code| words[last.min(code as usize / 32)] >> (code % 32) & 1);
+        rows.extend(set_rows(&lanes::test(&bits, |bit| bit != 0)).iter().map(|row| start as u32 + row));
         (rows.len() <= limit).then_some(())?;
     }
     Some(rows)

@@ -7,27 +7,26 @@ use exact::{Column, Expr, Result, Vector};
 
 use super::{Codes, Digit, Frame, Plain, Step, first_rows};
 use crate::segment::{Ahead, BLOCK_ROWS};
-use crate::table::compose;
+use crate::table::{compose, set_rows};
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 const CHUNK_ROWS: usize = 4 * BLOCK_ROWS;
 
-/// Columns that were made on first use.
+/// Columns that were made on first use, each with how many selections had been made by then.
 #[derive(Default)]
-struct Memo(RefCell<Vec<(Column, Vector)>>);
+struct Memo(RefCell<Vec<(Column, Vector, usize)>>);
 
 impl Memo {
-    fn get_or(&self, column: Column, make: impl FnOnce() -> Vector) -> Vector {
-        if let Some((_, vector)) = self.0.borrow().iter().find(|(name, _)| *name == column) {
+    /// A column goes through the later `selections` only now, since most are not read again after a filter.
+    fn get_or(&self, column: Column, selections: &[ScalarBuffer<u32>], make: impl FnOnce() -> Vector) -> Vector {
+        if let Some((_, vector, seen)) = self.0.borrow_mut().iter_mut().find(|(name, ..)| *name == column) {
+            selections[*seen..].iter().for_each(|rows| *vector = vector.take(rows));
+            *seen = selections.len();
             return vector.clone();
         }
         let vector = make();
-        self.insert(column, vector.clone());
+        self.0.borrow_mut().push((column, vector.clone(), selections.len()));
         vector
-    }
-
-    fn insert(&self, column: Column, vector: Vector) {
-        self.0.borrow_mut().push((column, vector));
     }
 }
 
@@ -45,7 +44,11 @@ pub struct Chunk<'a> {
     len: usize,
     /// Counted from `start`. None for all.
     passing: Option<ScalarBuffer<u32>>,
+    /// What each filter kept of the rows that reached it.
+    selections: Vec<ScalarBuffer<u32>>,
     vectors: Memo,
+    /// By dimension, the codes of all rows, and of those that pass.
+    all_codes: Vec<OnceCell<ScalarBuffer<u32>>>,
     codes: Vec<OnceCell<ScalarBuffer<u32>>>,
 }
 
@@ -62,13 +65,14 @@ impl Scan {
     pub fn chunk(&self, start: usize) -> Result<Chunk<'_>> {
         let (len, codes) =
             (CHUNK_ROWS.min(self.frame.rows - start), vec![OnceCell::new(); self.frame.dimensions.len()]);
-        let mut chunk = Chunk { scan: self, start, len, passing: None, vectors: Memo::default(), codes };
+        let (vectors, all_codes) = (Memo::default(), codes.clone());
+        let mut chunk = Chunk { scan: self, start, len, passing: None, selections: vec![], vectors, all_codes, codes };
         for step in &self.frame.steps {
             match step {
                 Step::Filter(condition) => chunk.keep(&chunk.evaluate(condition)?.truths()),
-                Step::Extend(column, value) => chunk.vectors.insert(*column, chunk.evaluate(value)?),
+                Step::Extend(column, value) => chunk.define(*column, chunk.evaluate(value)?),
                 Step::LookUp(column, index, keys) => {
-                    chunk.vectors.insert(*column, first_rows(index, chunk.rows(), keys, |key| chunk.vector(key)));
+                    chunk.define(*column, first_rows(index, chunk.rows(), keys, |key| chunk.vector(key)));
                 }
             }
             if chunk.rows() == 0 {
@@ -90,13 +94,17 @@ impl Chunk<'_> {
 
     pub fn vector(&self, column: Column) -> Vector {
         let Scan { frame, flattened } = self.scan;
-        self.vectors.get_or(column, || match (frame.dimension_of(column), &self.passing) {
+        self.vectors.get_or(column, &self.selections, || match (frame.dimension_of(column), &self.passing) {
             (Some(index), _) => {
-                flattened.get_or(column, || frame.dimensions[index].1.vector(column)).take(self.codes(index))
+                flattened.get_or(column, &[], || frame.dimensions[index].1.vector(column)).take(self.codes(index))
             }
             (None, Some(passing)) => self.unfiltered(column).take(passing),
             (None, None) => self.unfiltered(column),
         })
+    }
+
+    fn define(&self, column: Column, vector: Vector) {
+        self.vectors.0.borrow_mut().push((column, vector, self.selections.len()));
     }
 
     fn unfiltered(&self, column: Column) -> Vector {
@@ -109,23 +117,21 @@ impl Chunk<'_> {
     /// Each is below the number of rows in that dimension.
     pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
         self.codes[dimension].get_or_init(|| {
-            let codes = self.unfiltered_codes(&self.scan.frame.dimensions[dimension].0);
-            match &self.passing {
-                Some(passing) => compose(&codes, passing),
-                None => codes,
-            }
+            let all = self.all_codes[dimension]
+                .get_or_init(|| self.unfiltered_codes(&self.scan.frame.dimensions[dimension].0));
+            self.passing.as_ref().map_or_else(|| all.clone(), |passing| compose(all, passing))
         })
     }
 
     /// The next chunk's bits, of all that has been read of this one.
     pub fn ahead(&self) -> Ahead<'_> {
         let (frame, mut packed) = (&self.scan.frame, vec![]);
-        for (column, _) in self.vectors.0.borrow().iter() {
+        for (column, ..) in self.vectors.0.borrow().iter() {
             if let Some(Plain::Stored(stored)) = frame.plain(*column) {
                 packed.push(&stored.values);
             }
         }
-        let read = frame.dimensions.iter().zip(&self.codes).filter(|(_, codes)| codes.get().is_some());
+        let read = frame.dimensions.iter().zip(&self.all_codes).filter(|(_, codes)| codes.get().is_some());
         for (digit, _) in read.flat_map(|((Codes(digits), _), _)| digits) {
             if let Digit::Stored(codes) = digit {
                 packed.push(codes);
@@ -160,10 +166,10 @@ impl Chunk<'_> {
         if truths.count_set_bits() == truths.len() {
             return;
         }
-        let rows: ScalarBuffer<u32> = truths.set_indices_u32().collect();
-        self.vectors.0.get_mut().iter_mut().for_each(|(_, vector)| *vector = vector.take(&rows));
-        self.codes.iter_mut().filter_map(OnceCell::get_mut).for_each(|codes| *codes = compose(codes, &rows));
+        let rows = set_rows(truths);
+        self.codes.fill(OnceCell::new());
         self.passing = Some(self.passing.as_ref().map_or_else(|| rows.clone(), |passing| compose(passing, &rows)));
+        self.selections.push(rows);
     }
 }
 

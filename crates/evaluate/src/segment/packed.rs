@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::prefetch;
 use crate::integers::{self, Bounds};
 
 pub const BLOCK_ROWS: usize = 1024;
@@ -24,6 +25,8 @@ const STRIPE_BYTES: usize = LANES * size_of::<u32>();
 const DELTA_SAVING_BITS: u32 = 4;
 /// The differences of all lanes can be summed in 32 bits.
 const DELTA_BITS_MAX: u8 = 27;
+/// Scattered rows are asked for this many before they are read, since each is a cache miss.
+const ROWS_AHEAD: usize = 16;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Block {
@@ -168,7 +171,10 @@ impl Packed {
     /// The values of these rows, which had best ascend.
     pub fn take(&self, rows: &[u32]) -> Vec<i64> {
         let (mut unpacked, mut buffer) = (None, vec![]);
-        let value = |&row: &u32| {
+        let value = |(at, &row): (usize, &u32)| {
+            if let Some(&later) = rows.get(at + ROWS_AHEAD) {
+                prefetch(self.word_of(later as usize));
+            }
             let (index, place) = (row as usize / BLOCK_ROWS, row as usize % BLOCK_ROWS);
             let block = &self.blocks()[index];
             if !block.ascending {
@@ -183,7 +189,16 @@ impl Packed {
             }
             buffer[place]
         };
-        rows.iter().map(value).collect()
+        rows.iter().enumerate().map(value).collect()
+    }
+
+    /// The first byte of the word in which a row's bits begin.
+    #[inline]
+    fn word_of(&self, row: usize) -> &[u8] {
+        let (block, place) = (&self.blocks()[row / BLOCK_ROWS], row % BLOCK_ROWS);
+        let stripe = block.stripe as usize + place / LANES * usize::from(block.width.min(32)) / 32;
+        let byte = stripe * STRIPE_BYTES + place % LANES * size_of::<u32>();
+        self.bits.get(byte..=byte).unwrap_or_default()
     }
 }
 

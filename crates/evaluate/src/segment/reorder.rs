@@ -12,9 +12,9 @@ use super::column::StoredColumn;
 use super::format::StoredTable;
 use super::packed::{Packed, Packer};
 
-/// The sums of this many codes take 8 KiB, and of that many 1.25 MiB.
+/// The sums of this many codes take 8 KiB, and of that many 640 KiB.
 const BUCKET_CODES: usize = 512;
-const ASCENDING_BUCKET_CODES: usize = 80 << 10;
+const ASCENDING_BUCKET_CODES: usize = 40 << 10;
 /// The sums of this many are in the first-level cache in any order.
 const FEW_CODES: usize = 3 * BUCKET_CODES;
 /// Each bucket in the making holds a block of 8 KiB.

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 
 use algebra::{Fresh, JoinKind, Plan, Source};
 use evaluate::{Inputs, Layout, Limits, Trace};
-use exact::{Aggregate, Code, Column, Expr, Fold, Function, Result, Type, Value};
+use exact::{Aggregate, Code, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
 use rand::prelude::*;
 
 use crate::twin::{self, Tables};
@@ -116,6 +116,40 @@ fn a_sum_that_may_pass_63_bits_is_not_packed() {
     let large = call(Function::Multiply, [shop.amount.into(), Expr::integer(1 << 46)]);
     let plan = shop.sum_by_shop(shop.orders(), large);
     assert!(shop.check(&plan).unwrap().general_aggregates >= 2);
+}
+
+/// Sums, products and choices among the amount, NULL and constants of several scales.
+fn mixed_number(shop: &Shop, rng: &mut StdRng, depth: u32) -> Expr {
+    use Function::*;
+    if depth == 0 || rng.random_bool(0.2) {
+        let (digits, scale) = (rng.random_range(-3..30_i64).into(), rng.random_range(0..3));
+        return match rng.random_range(0..6) {
+            0 => Expr::null(Type::Numeric),
+            1 | 2 => shop.amount.into(),
+            _ => Expr::Literal(Value::Numeric(Numeric { digits, scale }), Type::decimal(None, scale)),
+        };
+    }
+    let function = [Add, Subtract, Multiply, Case, Case, Case, Coalesce].choose(rng).unwrap().clone();
+    let mut args = vec![mixed_number(shop, rng, depth - 1), mixed_number(shop, rng, depth - 1)];
+    if function == Case {
+        let column = *[shop.size, shop.size, shop.product].choose(rng).unwrap();
+        args.insert(0, call(Less, [column.into(), Expr::integer(rng.random_range(1..5))]));
+    }
+    Expr::call(function, args).unwrap()
+}
+
+#[test]
+fn packed_sums_keep_their_nulls_and_places() {
+    const SUMS: usize = 150;
+    let (mut shop, rng, mut packed) = (Shop::new(), &mut StdRng::seed_from_u64(11), 0);
+    for _ in 0..SUMS {
+        let argument = mixed_number(&shop, rng, 3);
+        let folds = [Fold::Sum, Fold::Count].map(|fold| Aggregate::new(fold, argument.clone(), false).unwrap());
+        let key = *[shop.size, shop.shop].choose(rng).unwrap();
+        let plan = shop.orders().aggregate(vec![key], folds.map(|fold| (shop.fresh.column(fold.ty), fold)).into());
+        packed += usize::from(shop.check(&plan).unwrap().general_aggregates == 0);
+    }
+    assert!(packed > SUMS / 3, "{packed}");
 }
 
 #[test]

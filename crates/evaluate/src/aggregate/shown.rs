@@ -1,0 +1,132 @@
+//! What a sum needs besides its digits: whether it is NULL, and how many places it shows.
+//!
+//! `sum(CASE WHEN c THEN price ELSE 0 END)` shows two places if any of its rows does, and none otherwise. Taking NULL as
+//! fewer places than none, both questions ask for a maximum over the rows. Where a dimension decides a row's places and
+//! they have few values, that maximum can be read off sums: for each value, count the rows that show as many or more.
+
+use std::sync::Arc;
+
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use exact::{Column, Data, Scaled, Type, Vector, lanes};
+
+use crate::integers::Integers;
+use crate::table::Table;
+
+/// The places of NULL.
+pub const NULL: i64 = -1;
+/// Each value but the least takes a lane.
+const VALUES_MAX: usize = 4;
+
+/// The places that each row shows.
+#[derive(Clone)]
+pub enum Shown {
+    Always(i64),
+    /// A dimension, and the places for each of its rows, which are not all the same.
+    ByCode(usize, ScalarBuffer<i64>),
+}
+
+/// Some of a dimension's rows.
+pub type Mask = (usize, BooleanBuffer);
+
+impl Shown {
+    fn by_code(dimension: usize, places: ScalarBuffer<i64>) -> Shown {
+        let (least, most) = lanes::extremes(&places);
+        if least == most { Shown::Always(least) } else { Shown::ByCode(dimension, places) }
+    }
+
+    /// Of a column in a dimension, or without one of a plain column, whose rows must then all be alike.
+    pub fn of(vector: &Vector, dimension: Option<usize>) -> Option<Shown> {
+        let shown = match &vector.data {
+            Data::Scaled(scaled) => Shown::by_code(dimension.unwrap_or(0), Integers::of(&scaled.places)?.values),
+            _ => Shown::Always(vector.ty.scale().into()),
+        };
+        match vector.validity() {
+            Some(nulls) => Shown::choose(&(dimension?, nulls.into_inner()), &shown, &Shown::Always(NULL)),
+            None => (dimension.is_some() || matches!(shown, Shown::Always(_))).then_some(shown),
+        }
+    }
+
+    /// None if the two depend on different dimensions. The result is NULL where either is.
+    pub fn with(&self, other: &Shown, combine: impl Fn(i64, i64) -> i64 + Copy) -> Option<Shown> {
+        let strict = move |a: i64, b: i64| if a.min(b) == NULL { NULL } else { combine(a, b) };
+        Some(match (self, other) {
+            (Shown::Always(a), Shown::Always(b)) => Shown::Always(strict(*a, *b)),
+            (Shown::ByCode(dimension, a), &Shown::Always(b)) => {
+                Shown::by_code(*dimension, lanes::map(a, move |a| strict(a, b)))
+            }
+            (Shown::Always(_), Shown::ByCode(..)) => other.with(self, combine)?,
+            (Shown::ByCode(dimension, a), Shown::ByCode(same, b)) => {
+                (dimension == same).then(|| Shown::by_code(*dimension, lanes::map_pairs(a, b, strict)))?
+            }
+        })
+    }
+
+    /// `yes` in the mask's rows and `no` in the others. None if either depends on another dimension.
+    pub fn choose((dimension, mask): &Mask, yes: &Shown, no: &Shown) -> Option<Shown> {
+        let mut places = no.over(*dimension, mask.len())?.to_vec();
+        let chosen = yes.over(*dimension, mask.len())?;
+        mask.set_indices().for_each(|code| places[code] = chosen[code]);
+        Some(Shown::by_code(*dimension, places.into()))
+    }
+
+    fn over(&self, dimension: usize, codes: usize) -> Option<ScalarBuffer<i64>> {
+        match self {
+            Shown::Always(places) => Some(vec![*places; codes].into()),
+            Shown::ByCode(own, places) => (*own == dimension).then(|| places.clone()),
+        }
+    }
+
+    /// The rows that are not NULL, if some are and some are not.
+    pub fn present(&self) -> Option<Mask> {
+        let Shown::ByCode(dimension, places) = self else { return None };
+        let present = lanes::test(places, |places| places != NULL);
+        (present.count_set_bits() < present.len()).then_some((*dimension, present))
+    }
+
+    /// The fewest places, and each greater number with the rows that show at least so many. None if those are many.
+    pub fn steps(&self) -> Option<(i64, Vec<(i64, Mask)>)> {
+        let (dimension, places) = match self {
+            Shown::Always(places) => return Some((*places, vec![])),
+            Shown::ByCode(dimension, places) => (*dimension, places),
+        };
+        let (least, most) = lanes::extremes(places);
+        let (mut steps, mut below) = (vec![], least);
+        while below < most {
+            (steps.len() + 1 < VALUES_MAX).then_some(())?;
+            let above = lanes::test(places, move |places| places > below);
+            below = lanes::extremes(&lanes::map(places, move |places| if places > below { places } else { most })).0;
+            steps.push((below, (dimension, above)));
+        }
+        Some((least, steps))
+    }
+}
+
+/// How to put a sum together from its lanes.
+pub struct Parts {
+    pub digits: Column,
+    pub least_places: i64,
+    /// Ascending places, each with the count of the rows that show at least so many.
+    pub steps: Vec<(i64, Column)>,
+}
+
+impl Parts {
+    /// Takes its columns out of the table.
+    pub fn assemble(&self, ty: Type, table: &mut Table) -> Vector {
+        let (fixed, len) = (table.vector(self.digits), table.rows);
+        let mut places = ScalarBuffer::from(vec![self.least_places; len]);
+        for &(step, count) in &self.steps {
+            let counts = Integers::of(&table.vector(count)).expect("counts are integers").values;
+            places = lanes::map_pairs(&places, &counts, move |places, count| if count > 0 { step } else { places });
+        }
+        table
+            .columns
+            .retain(|(column, _)| *column != self.digits && self.steps.iter().all(|(_, count)| count != column));
+        let nulls = Some(NullBuffer::new(lanes::test(&places, |places| places != NULL)));
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        if ty != Type::Numeric {
+            return Vector { nulls, ..fixed };
+        }
+        let places = Vector::narrow(lanes::map(&places, |places| places.max(0)), Type::Int4, None);
+        Vector { ty, len, data: Data::Scaled(Arc::new(Scaled { fixed, places })), nulls }
+    }
+}
