@@ -8,7 +8,7 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Result, Vector, lanes};
 
 use crate::context::Context;
-use crate::frame::{Chunk, Frame};
+use crate::frame::{Block, Frame};
 use crate::table::{Classes, Columns, Table};
 
 /// Slots that no row uses must still be cleared and searched, so there may be only so many.
@@ -95,19 +95,25 @@ impl Groups {
         self.digits.is_empty()
     }
 
+    /// Those whose codes decide the slot.
+    pub fn dimensions(&self) -> impl Iterator<Item = usize> {
+        self.digits.iter().map(|digit| digit.dimension)
+    }
+
     /// Each is below [`Groups::slots`].
-    pub fn slots_of(&self, chunk: &Chunk) -> ScalarBuffer<u32> {
+    pub fn slots_of<'a>(&self, block: &'a Block, slots: &'a mut Vec<u32>) -> &'a [u32] {
         if let [Digit { dimension, offsets: None, .. }] = self.digits[..] {
-            return chunk.codes(dimension).clone();
+            return block.codes(dimension);
         }
-        let mut slots = vec![0; chunk.rows()];
+        slots.clear();
+        slots.resize(block.rows, 0);
         for Digit { dimension, radix, offsets, .. } in &self.digits {
             match offsets {
-                Some(offsets) => add_offsets(&mut slots, chunk.codes(*dimension), offsets, self.count as u32),
-                None => add_codes(&mut slots, chunk.codes(*dimension), *radix, self.count as u32),
+                Some(offsets) => add_offsets(slots, block.codes(*dimension), offsets, self.count as u32),
+                None => add_codes(slots, block.codes(*dimension), *radix, self.count as u32),
             }
         }
-        slots.into()
+        slots
     }
 
     pub fn keys_of(&self, slots: &ScalarBuffer<u32>) -> Table {

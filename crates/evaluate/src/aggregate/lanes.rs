@@ -5,26 +5,19 @@
 //! factor `1 + ((1 - discount) << 22)`. A negative lane borrows from the next, and gives it back when they are unpacked.
 //!
 //! Words are added in pairs, which cost one cache miss and one vector addition. Where a dimension decides both factors
-//! of a pair, all the work for a term is `sums[slot] += coefficients * table[code]`, in one loop.
-
-use std::ops::Range;
+//! of a pair, all the work for a term is `sums[slot] += coefficients * table[code]`, in one loop (`scatter`).
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Vector, lanes};
 
 use super::linear::{Linear, Monomial};
-use crate::frame::Chunk;
-use crate::integers::{Integers, fixed};
+use super::scatter::{Scatter, Words, plus};
+use crate::frame::Block;
 use crate::segment::Ahead;
-
-/// The rows added between two requests for the next chunk's bits.
-const STRIP_ROWS: usize = 64;
 
 /// An addition to a slot must wait for the one before it. So with this few slots, rows take turns with several copies.
 const FEW_SLOTS: usize = 64;
 const COPIES: usize = 8;
-
-type Words = [i64; 2];
 
 pub struct Lanes {
     lanes: Vec<Lane>,
@@ -35,6 +28,9 @@ pub struct Lanes {
     slots: usize,
     /// How many sets of sums the rows take turns with.
     copies: usize,
+    /// For a block's slots in those sets, and for the two words that are computed.
+    turns: Vec<u32>,
+    words: [Vec<i64>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +48,7 @@ enum Addend {
         dimension: usize,
         table: Vec<Words>,
     },
-    /// Each word is first computed for a whole chunk.
+    /// Each word is first computed for a whole block.
     Computed([Word; 2]),
 }
 
@@ -89,7 +85,7 @@ impl Lanes {
         while let Some(low) = words.next() {
             pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![]));
         }
-        Lanes { lanes, pairs, witness, slots: 0, copies: 1 }
+        Lanes { lanes, pairs, witness, slots: 0, copies: 1, turns: vec![], words: Default::default() }
     }
 
     /// Makes room for the sums of so many slots.
@@ -127,46 +123,44 @@ impl Lanes {
         }
     }
 
+    fn products(&self) -> impl Iterator<Item = (Option<Column>, Option<usize>)> {
+        self.pairs.iter().flat_map(|(addend, _)| match addend {
+            Addend::Tabulated { coefficients, dimension, .. } => {
+                coefficients.iter().map(|coefficient| (*coefficient, Some(*dimension))).collect::<Vec<_>>()
+            }
+            Addend::Computed(words) => (words.iter().flat_map(|word| &word.products))
+                .map(|product| (product.coefficient, product.factor.as_ref().map(|(dimension, _)| *dimension)))
+                .collect(),
+        })
+    }
+
+    /// What [`Lanes::add`] reads of a block.
+    pub fn coefficients(&self) -> impl Iterator<Item = Column> {
+        self.products().filter_map(|(coefficient, _)| coefficient)
+    }
+
+    pub fn dimensions(&self) -> impl Iterator<Item = usize> {
+        self.products().filter_map(|(_, dimension)| dimension)
+    }
+
     /// Without `slots`, all rows are added to the first.
-    pub fn add(&mut self, chunk: &Chunk, slots: Option<&[u32]>) {
-        let in_turns = slots.filter(|_| self.copies > 1).map(|slots| {
-            let mut slots = slots.to_vec();
-            take_turns(&mut slots, self.slots as u32);
-            slots
-        });
-        let slots = in_turns.as_deref().or(slots);
-        for (index, (addend, sums)) in self.pairs.iter_mut().enumerate() {
-            let to = Scatter { sums, slots, chunk, fetches: index == 0 };
+    pub fn add(&mut self, block: &Block, slots: Option<&[u32]>, ahead: &mut Ahead) {
+        let mut slots = slots;
+        if let Some(own) = slots.filter(|_| self.copies > 1) {
+            own.clone_into(&mut self.turns);
+            take_turns(&mut self.turns, self.slots as u32);
+            slots = Some(&self.turns);
+        }
+        for (addend, sums) in &mut self.pairs {
+            let to = Scatter { sums, slots, rows: block.rows, ahead };
             match addend {
                 Addend::Tabulated { coefficients, dimension, table } => {
-                    let (codes, table) = (&chunk.codes(*dimension)[..], &table[..]);
-                    assert!(all_below(codes, table.len()), "a code is past the end");
-                    // SAFETY: all codes were just checked.
-                    let factor = move |&code: &u32| unsafe { *table.get_unchecked(code as usize) };
-                    let factors = move |rows: Range<usize>| codes[rows].iter().map(factor);
-                    let times = |([x, y], [a, b]): (Words, Words)| [x.wrapping_mul(a), y.wrapping_mul(b)];
-                    let coefficients = coefficients.map(|column| column.map(|column| integers(chunk, column)));
-                    match coefficients.each_ref().map(Option::as_deref) {
-                        [None, None] => to.add(factors),
-                        [Some(a), None] => {
-                            to.add(|rows| factors(rows.clone()).zip(a[rows].iter().map(|&a| [a, 1])).map(times))
-                        }
-                        [None, Some(b)] => {
-                            to.add(|rows| factors(rows.clone()).zip(b[rows].iter().map(|&b| [1, b])).map(times))
-                        }
-                        [Some(a), Some(b)] => {
-                            to.add(|rows| factors(rows.clone()).zip(side_by_side(a, b, rows)).map(times))
-                        }
-                    }
+                    let coefficients = coefficients.map(|column| column.map(|column| block.integers(column)));
+                    to.add_tabulated(table, block.codes(*dimension), coefficients);
                 }
                 Addend::Computed([low, high]) => {
-                    let values = [&*low, &*high].map(|word| word.values(chunk));
-                    match (values.each_ref().map(Option::as_deref), [low.constant(), high.constant()]) {
-                        ([None, None], constants) => to.add(|rows| rows.map(move |_| constants)),
-                        ([None, Some(b)], [a, _]) => to.add(|rows| b[rows].iter().map(move |&b| [a, b])),
-                        ([Some(a), None], [_, b]) => to.add(|rows| a[rows].iter().map(move |&a| [a, b])),
-                        ([Some(a), Some(b)], _) => to.add(|rows| side_by_side(a, b, rows)),
-                    }
+                    let [lows, highs] = &mut self.words;
+                    to.add_words(low.values(block, lows), high.values(block, highs));
                 }
             }
         }
@@ -179,7 +173,7 @@ impl Lanes {
                 .for_each(|copy| sums[copy % self.slots] = plus(sums[copy % self.slots], sums[copy]));
         }
         let lane = self.lanes[self.witness];
-        let reached = lanes::test(&self.pairs[lane.word / 2].1[..count], move |words| lane.unpack(words) != 0);
+        let reached = lanes::test(&lane.unpack(&self.pairs[lane.word / 2].1[..count]), |count| count != 0);
         let found = reached.count_set_bits();
         if found == count {
             return (0..count as u32).collect();
@@ -196,15 +190,9 @@ impl Lanes {
     pub fn sums(&self, used: usize) -> impl Iterator<Item = (Column, Vector)> {
         self.lanes.iter().filter_map(move |&lane| {
             let column = lane.column?;
-            let values = lanes::map(&self.pairs[lane.word / 2].1[..used], move |words| lane.unpack(words));
-            Some((column, Vector::narrow(values, column.ty, None)))
+            Some((column, Vector::narrow(lane.unpack(&self.pairs[lane.word / 2].1[..used]), column.ty, None)))
         })
     }
-}
-
-#[inline(always)]
-fn plus([a, b]: Words, [x, y]: Words) -> Words {
-    [a.wrapping_add(x), b.wrapping_add(y)]
 }
 
 vectorised! {
@@ -215,64 +203,15 @@ vectorised! {
     }
 }
 
-vectorised! {
-    /// One such pass costs far less than a check in each turn of a loop that cannot be vectorised.
-    fn all_below(numbers: &[u32], end: usize) -> bool {
-        numbers.is_empty() || (numbers.iter().fold(0, |max, number| max.max(*number)) as usize) < end
-    }
-}
-
-fn integers(chunk: &Chunk, column: Column) -> ScalarBuffer<i64> {
-    Integers::of(fixed(&chunk.vector(column))).expect("coefficients are integers").values
-}
-
-fn side_by_side<'a>(low: &'a [i64], high: &'a [i64], rows: Range<usize>) -> impl Iterator<Item = Words> {
-    low[rows.clone()].iter().zip(&high[rows]).map(|(&low, &high)| [low, high])
-}
-
-struct Scatter<'a> {
-    sums: &'a mut [Words],
-    slots: Option<&'a [u32]>,
-    chunk: &'a Chunk<'a>,
-    /// Whether the next chunk is to be fetched meanwhile.
-    fetches: bool,
-}
-
-impl Scatter<'_> {
-    /// The innermost loop of every scenario.
-    #[inline(never)]
-    fn add<I: Iterator<Item = Words>>(self, addends: impl Fn(Range<usize>) -> I) {
-        let Scatter { sums, slots, chunk, fetches } = self;
-        let Some(slots) = slots else {
-            sums[0] = addends(0..chunk.rows()).fold(sums[0], plus);
-            return;
-        };
-        let mut ahead = if fetches { chunk.ahead() } else { Ahead::default() };
-        let lines = ahead.lines().div_ceil(slots.len().div_ceil(STRIP_ROWS)) + 1;
-        assert!(all_below(slots, sums.len()), "a slot is past the end");
-        let mut add = |slots: &[u32], addends: I| {
-            for (&slot, addend) in slots.iter().zip(addends) {
-                // SAFETY: all slots were just checked.
-                let sum = unsafe { sums.get_unchecked_mut(slot as usize) };
-                *sum = plus(*sum, addend);
-            }
-        };
-        let (strips, rest) = slots.as_chunks::<STRIP_ROWS>();
-        for (strip, start) in strips.iter().zip((0..).step_by(STRIP_ROWS)) {
-            ahead.fetch(lines);
-            add(strip, addends(start..start + STRIP_ROWS));
-        }
-        add(rest, addends(slots.len() - rest.len()..slots.len()));
-    }
-}
-
 impl Lane {
-    #[inline(always)]
-    fn unpack(self, [low, high]: Words) -> i64 {
-        let word = if self.word.is_multiple_of(2) { low } else { high };
+    fn unpack(self, sums: &[Words]) -> ScalarBuffer<i64> {
         // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
-        let rounded = word.wrapping_add(((1_u64 << self.shift) >> 1) as i64);
-        rounded << (i64::BITS - self.shift - self.bits) >> (i64::BITS - self.bits)
+        let (half, above, rest) = (((1_u64 << self.shift) >> 1) as i64, 64 - self.shift - self.bits, 64 - self.bits);
+        let own = move |word: i64| word.wrapping_add(half) << above >> rest;
+        match self.word % 2 {
+            0 => lanes::map(sums, move |[low, _]| own(low)),
+            _ => lanes::map(sums, move |[_, high]| own(high)),
+        }
     }
 }
 
@@ -313,29 +252,34 @@ impl Word {
         add_multiples(factors, values, multiplier);
     }
 
-    fn constant(&self) -> i64 {
-        self.products.first().map_or(0, |product| product.constant)
-    }
-
-    /// None if it is [`Word::constant`] in every row.
-    fn values(&self, chunk: &Chunk) -> Option<ScalarBuffer<i64>> {
-        match self.products[..] {
-            [] | [Product { coefficient: None, factor: None, .. }] => return None,
-            [Product { coefficient: Some(column), factor: None, constant: 1 }] => return Some(integers(chunk, column)),
-            _ => {}
+    /// What each row adds.
+    fn values<'a>(&self, block: &'a Block, values: &'a mut Vec<i64>) -> &'a [i64] {
+        if let [Product { coefficient: Some(column), factor: None, constant: 1 }] = self.products[..] {
+            return block.integers(column);
         }
-        let mut values = vec![0; chunk.rows()];
+        values.clear();
+        let constants = self.products.iter().filter(|product| product.coefficient.is_none());
+        values.resize(block.rows, constants.fold(0, |sum, product| product.constant.wrapping_add(sum)));
         for Product { coefficient, factor, constant } in &self.products {
-            let coefficients =
-                coefficient.map_or_else(|| vec![1; values.len()].into(), |column| integers(chunk, column));
-            match factor {
-                Some((dimension, factors)) => {
-                    add_products(&mut values, &coefficients, chunk.codes(*dimension), factors, *constant)
+            match (coefficient.map(|column| block.integers(column)), factor) {
+                (Some(coefficients), Some((dimension, factors))) => {
+                    add_products(values, coefficients, block.codes(*dimension), factors, *constant)
                 }
-                None => add_multiples(&mut values, &coefficients, *constant),
+                (Some(coefficients), None) => add_multiples(values, coefficients, *constant),
+                (None, Some((dimension, factors))) => add_factors(values, block.codes(*dimension), factors),
+                (None, None) => {}
             }
         }
-        Some(values.into())
+        values
+    }
+}
+
+vectorised! {
+    fn add_factors(sums: &mut [i64], codes: &[u32], factors: &[i64]) {
+        let Some(last) = factors.len().checked_sub(1) else { return };
+        for (sum, &code) in sums.iter_mut().zip(codes) {
+            *sum = sum.wrapping_add(factors[last.min(code as usize)]);
+        }
     }
 }
 

@@ -8,6 +8,7 @@
 mod groups;
 mod lanes;
 mod linear;
+mod scatter;
 mod shown;
 
 use algebra::Fresh;
@@ -15,8 +16,8 @@ use arrow::buffer::BooleanBuffer;
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
-use crate::frame::{Frame, Scan};
-
+use crate::frame::{Block, Frame, Reads, Scan};
+use crate::segment::Ahead;
 use crate::table::{Columns, Table};
 use groups::Groups;
 use lanes::Lanes;
@@ -137,19 +138,7 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     context.claim(groups.slots(), 1 + general.len())?;
     lanes.clear(groups.slots());
 
-    let scan = Scan::new(frame);
-    for start in scan.starts() {
-        context.check_cancel()?;
-        let chunk = scan.chunk(start)?;
-        if chunk.rows() == 0 {
-            continue;
-        }
-        let slots = (!groups.is_one() || !general.is_empty()).then(|| groups.slots_of(&chunk));
-        lanes.add(&chunk, slots.as_deref().filter(|_| !groups.is_one()));
-        for (_, accumulator, argument) in &mut general {
-            accumulator.update(&chunk.evaluate(argument)?, slots.as_deref().unwrap_or_default(), groups.slots())?;
-        }
-    }
+    add_rows(&Scan::new(frame), &groups, &mut lanes, &mut general, context)?;
 
     let used = lanes.used(groups.count());
     if used.is_empty() && keys.is_empty() {
@@ -173,4 +162,46 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
         table.columns.push((column, vector));
     }
     Ok(table)
+}
+
+/// The one pass over a frame.
+fn add_rows(
+    scan: &Scan,
+    groups: &Groups,
+    lanes: &mut Lanes,
+    general: &mut [(Column, Accumulator, Expr)],
+    context: &Context,
+) -> Result<()> {
+    let dimensions = groups.dimensions().chain(lanes.dimensions()).collect();
+    let (reads, mut buffer) = (Reads { dimensions, columns: lanes.coefficients().collect() }, vec![]);
+    if general.is_empty() && !scan.frame().has_steps() {
+        let (mut block, mut ahead) = (Block::of_frame(scan.frame(), &reads), Ahead::default());
+        while block.advance() {
+            context.check_cancel()?;
+            ahead.0.clear();
+            block.look_ahead(&mut ahead);
+            lanes.add(&block, (!groups.is_one()).then(|| groups.slots_of(&block, &mut buffer)), &mut ahead);
+        }
+        return Ok(());
+    }
+    let mut all_slots = vec![];
+    for start in scan.starts() {
+        context.check_cancel()?;
+        let chunk = scan.chunk(start)?;
+        if chunk.rows() == 0 {
+            continue;
+        }
+        let values = general.iter().map(|(.., argument)| chunk.evaluate(argument)).collect::<Result<Vec<_>>>()?;
+        let (mut block, mut ahead) = (Block::of_chunk(&chunk, &reads), chunk.ahead());
+        all_slots.clear();
+        while block.advance() {
+            let slots = groups.slots_of(&block, &mut buffer);
+            lanes.add(&block, (!groups.is_one()).then_some(slots), &mut ahead);
+            all_slots.extend_from_slice(slots);
+        }
+        for ((_, accumulator, _), values) in general.iter_mut().zip(values) {
+            accumulator.update(&values, &all_slots, groups.slots())?;
+        }
+    }
+    Ok(())
 }

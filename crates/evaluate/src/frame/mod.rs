@@ -4,6 +4,7 @@
 //! `Extend`s and `Filter`s that could not be hoisted into a dimension. Steps run only when an operator scans the frame,
 //! a chunk at a time, so their results never leave the cache.
 
+mod block;
 mod hoist;
 mod pick;
 mod ranges;
@@ -18,6 +19,7 @@ use crate::context::Context;
 use crate::index::Index;
 use crate::segment::{Packed, StoredColumn};
 use crate::table::{Columns, Table};
+pub use block::{Block, Reads};
 use ranges::RangeTest;
 pub use scan::{Chunk, Scan};
 
@@ -135,6 +137,10 @@ impl Frame {
                 .iter()
                 .any(|(_, table)| table.source(column).is_some_and(|vector| vector.validity().is_none())),
         }
+    }
+
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
     }
 
     pub fn dimension_of(&self, column: Column) -> Option<usize> {

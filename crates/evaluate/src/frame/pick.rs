@@ -61,14 +61,10 @@ impl Frame {
 
 /// The rows whose code passes, unless they are more than `limit`.
 fn sift(codes: &Packed, passing: &Vector, limit: usize) -> Option<Vec<u32>> {
-    // Whole words, since those can be gathered by vector instructions.
-    let mut words = vec![0_u32; passing.len.div_ceil(32) + 1];
-    passing.truths().set_indices().for_each(|code| words[code / 32] |= 1 << (code % 32));
-    let (words, last, mut rows) = (&words[..], words.len() - 1, vec![]);
+    let (passing, mut rows) = (passing.truths(), vec![]);
     for start in (0..codes.len()).step_by(SIFT_ROWS) {
         let codes = codes.read_codes(start, SIFT_ROWS.min(codes.len() - start));
-        let bits = lanes::map(&codes, move |code| words[last.min(code as usize / 32)] >> (code % 32) & 1);
-        rows.extend(set_rows(&lanes::test(&bits, |bit| bit != 0)).iter().map(|row| start as u32 + row));
+        rows.extend(set_rows(&lanes::take_bits(&passing, &codes)).iter().map(|row| start as u32 + row));
         (rows.len() <= limit).then_some(())?;
     }
     Some(rows)

@@ -57,6 +57,10 @@ impl Scan {
         Scan { frame, flattened: Memo::default() }
     }
 
+    pub fn frame(&self) -> &Frame {
+        &self.frame
+    }
+
     pub fn starts(&self) -> impl Iterator<Item = usize> + use<> {
         (0..self.frame.rows).step_by(CHUNK_ROWS)
     }
@@ -98,8 +102,8 @@ impl Chunk<'_> {
             (Some(index), _) => {
                 flattened.get_or(column, &[], || frame.dimensions[index].1.vector(column)).take(self.codes(index))
             }
-            (None, Some(passing)) => self.unfiltered(column).take(passing),
-            (None, None) => self.unfiltered(column),
+            (None, Some(passing)) => frame.read(column, self.start, self.len).take(passing),
+            (None, None) => frame.read(column, self.start, self.len),
         })
     }
 
@@ -107,18 +111,10 @@ impl Chunk<'_> {
         self.vectors.0.borrow_mut().push((column, vector, self.selections.len()));
     }
 
-    fn unfiltered(&self, column: Column) -> Vector {
-        match self.scan.frame.plain(column).expect("the plan defines the column") {
-            Plain::Stored(stored) => stored.read(self.start, self.len),
-            Plain::Memory(vector) => vector.slice(self.start, self.len),
-        }
-    }
-
     /// Each is below the number of rows in that dimension.
     pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
         self.codes[dimension].get_or_init(|| {
-            let all = self.all_codes[dimension]
-                .get_or_init(|| self.unfiltered_codes(&self.scan.frame.dimensions[dimension].0));
+            let all = self.all_codes[dimension].get_or_init(|| self.unfiltered_codes(dimension));
             self.passing.as_ref().map_or_else(|| all.clone(), |passing| compose(all, passing))
         })
     }
@@ -140,25 +136,12 @@ impl Chunk<'_> {
         Ahead(packed.into_iter().map(|packed| packed.bits_of(self.start + CHUNK_ROWS, CHUNK_ROWS)).collect())
     }
 
-    fn unfiltered_codes(&self, Codes(digits): &Codes) -> ScalarBuffer<u32> {
-        let (start, len) = (self.start, self.len);
-        let (mut codes, rest) = match &digits[..] {
-            [(Digit::Memory(codes), _)] => return codes.slice(start, len),
-            [(Digit::Stored(codes), _), rest @ ..] => (codes.read_codes(start, len), rest),
-            all => (vec![0; len], all),
-        };
-        for (digit, radix) in rest {
-            match digit {
-                Digit::Stored(digits) => add_digits(&mut codes, &digits.read_codes(start, len), *radix),
-                Digit::Memory(digits) => add_digits(&mut codes, &digits[start..], *radix),
-                Digit::Test(test) => test.add_to(&mut codes, start, *radix),
-                Digit::Truth(condition) => {
-                    let truth = condition.evaluate(len, &|column| self.unfiltered(column)).expect("it cannot fail");
-                    truth.truths().set_indices().for_each(|row| codes[row] += radix);
-                    (!&truth.present()).set_indices().for_each(|row| codes[row] += 2 * radix);
-                }
-            }
+    fn unfiltered_codes(&self, dimension: usize) -> ScalarBuffer<u32> {
+        let (frame, mut codes) = (&self.scan.frame, vec![]);
+        if let [(Digit::Memory(codes), _)] = &frame.dimensions[dimension].0.0[..] {
+            return codes.slice(self.start, self.len);
         }
+        frame.read_codes(dimension, self.start, self.len, &mut codes);
         codes.into()
     }
 
@@ -170,6 +153,46 @@ impl Chunk<'_> {
         self.codes.fill(OnceCell::new());
         self.passing = Some(self.passing.as_ref().map_or_else(|| rows.clone(), |passing| compose(passing, &rows)));
         self.selections.push(rows);
+    }
+}
+
+impl Frame {
+    /// `len` values of a plain column from `start`, where a block begins.
+    fn read(&self, column: Column, start: usize, len: usize) -> Vector {
+        match self.plain(column).expect("the plan defines the column") {
+            Plain::Stored(stored) => stored.read(start, len),
+            Plain::Memory(vector) => vector.slice(start, len),
+        }
+    }
+
+    /// Likewise a dimension's codes, which replace those in the buffer.
+    pub(super) fn read_codes(&self, dimension: usize, start: usize, len: usize, codes: &mut Vec<u32>) {
+        let mut digits = &self.dimensions[dimension].0.0[..];
+        codes.clear();
+        match digits {
+            [(Digit::Memory(first), _), rest @ ..] => {
+                codes.extend_from_slice(&first[start..][..len]);
+                digits = rest;
+            }
+            [(Digit::Stored(first), _), rest @ ..] => {
+                first.read_codes_into(start, len, codes);
+                digits = rest;
+            }
+            _ => codes.resize(len, 0),
+        }
+        for (digit, radix) in digits {
+            match digit {
+                Digit::Stored(digits) => add_digits(codes, &digits.read_codes(start, len), *radix),
+                Digit::Memory(digits) => add_digits(codes, &digits[start..], *radix),
+                Digit::Test(test) => test.add_to(codes, start, *radix),
+                Digit::Truth(condition) => {
+                    let truth = condition.evaluate(len, &|column| self.read(column, start, len));
+                    let truth = truth.expect("it cannot fail");
+                    truth.truths().set_indices().for_each(|row| codes[row] += radix);
+                    (!&truth.present()).set_indices().for_each(|row| codes[row] += 2 * radix);
+                }
+            }
+        }
     }
 }
 

@@ -127,12 +127,21 @@ impl Packed {
 
     /// `len` values from `start`, where a block begins.
     pub fn read(&self, start: usize, len: usize) -> Vec<i64> {
-        self.read_with(start, len, unpack_values)
+        let mut values = vec![];
+        self.read_with(start, len, &mut values, unpack_values);
+        values
     }
 
     /// As [`Packed::read`], for a column that [`Packed::holds_codes`].
     pub fn read_codes(&self, start: usize, len: usize) -> Vec<u32> {
-        self.read_with(start, len, unpack_codes)
+        let mut codes = vec![];
+        self.read_codes_into(start, len, &mut codes);
+        codes
+    }
+
+    /// They replace those in the buffer.
+    pub fn read_codes_into(&self, start: usize, len: usize, codes: &mut Vec<u32>) {
+        self.read_with(start, len, codes, unpack_codes);
     }
 
     pub fn holds_codes(&self, count: usize) -> bool {
@@ -140,14 +149,14 @@ impl Packed {
         self.range.0 >= 0 && (self.range.1 as u64) < count as u64 && self.blocks().iter().all(narrow)
     }
 
-    fn read_with<T>(&self, start: usize, len: usize, unpack: impl Fn(&Plane, &Block, &mut Vec<T>)) -> Vec<T> {
+    fn read_with<T>(&self, start: usize, len: usize, out: &mut Vec<T>, unpack: impl Fn(&Plane, &Block, &mut Vec<T>)) {
         assert!(start.is_multiple_of(BLOCK_ROWS) && start + len <= self.len);
-        let mut values = Vec::with_capacity(len.next_multiple_of(BLOCK_ROWS));
+        out.clear();
+        out.reserve_exact(len.next_multiple_of(BLOCK_ROWS));
         for block in &self.blocks()[start / BLOCK_ROWS..][..len.div_ceil(BLOCK_ROWS)] {
-            unpack(self.stripes(block), block, &mut values);
+            unpack(self.stripes(block), block, out);
         }
-        values.truncate(len);
-        values
+        out.truncate(len);
     }
 
     /// The rows of an ascending block whose values lie in an inclusive range.
@@ -238,14 +247,26 @@ fn pick(plane: &Plane, place: usize) -> u32 {
 
 /// Appends the whole block, padding included.
 #[inline(always)]
-fn unpack_plane<T: Copy + Default>(plane: &Plane, out: &mut Vec<T>, value: impl Fn(u32) -> T) {
-    for row in 0..BLOCK_ROWS / LANES {
-        let (bits, mut values) = (unpack_row(plane, row), [T::default(); LANES]);
-        for (lane, slot) in values.iter_mut().enumerate() {
-            *slot = value(bits(lane));
+fn unpack_plane<T>(plane: &Plane, out: &mut Vec<T>, value: impl Fn(u32) -> T) {
+    let (width, mask) = (plane.len(), ((1_u64 << plane.len()) - 1) as u32);
+    let plane = if width == 0 { &[[0; STRIPE_BYTES]] } else { plane };
+    out.reserve(BLOCK_ROWS);
+    for (row, slots) in out.spare_capacity_mut()[..BLOCK_ROWS].as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
+        // Copies, so that the compiler need not fear that writing the values changes them.
+        let (low, shift) = (plane[row * width / 32], (row * width % 32) as u32);
+        if shift as usize + width <= 32 {
+            for (lane, slot) in slots.iter_mut().enumerate() {
+                slot.write(value(word(&low, lane) >> shift & mask));
+            }
+        } else {
+            let high = plane[row * width / 32 + 1];
+            for (lane, slot) in slots.iter_mut().enumerate() {
+                slot.write(value((word(&low, lane) >> shift | word(&high, lane) << (32 - shift)) & mask));
+            }
         }
-        out.extend_from_slice(&values);
     }
+    // SAFETY: a block's worth of values was just written after the last.
+    unsafe { out.set_len(out.len() + BLOCK_ROWS) };
 }
 
 vectorised! {

@@ -163,16 +163,20 @@ pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> Scalar
 }
 
 /// The bits at these rows, and false for a row past the end.
-pub(crate) fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
-    let (words, offset, len) = (bits.values().as_chunks::<4>().0, bits.offset(), bits.len());
-    if len == 0 || words.len() * 32 < offset + len {
+pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
+    let len = bits.len();
+    if !(1..u32::MAX as usize).contains(&len) || len / WORD > rows.len() {
         return test(rows, |row| (row as usize) < len && bits.value(row as usize));
     }
-    // Vector instructions can gather words, but not in the same loop as they pack bits.
-    let last = words.len() - 1;
+    // Vector instructions can gather words if they are aligned, but not in the same loop as they pack bits.
+    let mut words = vec![[0; 2]; len / WORD + 1];
+    let halves = bits.bit_chunks().iter_padded().map(|word| [word as u32, (word >> 32) as u32]);
+    words.iter_mut().zip(halves).for_each(|(word, halves)| *word = halves);
+    let (words, end) = (words.as_flattened(), len as u32);
     let picked = map(rows, move |row| {
-        let place = offset + row as usize;
-        u32::from_le_bytes(words[last.min(place / 32)]) >> (place % 32) & u32::from((row as usize) < len)
+        let place = row.min(end);
+        // SAFETY: the words hold one bit more than `len`, which is unset. A check would keep the loop from vectors.
+        unsafe { words.get_unchecked((place / 32) as usize) >> (place % 32) }
     });
-    test(&picked, |bit| bit != 0)
+    test(&picked, |bits| bits & 1 != 0)
 }
