@@ -14,7 +14,7 @@ use arrow::buffer::ScalarBuffer;
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, lanes};
 
 use super::shown::{Mask, NULL, Parts, Shown};
-use crate::frame::{Frame, Plain};
+use crate::frame::{ByRow, Frame};
 use crate::integers::{self, Bounds, Integers};
 
 /// Multiplying out a longer expression is no faster than computing it.
@@ -213,12 +213,12 @@ impl Number {
             let shown = Shown::of(&vector, Some(dimension))?;
             return Some(number(Monomial { factor: Some((dimension, values)), ..bounded }, fixed.ty.scale(), shown));
         }
-        let (Bounds { range, total }, scale, shown) = match frame.plain(column)? {
-            Plain::Stored(stored) => {
+        let (Bounds { range, total }, scale, shown) = match frame.by_row(column)? {
+            ByRow::Stored(stored) => {
                 let scale = column.ty.scale();
                 (stored.valid.is_none().then(|| stored.values.bounds())?, scale, Shown::Always(scale.into()))
             }
-            Plain::Memory(vector) => {
+            ByRow::Memory(vector) => {
                 let (shown, fixed) = (Shown::of(vector, None)?, integers::fixed(vector));
                 (integers::bounds(&Integers::of(fixed)?.values), fixed.ty.scale(), shown)
             }

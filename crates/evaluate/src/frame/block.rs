@@ -6,7 +6,7 @@ use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::ArrowNativeType;
 use exact::{Column, Vector};
 
-use super::{Chunk, Digit, Frame, Plain};
+use super::{ByRow, Chunk, Digit, Frame};
 use crate::integers::{Integers, fixed};
 use crate::segment::{Ahead, BLOCK_ROWS, Packed};
 use crate::table::Columns;
@@ -59,9 +59,9 @@ impl<'a> Block<'a> {
             block.stored.extend(digits.iter().filter_map(stored));
         }
         for &column in &reads.columns {
-            let values = match frame.plain(column).expect("coefficients are plain") {
-                Plain::Memory(vector) => integers(vector),
-                Plain::Stored(stored) => {
+            let values = match frame.by_row(column).expect("coefficients are plain") {
+                ByRow::Memory(vector) => integers(vector),
+                ByRow::Stored(stored) => {
                     block.stored.push(&stored.values);
                     Values::Unpacked(&stored.values, vec![])
                 }

@@ -10,6 +10,7 @@ mod pick;
 mod ranges;
 mod scan;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
@@ -17,7 +18,7 @@ use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
 use crate::index::Index;
-use crate::segment::{Packed, StoredColumn};
+use crate::segment::{Arrived, Packed, StoredColumn};
 use crate::table::{Columns, Table};
 pub use block::{Block, Reads};
 use ranges::RangeTest;
@@ -34,9 +35,16 @@ pub struct Frame {
 }
 
 #[derive(Clone)]
-pub enum Plain {
+enum Plain {
     Stored(StoredColumn),
+    Arrived(Arc<Arrived>),
     Memory(Vector),
+}
+
+/// A plain column in the order of the rows.
+pub enum ByRow<'a> {
+    Stored(&'a StoredColumn),
+    Memory(&'a Vector),
 }
 
 enum Step {
@@ -54,6 +62,8 @@ enum Digit {
     Memory(ScalarBuffer<u32>),
     /// 1 where the test holds, and otherwise 0.
     Test(RangeTest),
+    /// 1 in these rows, which are in order, and otherwise 0.
+    Runs(Vec<Range<u32>>),
     /// A condition on plain columns: 0 for false, 1 for true and 2 for NULL.
     Truth(Expr),
 }
@@ -112,13 +122,25 @@ impl Frame {
         }
     }
 
+    pub fn add_arrived(&mut self, column: Column, arrived: &Arc<Arrived>) {
+        self.plain.push((column, Plain::Arrived(arrived.clone())));
+    }
+
     pub fn add_dimension(&mut self, codes: Codes, table: Table) -> usize {
         self.dimensions.push((codes, table));
         self.dimensions.len() - 1
     }
 
-    pub fn plain(&self, column: Column) -> Option<&Plain> {
+    fn plain(&self, column: Column) -> Option<&Plain> {
         self.plain.iter().find(|(name, _)| *name == column).map(|(_, plain)| plain)
+    }
+
+    pub fn by_row(&self, column: Column) -> Option<ByRow<'_>> {
+        Some(match self.plain(column)? {
+            Plain::Stored(stored) => ByRow::Stored(stored),
+            Plain::Arrived(arrived) => ByRow::Stored(arrived.by_row()),
+            Plain::Memory(vector) => ByRow::Memory(vector),
+        })
     }
 
     pub fn constant(&self, column: Column) -> Option<&Value> {
@@ -131,6 +153,7 @@ impl Frame {
     pub fn is_never_null(&self, column: Column) -> bool {
         match self.plain(column) {
             Some(Plain::Stored(stored)) => stored.valid.is_none(),
+            Some(Plain::Arrived(_)) => true,
             Some(Plain::Memory(vector)) => vector.validity().is_none(),
             None => self
                 .dimensions

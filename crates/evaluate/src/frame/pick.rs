@@ -39,9 +39,10 @@ impl Frame {
     pub(super) fn pick(&mut self, rows: &[u32], context: &mut Context) {
         let column = |(column, plain): &(Column, Plain)| match plain {
             Plain::Stored(stored) => (*column, stored.take(rows)),
+            Plain::Arrived(arrived) => (*column, arrived.take(rows)),
             Plain::Memory(vector) => (*column, vector.take(rows)),
         };
-        let is_stored = self.plain.iter().any(|(_, plain)| matches!(plain, Plain::Stored(_)))
+        let is_stored = self.plain.iter().any(|(_, plain)| !matches!(plain, Plain::Memory(_)))
             || self.dimensions.iter().any(|(Codes(digits), _)| matches!(digits[0], (Digit::Stored(_), _)));
         let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
         for (Codes(digits), table) in self.dimensions.drain(..) {

@@ -2,12 +2,13 @@
 
 use std::cell::OnceCell;
 use std::ops::Range;
+use std::sync::Arc;
 
 use exact::{Column, Expr, Function, Value};
 
-use super::{Frame, Plain};
+use super::{Digit, Frame, Plain};
 use crate::integers;
-use crate::segment::{BLOCK_ROWS, Packed, prefetch};
+use crate::segment::{Arrived, BLOCK_ROWS, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
@@ -21,6 +22,8 @@ type Ranges = Vec<(i64, i64)>;
 /// Never NULL, and never an error.
 pub struct RangeTest {
     values: Packed,
+    /// Present if the values are not in the order of the rows.
+    arrived: Option<Arc<Arrived>>,
     ranges: Ranges,
     /// Whether the test is for lying outside the ranges. `NOT IN` is then as few values as `IN`.
     outside: bool,
@@ -32,22 +35,39 @@ impl RangeTest {
     pub fn new(condition: &Expr, frame: &Frame) -> Option<RangeTest> {
         let columns = condition.columns();
         let column = *columns.first().filter(|_| columns.len() == 1)?;
-        let Plain::Stored(stored) = frame.plain(column)? else { return None };
+        let (stored, arrived) = match frame.plain(column)? {
+            Plain::Stored(stored) => (stored, None),
+            Plain::Arrived(arrived) => (&arrived.column, Some(arrived.clone())),
+            Plain::Memory(_) => return None,
+        };
         let ranges = ranges(condition, column).filter(|_| stored.valid.is_none())?;
         let outside = matches!(ranges[..], [(i64::MIN, _), .., (_, i64::MAX)]);
         let ranges = if outside { complement(&ranges) } else { ranges };
-        Some(RangeTest { values: stored.values.clone(), ranges, outside, sieve: OnceCell::new() })
+        Some(RangeTest { values: stored.values.clone(), arrived, ranges, outside, sieve: OnceCell::new() })
     }
 
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
+        Some(self.runs(limit, limit)?.into_iter().flatten().collect())
+    }
+
+    pub(super) fn into_digit(self) -> Digit {
+        let Some(arrived) = &self.arrived else { return Digit::Test(self) };
+        match self.runs(usize::MAX, self.values.blocks().len()) {
+            Some(runs) => Digit::Runs(runs),
+            None => Digit::Test(RangeTest { values: arrived.by_row().values.clone(), arrived: None, ..self }),
+        }
+    }
+
+    /// The runs of rows that pass, unless the values make too many of either.
+    fn runs(&self, rows_max: usize, runs_max: usize) -> Option<Vec<Range<u32>>> {
         let mut near = 0..0;
         let zone = |index| {
             near = self.near(index, near.end);
             (self.outside || !near.is_empty()).then(|| (index, near.clone()))
         };
         let blocks: Vec<_> = (0..self.values.blocks().len()).filter_map(zone).collect();
-        let (mut runs, mut count) = (vec![], 0);
+        let (mut runs, mut count) = (Vec::<Range<u32>>::new(), 0);
         for (place, (index, near)) in blocks.iter().enumerate() {
             if let Some((later, near)) = blocks.get(place + BLOCKS_AHEAD) {
                 prefetch(
@@ -57,11 +77,16 @@ impl RangeTest {
             }
             self.passing(*index, near.clone(), &mut |run| {
                 count += run.len();
-                runs.push((index * BLOCK_ROWS + run.start) as u32..(index * BLOCK_ROWS + run.end) as u32);
+                let run = (index * BLOCK_ROWS + run.start) as u32..(index * BLOCK_ROWS + run.end) as u32;
+                match runs.last_mut() {
+                    _ if run.is_empty() => {}
+                    Some(last) if last.end == run.start => last.end = run.end,
+                    _ => runs.push(run),
+                }
             });
-            (count <= limit).then_some(())?;
+            (count <= rows_max && runs.len() <= runs_max).then_some(())?;
         }
-        Some(runs.into_iter().flatten().collect())
+        Some(if let Some(arrived) = &self.arrived { arrived.rows_of(&runs) } else { runs })
     }
 
     /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
@@ -131,6 +156,14 @@ impl RangeTest {
         let mut sieve = vec![false; SIEVE_SLOTS];
         values.by_ref().take(SIEVE_SLOTS).for_each(|value| sieve[value as usize % SIEVE_SLOTS] = true);
         if values.next().is_some() { vec![true; SIEVE_SLOTS] } else { sieve }
+    }
+}
+
+/// Adds `radix` to the codes of the rows in these runs. The codes are of rows from `start`.
+pub fn add_runs(codes: &mut [u32], start: u32, runs: &[Range<u32>], radix: u32) {
+    let end = start + codes.len() as u32;
+    for run in runs[runs.partition_point(|run| run.end <= start)..].iter().take_while(|run| run.start < end) {
+        add(&mut codes[(run.start.max(start) - start) as usize..(run.end.min(end) - start) as usize], radix);
     }
 }
 

@@ -5,7 +5,8 @@ use std::cell::{OnceCell, RefCell};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Result, Vector};
 
-use super::{Codes, Digit, Frame, Plain, Step, first_rows};
+use super::ranges::add_runs;
+use super::{ByRow, Codes, Digit, Frame, Step, first_rows};
 use crate::segment::{Ahead, BLOCK_ROWS};
 use crate::table::{compose, set_rows};
 
@@ -123,7 +124,7 @@ impl Chunk<'_> {
     pub fn ahead(&self) -> Ahead<'_> {
         let (frame, mut packed) = (&self.scan.frame, vec![]);
         for (column, ..) in self.vectors.0.borrow().iter() {
-            if let Some(Plain::Stored(stored)) = frame.plain(*column) {
+            if let Some(ByRow::Stored(stored)) = frame.by_row(*column) {
                 packed.push(&stored.values);
             }
         }
@@ -159,9 +160,9 @@ impl Chunk<'_> {
 impl Frame {
     /// `len` values of a plain column from `start`, where a block begins.
     fn read(&self, column: Column, start: usize, len: usize) -> Vector {
-        match self.plain(column).expect("the plan defines the column") {
-            Plain::Stored(stored) => stored.read(start, len),
-            Plain::Memory(vector) => vector.slice(start, len),
+        match self.by_row(column).expect("the plan defines the column") {
+            ByRow::Stored(stored) => stored.read(start, len),
+            ByRow::Memory(vector) => vector.slice(start, len),
         }
     }
 
@@ -185,6 +186,7 @@ impl Frame {
                 Digit::Stored(digits) => add_digits(codes, &digits.read_codes(start, len), *radix),
                 Digit::Memory(digits) => add_digits(codes, &digits[start..], *radix),
                 Digit::Test(test) => test.add_to(codes, start, *radix),
+                Digit::Runs(runs) => add_runs(codes, start as u32, runs, *radix),
                 Digit::Truth(condition) => {
                     let truth = condition.evaluate(len, &|column| self.read(column, start, len));
                     let truth = truth.expect("it cannot fail");

@@ -1,21 +1,24 @@
 //! The bytes of a segment: packed bits and lists of values, then a header that says where each lies, then a footer.
 //!
 //! ```text
-//! bits … | header (postcard) | header's length (u32) | "WIT1"
+//! bits … | header (postcard) | header's length (u32) | "WIT2"
 //! ```
 //!
 //! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use exact::{Error, Result, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::ahead::CACHE_LINE_BYTES;
+use super::arrived::Arrived;
 use super::column::StoredColumn;
 use super::packed::{Directory, Packed};
 use crate::integers;
 
-const MAGIC: &[u8; 4] = b"WIT1";
+const MAGIC: &[u8; 4] = b"WIT2";
 
 /// The encoder starts a new segment here, which bounds its memory.
 pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
@@ -31,6 +34,8 @@ pub struct StoredTable {
     /// Columns that are not made of integers, as serialised values. Only dimensions have them.
     pub lists: Vec<(usize, Bytes)>,
     pub dimensions: Vec<(Packed, StoredTable)>,
+    /// A column that is not in the order of the rows. Only the terms may have one.
+    pub arrived: Option<(usize, Arc<Arrived>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,16 +43,19 @@ struct Header {
     types: Vec<Type>,
     /// Each comes after its dimensions, so that they can be read back without recursion.
     tables: Vec<TableHeader>,
+    /// Its position, values and buckets.
+    arrived: Option<(usize, PackedHeader, PackedHeader)>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct TableHeader {
     rows: usize,
-    columns: Vec<(usize, PackedHeader, Option<PackedHeader>)>,
+    columns: Vec<ColumnHeader>,
     lists: Vec<(usize, Extent)>,
     codes: Vec<PackedHeader>,
 }
 
+type ColumnHeader = (usize, PackedHeader, Option<PackedHeader>);
 type PackedHeader = (Directory, Extent);
 type Extent = std::ops::Range<usize>;
 
@@ -58,7 +66,9 @@ pub fn damaged() -> Error {
 pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
     let mut writer = Writer { bytes: Vec::with_capacity(room_bytes(terms)), tables: vec![] };
     writer.table(terms);
-    let header = Header { types: types.to_vec(), tables: writer.tables };
+    let arrived = (terms.arrived.as_ref())
+        .map(|(position, own)| (*position, writer.packed(&own.column.values), writer.packed(&own.buckets)));
+    let header = Header { types: types.to_vec(), tables: writer.tables, arrived };
     let header = postcard::to_stdvec(&header).expect("a header serialises");
     let mut bytes = writer.bytes;
     bytes.extend([&header[..], &(header.len() as u32).to_le_bytes(), MAGIC].concat());
@@ -69,6 +79,7 @@ pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
 fn room_bytes(table: &StoredTable) -> usize {
     let codes = table.dimensions.iter().map(|(codes, _)| codes);
     let packed = table.columns.iter().flat_map(|(_, column)| column.parts()).chain(codes);
+    let packed = packed.chain(table.arrived.iter().flat_map(|(_, own)| [&own.column.values, &own.buckets]));
     let packed = packed.map(|packed| packed.parts().1.len() + size_of_val(packed.blocks()));
     let extents =
         packed.chain(table.lists.iter().map(|(_, list)| list.len())).map(|bytes| bytes + 2 * CACHE_LINE_BYTES);
@@ -108,7 +119,7 @@ impl Writer {
 pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
     let (rest, length) = bytes.strip_suffix(MAGIC)?.split_last_chunk()?;
     let header = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
-    let Header { types, tables } = postcard::from_bytes(header).ok()?;
+    let Header { types, tables, arrived } = postcard::from_bytes(header).ok()?;
 
     let mut reader = Reader { bytes, unseen: types.iter().copied().map(Some).collect() };
     let mut stack: Vec<(StoredTable, usize)> = vec![];
@@ -118,7 +129,11 @@ pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
         (depth <= DEPTH_MAX).then_some(())?;
         stack.push((reader.table(table, dimensions.into_iter().map(|(dimension, _)| dimension))?, depth));
     }
-    let (terms, _) = stack.pop()?;
+    let (mut terms, _) = stack.pop()?;
+    if let Some((position, values, buckets)) = arrived {
+        let column = reader.column(terms.rows, (position, values, None))?;
+        terms.arrived = Some((position, Arc::new(Arrived::new(column, reader.packed(terms.rows, buckets)?)?)));
+    }
     (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().all(Option::is_none)).then_some((types, terms))
 }
 
@@ -132,14 +147,8 @@ impl Reader<'_> {
     fn table(&mut self, header: TableHeader, dimensions: impl Iterator<Item = StoredTable>) -> Option<StoredTable> {
         let rows = (1..=SEGMENT_ROWS_MAX).contains(&header.rows).then_some(header.rows)?;
         let mut table = StoredTable { rows, ..StoredTable::default() };
-        for (position, values, valid) in header.columns {
-            let (ty, values) = (self.unseen.get_mut(position)?.take()?, self.packed(rows, values)?);
-            let valid = match valid {
-                Some(valid) => Some(self.packed(rows, valid)?),
-                None => None,
-            };
-            integers::limit(ty)?;
-            table.columns.push((position, StoredColumn { ty, values, valid }));
+        for column in header.columns {
+            table.columns.push((column.0, self.column(rows, column)?));
         }
         for (position, extent) in header.lists {
             self.unseen.get_mut(position)?.take()?;
@@ -150,6 +159,15 @@ impl Reader<'_> {
             table.dimensions.push((codes, dimension));
         }
         Some(table)
+    }
+
+    fn column(&mut self, rows: usize, (position, values, valid): ColumnHeader) -> Option<StoredColumn> {
+        let (ty, values) = (self.unseen.get_mut(position)?.take()?, self.packed(rows, values)?);
+        let valid = match valid {
+            Some(valid) => Some(self.packed(rows, valid)?),
+            None => None,
+        };
+        integers::limit(ty).map(|_| StoredColumn { ty, values, valid })
     }
 
     fn packed(&self, rows: usize, (directory, extent): PackedHeader) -> Option<Packed> {

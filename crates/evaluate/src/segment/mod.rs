@@ -1,6 +1,7 @@
 //! Terms as immutable bytes.
 
 mod ahead;
+mod arrived;
 mod coding;
 mod column;
 mod dictionary;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use exact::{Column, Error, Result, Type};
 
 pub use ahead::{Ahead, prefetch};
+pub use arrived::Arrived;
 pub use column::StoredColumn;
 pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
@@ -64,11 +66,13 @@ impl Terms {
         }
         let terms = &self.0.terms;
         let blocks = terms.rows.div_ceil(BLOCK_ROWS) * (terms.columns.len() + terms.dimensions.len());
-        blocks * size_of::<packed::Block>() + dimension_bytes(terms)
+        let arrived_bytes = terms.arrived.as_ref().map_or(0, |(_, arrived)| arrived.size_bytes());
+        blocks * size_of::<packed::Block>() + dimension_bytes(terms) + arrived_bytes
     }
 
     /// Decodes now what would otherwise be decoded on first use.
     pub fn prepare(&self) -> Result<()> {
+        self.0.terms.arrived.iter().for_each(|(_, arrived)| _ = arrived.marks());
         self.frame(&[]).map(drop)
     }
 
@@ -106,6 +110,9 @@ impl Terms {
         let mut frame = Frame::new(terms.rows);
         for (position, stored) in &terms.columns {
             names(*position).for_each(|name| frame.add_stored(name, stored));
+        }
+        if let Some((position, arrived)) = &terms.arrived {
+            names(*position).for_each(|name| frame.add_arrived(name, arrived));
         }
         for ((codes, _), dimension) in terms.dimensions.iter().zip(dimensions) {
             let dimension = dimension.renamed(&|column| names(column.id as usize).collect());

@@ -4,12 +4,13 @@ use std::collections::HashSet;
 
 use algebra::{Fresh, Plan, Source};
 use evaluate::{Batch, Encoder, Inputs, Layout, Part, Terms};
-use exact::{Aggregate, Fold, Type, Value, Vector};
+use exact::{Aggregate, Expr, Fold, Function, Type, Value, Vector};
 use proptest::prelude::{any, prop, proptest};
 use rand::prelude::*;
 
 use crate::random::{TYPES, layout, table};
-use crate::{Rows, batch, encode, group, rows, run, sorted};
+use crate::twin;
+use crate::{Rows, batch, encode, group, rows, run, sorted, stored};
 
 fn decode(segments: Vec<bytes::Bytes>, width: usize) -> Rows {
     let positions: Vec<_> = (0..width).collect();
@@ -107,6 +108,76 @@ fn terms_without_an_id_are_bucketed_by_their_largest_dimension() {
     let decoded = decode(encode(&rows, &[Type::Int8; 2], &group([0])), 2);
     assert!(decoded[..2000].iter().map(|row| &row[0]).collect::<HashSet<_>>().len() <= 512);
     assert!(sorted(decoded) == sorted(rows));
+}
+
+/// Ids that ascend but for one step back, each with one of so many owners that the terms are bucketed.
+fn owned_ids(rng: &mut StdRng) -> Rows {
+    let row = |row: i64| {
+        let id = row % 100_000 * 5 + rng.random_range(0..5);
+        [id, rng.random_range(0..36_000), rng.random_range(0..9)].map(Value::Int).into()
+    };
+    (0..130_001).map(row).collect()
+}
+
+#[test]
+fn bucketed_terms_keep_their_ids() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let (terms, types, layout) = (owned_ids(rng), [Type::Int8; 3], group([1]));
+    let segments = encode(&terms, &types, &layout);
+    assert!(segments[0].len() < terms.len() * 4, "the id is as small as in its own order");
+    let decoded = decode(segments, 3);
+    assert!(decoded[..1500].iter().map(|row| &row[1]).collect::<HashSet<_>>().len() <= 1024);
+    assert!(sorted(decoded) == sorted(terms.clone()));
+
+    let inputs = Inputs::from([(Source::Terms(0), stored(&terms, &types, &layout))]);
+    let tables = [(Source::Terms(0), terms)].into();
+    let mut fresh = Fresh::default();
+    let [id, owner, amount] = types.map(|ty| fresh.column(ty));
+    let scan = Plan::Scan { source: Source::Terms(0), columns: vec![(0, id), (1, owner), (2, amount)] };
+    let call = |function, args: &[Expr]| Expr::call(function, args.to_vec()).unwrap();
+    let compared = |function, value| call(function, &[id.into(), Expr::integer(value)]);
+    let mut listed = |count| {
+        let members = (0..count).map(|_| Value::Int(rng.random_range(0..500_000))).collect();
+        call(Function::In(members), &[id.into()])
+    };
+    let between = |low, high| Expr::all([compared(Function::Greater, low), compared(Function::Less, high)]);
+    // Each with whether a filter by it must skip most terms.
+    let conditions = [
+        (listed(200), true),
+        (listed(9000), true),
+        (between(140_000, 140_100), true),
+        (between(140_000, 145_000), true),
+        (compared(Function::Greater, 499_000), true),
+        (compared(Function::Less, 0), true),
+        (compared(Function::Less, 222_222), false),
+        (call(Function::Not, &[listed(100)]), false),
+        (call(Function::Equal, &[compared(Function::Modulo, 3), Expr::integer(1)]), false),
+    ];
+    for (condition, skips) in conditions {
+        let mut sum = |input: Plan, argument| {
+            let sum = Aggregate::new(Fold::Sum, argument, false).unwrap();
+            input.aggregate(vec![owner], vec![(fresh.column(sum.ty), sum)])
+        };
+        let chosen = call(Function::Case, &[condition.clone(), amount.into(), Expr::integer(1)]);
+        let plans = [sum(scan.clone().filter(vec![condition]), id.into()), sum(scan.clone(), chosen)];
+        for (plan, skips) in plans.iter().zip([skips, false]) {
+            let answer = run(plan, &inputs).unwrap();
+            assert!(sorted(rows(&answer.batch)) == sorted(twin::run(plan, &tables).unwrap()), "{plan}");
+            assert_eq!(answer.trace.terms_skipped > 0, skips, "{plan}");
+        }
+    }
+}
+
+#[test]
+fn damaged_buckets_never_panic() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let sound = encode(&owned_ids(rng), &[Type::Int8; 3], &group([1])).remove(0);
+    for _ in 0..50 {
+        let mut bytes = sound.to_vec();
+        let from = bytes.len() - if rng.random() { 100_000 } else { 2000 };
+        bytes[rng.random_range(from..sound.len())] = rng.random();
+        Terms::open(bytes.into()).into_iter().for_each(use_every_column);
+    }
 }
 
 #[test]
