@@ -13,11 +13,14 @@ use exact::{Column, Vector, lanes};
 use super::linear::{Linear, Monomial};
 use super::scatter::{Scatter, Words, plus};
 use crate::frame::Block;
+use crate::integers::Integers;
 use crate::segment::Ahead;
+use crate::table::set_rows;
 
 /// An addition to a slot must wait for the one before it. So with this few slots, rows take turns with several copies.
 const FEW_SLOTS: usize = 64;
 const COPIES: usize = 8;
+const UNPACKED_TOGETHER: usize = 512;
 
 pub struct Lanes {
     lanes: Vec<Lane>,
@@ -166,32 +169,43 @@ impl Lanes {
         }
     }
 
-    /// Those of the first `count` slots that some row reached. Their sums move to the front, in order.
-    pub fn used(&mut self, count: usize) -> ScalarBuffer<u32> {
+    /// Those of the first `count` slots that some row reached, and their sums.
+    pub fn finish(mut self, count: usize) -> (ScalarBuffer<u32>, Vec<(Column, Vector)>) {
         for (_, sums) in &mut self.pairs {
             (self.slots..sums.len())
                 .for_each(|copy| sums[copy % self.slots] = plus(sums[copy % self.slots], sums[copy]));
         }
-        let lane = self.lanes[self.witness];
-        let reached = lanes::test(&lane.unpack(&self.pairs[lane.word / 2].1[..count]), |count| count != 0);
-        let found = reached.count_set_bits();
-        if found == count {
-            return (0..count as u32).collect();
+        let unpacked = |lane: &Lane| Some((lane.column?, *lane, Vec::with_capacity(count), (i64::MAX, i64::MIN)));
+        let mut columns: Vec<_> = self.lanes.iter().filter_map(unpacked).collect();
+        let (witness, mut used, mut counts) = (self.lanes[self.witness], Vec::with_capacity(count), vec![]);
+        // A few slots at a time, so that they are read from memory only once.
+        for start in (0..count).step_by(UNPACKED_TOGETHER) {
+            let mut end = count.min(start + UNPACKED_TOGETHER);
+            counts.clear();
+            let (least, _) = unpack(&self.pairs[witness.word / 2].1[start..end], witness, &mut counts);
+            if least > 0 {
+                used.extend(start as u32..end as u32);
+            } else {
+                let reached = set_rows(&lanes::test(&counts, |count| count != 0));
+                used.extend(reached.iter().map(|slot| start as u32 + slot));
+                for (_, sums) in &mut self.pairs {
+                    (start..).zip(&reached).for_each(|(place, &slot)| sums[place] = sums[start + slot as usize]);
+                }
+                end = start + reached.len();
+            }
+            for (_, lane, values, (min, max)) in &mut columns {
+                let (least, most) = unpack(&self.pairs[lane.word / 2].1[start..end], *lane, values);
+                (*min, *max) = (least.min(*min), most.max(*max));
+            }
         }
-        let mut used = Vec::with_capacity(found);
-        used.extend(reached.set_indices_u32());
-        for (_, sums) in &mut self.pairs {
-            used.iter().enumerate().for_each(|(place, &slot)| sums[place] = sums[slot as usize]);
-        }
-        used.into()
-    }
-
-    /// The sums of the slots that were found to be used, which are this many.
-    pub fn sums(&self, used: usize) -> impl Iterator<Item = (Column, Vector)> {
-        self.lanes.iter().filter_map(move |&lane| {
-            let column = lane.column?;
-            Some((column, Vector::narrow(lane.unpack(&self.pairs[lane.word / 2].1[..used]), column.ty, None)))
-        })
+        let vector = |(column, _, mut values, (min, max)): (Column, _, Vec<i64>, (i64, i64))| {
+            if values.len() < count / 2 {
+                values.shrink_to_fit();
+            }
+            let range = if values.is_empty() { (0, 0) } else { (min, max) };
+            (column, Integers { values: values.into(), nulls: None }.into_vector(column.ty, range))
+        };
+        (used.into(), columns.into_iter().map(vector).collect())
     }
 }
 
@@ -203,15 +217,20 @@ vectorised! {
     }
 }
 
-impl Lane {
-    fn unpack(self, sums: &[Words]) -> ScalarBuffer<i64> {
+vectorised! {
+    /// Appends a lane's values, and returns the least and the greatest.
+    fn unpack(sums: &[Words], lane: Lane, values: &mut Vec<i64>) -> (i64, i64) {
+        let Lane { word, shift, bits, .. } = lane;
         // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
-        let (half, above, rest) = (((1_u64 << self.shift) >> 1) as i64, 64 - self.shift - self.bits, 64 - self.bits);
-        let own = move |word: i64| word.wrapping_add(half) << above >> rest;
-        match self.word % 2 {
-            0 => lanes::map(sums, move |[low, _]| own(low)),
-            _ => lanes::map(sums, move |[_, high]| own(high)),
+        let (half, is_high) = (((1_u64 << shift) >> 1) as i64, -((word % 2) as i64));
+        let (start, mut min, mut max) = (values.len(), i64::MAX, i64::MIN);
+        values.resize(start + sums.len(), 0);
+        for (value, [low, high]) in values[start..].iter_mut().zip(sums) {
+            let word = low & !is_high | high & is_high;
+            *value = word.wrapping_add(half) << (i64::BITS - shift - bits) >> (i64::BITS - bits);
+            (min, max) = (min.min(*value), max.max(*value));
         }
+        (min, max)
     }
 }
 

@@ -140,12 +140,12 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
 
     add_rows(&Scan::new(frame), &groups, &mut lanes, &mut general, context)?;
 
-    let used = lanes.used(groups.count());
+    let (used, sums) = lanes.finish(groups.count());
     if used.is_empty() && keys.is_empty() {
         return Ok(of_no_rows(aggregates));
     }
     let mut table = groups.keys_of(&used);
-    table.columns.extend(lanes.sums(used.len()));
+    table.columns.extend(sums);
     for (column, parts) in in_parts {
         let sum = parts.assemble(column.ty, &mut table);
         table.columns.push((column, sum));
