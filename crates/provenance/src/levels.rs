@@ -11,6 +11,7 @@ use exact::Result;
 use language::{Action, Declaration};
 use serde::{Deserialize, Serialize};
 
+use crate::apart::{distinct_apart, is_mixed};
 use crate::classes::{Classes, Line, acting_in, parameters_in, settable};
 use crate::estimate::Knowledge;
 use crate::lift::lift;
@@ -142,6 +143,9 @@ impl Level {
     fn cut(&self, cut: Cut, shelf: &mut Shelf) -> Result<Level> {
         let (plan, mut held) = hold(self.residual.clone(), cut.live, cut.declaration)?;
         held.extend(&self.held);
+        // With the same classes live, a level of terms can shrink in only this way.
+        let is_second = *cut.live == self.live && terms_in(&plan).next().is_some();
+        let plan = if is_second { distinct_apart(plan)? } else { plan };
         Ok(Level { live: cut.live.clone(), held, residual: cut.split(plan, shelf)?, finer: None, on_spine: false })
     }
 
@@ -169,6 +173,9 @@ impl Polynomials {
         let finest = whole.capture(Cut::new(declaration, &whole.live), &mut shelf, keeper).await?;
         let mut polynomials = Polynomials { shelf, levels: vec![Level { on_spine: true, ..finest }] };
 
+        if subject.always.is_empty() && polynomials.levels[0].residual.contains(&is_mixed) {
+            polynomials.try_level(&whole.live, true, declaration, keeper).await?;
+        }
         let mut groups = subject.by_table(&whole);
         let with_always = |lines: Vec<&Line>| lines.into_iter().chain(subject.always).copied().collect::<Classes>();
         while groups.pop().is_some() {
@@ -212,7 +219,8 @@ impl Polynomials {
 
         let draft = self.levels[finer].cut(cut, &mut self.shelf)?;
         // Estimates of folding err far on the high side, so on the spine whatever folds at all is tried.
-        let folds = (first..self.shelf.len()).any(|id| self.shelf.get(id).definition.contains(&is_aggregate));
+        let folds = *live != self.levels[finer].live
+            && (first..self.shelf.len()).any(|id| self.shelf.get(id).definition.contains(&is_aggregate));
         let is_promising =
             live.is_empty() || (on_spine && folds) || self.shelf.terms_read(&draft.residual) <= worthwhile;
         self.shelf.truncate(first);

@@ -18,6 +18,7 @@
 //! form (`route`), or recompute only the part that it changes (`correct`).
 
 mod admit;
+mod apart;
 mod build;
 mod classes;
 mod correct;

@@ -97,6 +97,21 @@ fn extremes_integers_and_left_joins_fold_too() -> Result<()> {
 }
 
 #[test]
+fn a_distinct_aggregate_adds_terms_and_does_not_multiply_them() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(600_000)?;
+    let query = "SELECT p.family, count(DISTINCT extract(month FROM started_at)), sum(round(seconds / 60 * p.rate, 2))
+                 FROM calls JOIN customers USING (customer_id) JOIN plans p USING (plan_id) GROUP BY 1 ORDER BY 1";
+    let finest = larkspur.finest(query, "UPDATE plans SET rate")?;
+    let scenario = "WHAT IF (UPDATE plans SET rate = rate * 2) SELECT * FROM c";
+    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+    let terms = explained.split("level 1, ").nth(1).and_then(|rest| rest.split(' ').next()).context("no level")?;
+    assert!(terms.parse::<u64>()? * 3 < finest, "{terms} of {finest} terms");
+    let rerun = larkspur.client.execute(&query.replace("p.rate", "p.rate * 2"))?;
+    assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
+    Ok(())
+}
+
+#[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
