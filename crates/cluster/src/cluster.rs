@@ -28,13 +28,14 @@ pub struct Cluster {
     node: Arc<Node>,
     machine: Arc<Machine>,
     timeout: Option<Duration>,
+    patience: Patience,
 }
 
 impl Cluster {
     /// Returns when the node is a member and knows the catalog, however long that takes.
     pub async fn open(config: Config) -> Result<Cluster> {
         let (node, machine) = Machine::start(config).await?;
-        Ok(Cluster { node, machine: Arc::new(machine), timeout: None })
+        Ok(Cluster { node, machine: Arc::new(machine), timeout: None, patience: Patience::Long })
     }
 
     /// The same cluster, with another bound on the wait for a shard or the catalog.
@@ -42,8 +43,18 @@ impl Cluster {
         Cluster { timeout: Some(timeout), ..self.clone() }
     }
 
+    /// The same cluster, with the patience of a gather at this pace in [`Cluster::silence`] and [`Cluster::stage`].
+    pub fn with_pace(&self, pace: Pace) -> Cluster {
+        Cluster { patience: if pace == Pace::Interactive { Patience::Short } else { Patience::Long }, ..self.clone() }
+    }
+
+    /// How long a statement waits for what it cannot reach.
+    pub fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or_else(|| self.node.unreachable_timeout())
+    }
+
     fn timed<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
-        UNREACHABLE_TIMEOUT.scope(self.timeout.unwrap_or_else(|| self.node.unreachable_timeout()), work)
+        UNREACHABLE_TIMEOUT.scope(self.timeout(), work)
     }
 
     /// Starts to take tasks from other nodes. Only the first handler counts.
@@ -63,7 +74,7 @@ impl Cluster {
 
     /// Returns when a peer has stopped answering. It then comes last among the [`Cluster::holders`].
     pub async fn silence(&self, address: &str) {
-        self.node.silence(address, Patience::Long.duration()).await;
+        self.node.silence(address, self.patience.duration()).await;
     }
 
     /// Stops background work and lets go of the folder.
@@ -171,7 +182,7 @@ impl Cluster {
     /// Syncs a segment on three nodes. Any node may stage for any place.
     pub async fn stage(&self, write: WriteId, place: Place, writer: SegmentWriter) -> Result<Staged> {
         let segment = Segment(blocking(move || Ok(writer.finish(write.0, place.tag())?)).await?);
-        self.timed(self.node.stage(segment)).await
+        self.timed(self.node.stage(segment, self.patience)).await
     }
 
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {

@@ -32,18 +32,19 @@ impl Node {
     pub async fn stage_bytes(self: &Arc<Self>, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
         let segment = Segment(SegmentId::of(write.0, place.tag(), &content));
         self.store(segment, content).await?;
-        self.stage(segment).await
+        self.stage(segment, Patience::Long).await
     }
 
     /// Gives a segment that is synced here the rest of its copies.
-    pub async fn stage(self: &Arc<Self>, segment: Segment) -> Result<Staged> {
+    pub async fn stage(self: &Arc<Self>, segment: Segment, patience: Patience) -> Result<Staged> {
         let view = self.view();
         if segment.home(view.map.shard_count()) >= view.map.shard_count() {
             return Err(Error::Invalid(format!("there is no {:?}", segment.place())));
         }
         let small = segment.bytes() <= CHUNK_BYTES && view.map.copies() > 1;
         let content = if small { self.disk.read_range(segment, 0, CHUNK_BYTES).await? } else { None };
-        let copies = self.replicate(segment, Vec::new(), vec![self.settings.address.clone()], content).await?;
+        let sources = vec![self.settings.address.clone()];
+        let copies = self.replicate(segment, Vec::new(), sources, content, patience).await?;
         if segment.place() != Place::Whole && view.me.is_none_or(|me| !copies.contains(&me)) {
             let node = self.clone();
             self.spawn(async move { drop(node.shed(&view, &[segment]).await) });
@@ -66,7 +67,7 @@ impl Node {
             let copies = found.remove(segment).unwrap_or_default();
             if copies.len() < view.map.copies() {
                 let sources = copies.iter().map(|&node| view.map.address(node).into()).collect();
-                copying.push(self.replicate(*segment, copies, sources, None));
+                copying.push(self.replicate(*segment, copies, sources, None, Patience::Long));
             }
         }
         let mut copying = futures::stream::iter(copying).buffer_unordered(COPYING_MAX);
@@ -105,14 +106,14 @@ impl Node {
         mut copies: Vec<NodeId>,
         sources: Vec<String>,
         content: Option<Bytes>,
+        patience: Patience,
     ) -> Result<Vec<NodeId>> {
         let (request, mut deadline) = (Request::Keep { segment, sources, content }, None);
         loop {
             let map = self.view().map;
             let mut keepers = self.likeliest_first(&map, map.keepers(&segment));
             keepers.retain(|node| !copies.contains(node));
-            let keep =
-                async |node| (node, self.ask(map.address(node), request.clone(), Patience::Long.duration()).await);
+            let keep = async |node| (node, self.ask(map.address(node), request.clone(), patience.duration()).await);
             let (mut keepers, mut keeping, mut refusal) = (keepers.into_iter(), FuturesUnordered::new(), None);
             while copies.len() < map.copies() {
                 keeping.extend(keepers.by_ref().take(map.copies() - copies.len() - keeping.len()).map(&keep));

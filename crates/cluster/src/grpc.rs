@@ -47,6 +47,7 @@ const HANG_UP_AFTER: Duration = Duration::from_secs(60);
 pub(crate) struct Links {
     pub tls: Option<Tls>,
     channels: Mutex<Channels>,
+    is_watched_while_idle: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +70,12 @@ impl Channels {
 
 impl Links {
     pub fn new(tls: Option<Tls>) -> Arc<Links> {
-        Arc::new(Links { tls, channels: Mutex::default() })
+        Arc::new(Links { tls, channels: Mutex::default(), is_watched_while_idle: false })
+    }
+
+    /// A second set, for bulk. No ping goes over these to find out that one has gone stale, so they look for themselves.
+    pub fn for_bulk(&self) -> Arc<Links> {
+        Arc::new(Links { tls: self.tls.clone(), channels: Mutex::default(), is_watched_while_idle: true })
     }
 
     pub fn url(&self, address: impl std::fmt::Display) -> String {
@@ -86,6 +92,7 @@ impl Links {
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE)
             .keep_alive_timeout(KEEPALIVE)
+            .keep_alive_while_idle(self.is_watched_while_idle)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         if let Some(tls) = &self.tls {

@@ -56,7 +56,7 @@ impl Machine {
             return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
         }
         let (store, stop) = (Store::open(&data.join("store"))?, CancellationToken::new());
-        let bulk_links = Links::new(links.tls.clone());
+        let bulk_links = links.for_bulk();
         let mut machine =
             Machine { store, links, bulk_links, mounted: Arc::default(), embedded: None, voter: None, stop, lock };
         let catalog = machine.open_catalog(&config, &settings)?;

@@ -9,7 +9,7 @@ use language::Table;
 use object_store::aws::AmazonS3Builder;
 use tokio::runtime::Handle;
 
-use crate::dataflow::{Budget, OpenTerms};
+use crate::dataflow::{Budget, OpenTerms, StandIns};
 use crate::lanes::{Lanes, Queue};
 use crate::load::Loads;
 use crate::settings::Settings;
@@ -89,6 +89,7 @@ pub(crate) struct Node {
     pub open_terms: OpenTerms,
     pub loads: Loads,
     pub shuffles: Queue,
+    pub stand_ins: StandIns,
 }
 
 impl Engine {
@@ -110,6 +111,7 @@ impl Engine {
             open_terms: OpenTerms::new(share(3)),
             loads: Loads::new(cores, share(2)),
             shuffles: Queue::new("queries that move rows between shards", MAX_SHUFFLES, MAX_WAITING_SHUFFLES),
+            stand_ins: StandIns::new(share(4)),
             options,
         };
         let engine =

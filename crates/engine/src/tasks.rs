@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
-use crate::dataflow::{MergeRequest, StageRequest, StoreRequest};
+use crate::dataflow::{MergeRequest, RollCall, StageRequest, StoreRequest};
 use crate::errors::{decode, encode, from_cluster, to_cluster};
 use crate::load::{Compaction, SharedLoad};
 
@@ -21,6 +21,7 @@ pub(crate) enum Request {
     Merge(MergeRequest),
     Load(SharedLoad),
     Compact(Compaction),
+    RollCall(RollCall),
 }
 
 /// Turns other nodes' requests into tasks.
@@ -36,16 +37,21 @@ impl cluster::Handler for Requests {
             Request::Merge(request) => Arc::new(request.resolve(&engine).await.map_err(to_cluster)?),
             Request::Load(load) => Errand::new(engine, load),
             Request::Compact(compaction) => Errand::new(engine, compaction),
+            Request::RollCall(roll_call) => Errand::new(engine, roll_call),
         })
     }
 }
 
-/// Long work for each of some shards, which stages segments and reports on them.
+/// Work for each of some shards that gives a report and no rows. Most is long, and stages segments.
 #[async_trait]
 pub(crate) trait Job: Send + Sync + 'static {
     type Report: Serialize + DeserializeOwned + Send + 'static;
 
     fn request(&self) -> Result<Request>;
+
+    fn pace(&self) -> Pace {
+        Pace::Long
+    }
 
     async fn run(&self, engine: &Engine, shard: Shard) -> Result<Self::Report>;
 
@@ -97,7 +103,8 @@ impl<J: Job> cluster::Task for Errand<J> {
 impl Engine {
     /// Runs a job for each of these shards on a node that holds it. The reports cover each shard exactly once.
     pub(crate) async fn spread<J: Job>(&self, job: J, shards: &[Shard]) -> Result<Vec<J::Report>> {
-        let complete = self.cluster.gather(Errand::new(self.clone(), job), shards, Pace::Long).await;
+        let pace = job.pace();
+        let complete = self.cluster.gather(Errand::new(self.clone(), job), shards, pace).await;
         Ok(complete.map_err(from_cluster)?.into_outputs())
     }
 

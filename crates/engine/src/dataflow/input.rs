@@ -61,10 +61,14 @@ impl Input {
             Input::Waves(task) => task.types().len(),
             _ => return self.relation().expect("it is stored").facts.clone(),
         };
-        let rows = self.rows();
-        let columns = vec![ColumnFacts { distinct: rows, nullable: true, range: None }; width];
-        Facts { rows, distribution: Distribution::Whole, columns }
+        gathered_facts(self.rows(), width)
     }
+}
+
+/// Of rows that are only counted.
+pub(super) fn gathered_facts(rows: u64, width: usize) -> Facts {
+    let columns = vec![ColumnFacts { distinct: rows, nullable: true, range: None }; width];
+    Facts { rows, distribution: Distribution::Whole, columns }
 }
 
 /// What the optimiser should know of these inputs.

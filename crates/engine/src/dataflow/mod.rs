@@ -23,6 +23,7 @@ mod open_terms;
 mod release;
 mod shards;
 mod shuffle;
+mod stand_in;
 mod step;
 mod store;
 mod wire;
@@ -32,6 +33,7 @@ use std::sync::Arc;
 use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
 use evaluate::Trace;
 use exact::Result;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use budget::Budget;
@@ -39,6 +41,8 @@ pub(crate) use input::{Input, Inputs, batch_of, facts};
 pub(crate) use merge::MergeRequest;
 pub(crate) use open_terms::OpenTerms;
 pub(crate) use shards::StageRequest;
+pub(crate) use shuffle::RollCall;
+pub(crate) use stand_in::StandIns;
 pub(crate) use store::{StoreRequest, Stored, Storing};
 pub(crate) use wire::{from_arrow, to_arrow};
 
@@ -73,8 +77,16 @@ pub(crate) struct Route {
 impl Engine {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub(crate) async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let staged = self.stage(plan, &inputs, Goal::Answer)?;
-        let (last, mut route) = self.run_to_last(staged.stages, inputs, executor, Goal::Answer).await?;
+        let spare = stand_in::reads_sharded_terms(&inputs).then(|| plan.clone());
+        let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
+        match spare.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
+            Some(plan) => self.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
+            None => self.run_stages(stages, inputs, executor).await,
+        }
+    }
+
+    async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
+        let (last, mut route) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
         let (batches, trace) = last.stream().await?;
         route.traces.push(trace);
         Ok(Flow { batches, route })

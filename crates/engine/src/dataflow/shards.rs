@@ -5,7 +5,7 @@ use std::sync::Arc;
 use algebra::{Plan, Source};
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{Pace, Shard};
+use cluster::Shard;
 use evaluate::{Part, Trace};
 use exact::{Result, Type};
 use futures::future::try_join_all;
@@ -24,7 +24,7 @@ use crate::tasks::Request;
 /// A wave should fill one in this many parts of the node's memory for results in transit.
 const WAVE_ONE_IN: usize = 8;
 /// For estimates: between a number and a short text.
-const VALUE_BYTES: usize = 12;
+pub(super) const VALUE_BYTES: usize = 12;
 
 pub(crate) struct ShardTask {
     step: Step,
@@ -67,7 +67,7 @@ impl ShardTask {
 
     /// The rows of all these shards, and how many nodes made them.
     pub async fn gather(self: Arc<Self>, shards: &[Shard]) -> Result<(Output, usize)> {
-        let pace = if self.step.priority == Priority::Bulk { Pace::Long } else { Pace::Interactive };
+        let pace = self.step.pace();
         let complete = self.step.engine.cluster.gather(self.clone(), shards, pace).await.map_err(from_cluster)?;
         let nodes = complete.node_count();
         Ok((self.concat(complete.into_outputs()), nodes))

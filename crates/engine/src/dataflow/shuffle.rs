@@ -2,16 +2,17 @@
 //!
 //! [`execute::Shuffler`] moves the rows, and each node stages those of its shards as segments of a write that is never
 //! committed. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and a node
-//! that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it.
+//! that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so each attempt
+//! begins with a roll call, and a scenario does not rely on a shuffle alone (see `stand_in`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{Place, Shard, Write, WriteId};
+use cluster::{Pace, Place, Shard, Write, WriteId};
 use evaluate::{Encoder, Layout, Terms};
 use exact::{Code, Error, Result, Type};
 use execute::{Addressed, Ends, Shuffle, Shuffler};
@@ -29,13 +30,16 @@ use crate::errors::{decode, encode, from_cluster};
 use crate::lanes::Priority;
 use crate::relation::{Format, Relation};
 use crate::staging::{Staging, Written};
+use crate::tasks::{Job, Request};
 use crate::{Batch, Engine, shards_of};
 
-/// Two nodes may be lost one after the other, and one more attempt may be spent on finding that out.
-const ATTEMPTS_MAX: usize = 4;
+/// Attempts go on until the statement's timeout, counted from the first failure. But they may be long, and two nodes may
+/// be lost one after the other, so there are at least this many.
+const ATTEMPTS_MIN: u32 = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// How long after a failed attempt the nodes are watched, so that the next one avoids any that has died.
-const INQUEST: Duration = Duration::from_millis(1500);
+/// Those after so many are patient even if an analyst waits, since the nodes may only be busy.
+const HASTY_ATTEMPTS_MAX: u32 = 2;
 
 /// Keeps a shuffle's segments from being collected.
 pub(crate) struct Scratch {
@@ -61,6 +65,7 @@ struct Consume {
     write: WriteId,
     types: Vec<Type>,
     key: usize,
+    pace: Pace,
 }
 
 impl Engine {
@@ -73,18 +78,25 @@ impl Engine {
         let _turn = self.node.shuffles.turn().await?;
         let note = encode(&Note { kind: Kind::Table, owner: String::new() });
         let write = self.cluster.begin_scratch("a shuffle", note).await.map_err(from_cluster)?;
-        let consume = encode(&Consume { write: write.id(), types: step.types(), key });
+        let (id, types) = (write.id(), step.types());
         let scratch = Arc::new(Scratch { write: Some(write), network: self.node.network.clone() });
         let produce = encode(&Produce { step: step.request()?, key });
-        let mut shuffle = Shuffle { types: step.types(), holders: vec![], produce, consume };
 
-        let mut attempts = 1;
+        let (mut attempts, mut first_failure) = (1, None);
         let reports = loop {
-            shuffle.holders = self.shards().into_iter().map(|shard| self.holder(shard)).collect::<Result<_>>()?;
-            match self.attempt(&shuffle).await {
-                Err(error) if error.code == Code::UNREACHABLE && attempts < ATTEMPTS_MAX => {
+            let pace = if attempts <= HASTY_ATTEMPTS_MAX { step.pace() } else { Pace::Long };
+            let holders = self.call_the_roll(pace).await?;
+            let consume = encode(&Consume { write: id, types: types.clone(), key, pace });
+            let shuffle = Shuffle { types: types.clone(), holders, produce: produce.clone(), consume };
+            match self.attempt(shuffle, pace).await {
+                Err(error) if error.code == Code::UNREACHABLE => {
+                    let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
+                    if attempts >= ATTEMPTS_MIN && failing_for >= self.cluster.timeout() {
+                        return Err(error);
+                    }
                     tracing::warn!(%error, "a shuffle is tried again");
                     metrics::counter!("whatif_shuffle_retries_total").increment(1);
+                    tokio::time::sleep(RETRY_AFTER * (attempts - 1)).await;
                     attempts += 1;
                 }
                 outcome => break outcome?,
@@ -96,34 +108,51 @@ impl Engine {
         }
         metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
         let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
-        let relation =
-            Relation::new(shuffle.types, Format::Terms, distribution, written.pieces().collect(), &written.summary);
+        let relation = Relation::new(types, Format::Terms, distribution, written.pieces().collect(), &written.summary);
         Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, reports.len()))
     }
 
-    fn holder(&self, shard: Shard) -> Result<String> {
-        let likeliest = self.cluster.holders(shard).into_iter().next();
-        likeliest.ok_or_else(|| Error::new(Code::UNREACHABLE, format!("no node holds shard {shard}")))
+    /// For each shard, a node that has all of it and has just answered.
+    async fn call_the_roll(&self, pace: Pace) -> Result<Vec<String>> {
+        let present = self.spread(RollCall { pace }, &self.shards()).await?;
+        Ok(present.into_iter().sorted().map(|(_, address)| address).collect())
     }
 
     /// A shuffle has no time limit, but ends when one of its nodes falls silent.
-    async fn attempt(&self, shuffle: &Shuffle) -> Result<Vec<Bytes>> {
-        let watch = async |address| {
-            self.cluster.silence(address).await;
+    async fn attempt(&self, shuffle: Shuffle, pace: Pace) -> Result<Vec<Bytes>> {
+        let (cluster, shuffler) = (self.cluster.with_pace(pace), self.shuffler());
+        let watch = async |address: String| {
+            cluster.silence(&address).await;
             Error::new(Code::UNREACHABLE, format!("node {address} does not answer, and a shuffle needs its shards"))
         };
-        let mut silences: FuturesUnordered<_> =
-            shuffle.holders.iter().map(String::as_str).unique().map(watch).collect();
-        let shuffler = self.shuffler();
-        let error = tokio::select! {
-            outcome = shuffler.run(shuffle.clone()) => match outcome {
-                Err(error) if error.code == Code::UNREACHABLE => error,
-                outcome => return outcome,
-            },
-            Some(error) = silences.next() => error,
-        };
-        let _ = tokio::time::timeout(INQUEST, silences.count()).await;
-        Err(error)
+        let mut silences: FuturesUnordered<_> = shuffle.holders.iter().unique().cloned().map(watch).collect();
+        tokio::select! {
+            outcome = shuffler.run(shuffle) => outcome,
+            Some(error) = silences.next() => Err(error),
+        }
+    }
+}
+
+/// Asks each shard who answers for it. The gather passes over the nodes that are silent, slow or still being repaired.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RollCall {
+    pace: Pace,
+}
+
+#[async_trait]
+impl Job for RollCall {
+    type Report = (Shard, String);
+
+    fn request(&self) -> Result<Request> {
+        Ok(Request::RollCall(*self))
+    }
+
+    fn pace(&self) -> Pace {
+        self.pace
+    }
+
+    async fn run(&self, engine: &Engine, shard: Shard) -> Result<(Shard, String)> {
+        Ok((shard, engine.cluster.address().into()))
     }
 }
 
@@ -150,9 +179,10 @@ impl Ends for Engine {
     }
 }
 
-async fn stage(engine: Engine, Consume { write, types, key }: Consume, mut rows: execute::Batches) -> Result<Written> {
+async fn stage(engine: Engine, consume: Consume, mut rows: execute::Batches) -> Result<Written> {
+    let Consume { write, types, key, pace } = consume;
     let shards = engine.cluster.shard_count();
-    let mut staging = Staging::new(engine, write);
+    let mut staging = Staging::new(Engine { cluster: engine.cluster.with_pace(pace), ..engine }, write);
     let mut push = async |shard, segment: Bytes| {
         let rows = Terms::open(segment.clone())?.rows() as u64;
         staging.push(Place::Shard(shard), &segment, rows).await

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use algebra::{Plan, Source};
 use arrow::array::RecordBatch;
-use cluster::Shard;
+use cluster::{Pace, Shard};
 use evaluate::{Answer, Limits, Part, Terms, Trace};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -69,6 +69,10 @@ impl Step {
     /// The same step, for work that no analyst waits for.
     pub fn in_background(self) -> Step {
         Step { priority: Priority::Bulk, ..self }
+    }
+
+    pub fn pace(&self) -> Pace {
+        if self.priority == Priority::Bulk { Pace::Long } else { Pace::Interactive }
     }
 
     pub fn lane(&self) -> &Lane {

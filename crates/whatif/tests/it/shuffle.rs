@@ -87,6 +87,23 @@ fn a_capture_that_shuffles_answers_scenarios() {
 }
 
 #[test]
+fn a_gather_stands_in_for_a_scenario_whose_shuffle_cannot_be_staged() {
+    let mut service = start();
+    let mut client = connect(&service, 0);
+    client.execute("SET merge_limit_terms = 0").unwrap();
+    let query = "SELECT count(DISTINCT up % 1000) FROM numbers";
+    client.execute(&format!("CREATE CAPTURE kinds AS {query} ALLOW (UPDATE numbers SET up)")).unwrap();
+    // Every shard has a copy on one of the nodes with a full disk.
+    for node in 2..NODES {
+        service.kill(node).unwrap();
+        service.restart_with(node, &[("FAILPOINTS", "store::write=return")]).unwrap();
+        service.wait_until_listening(node).unwrap();
+    }
+    let answer = client.execute("WHAT IF (UPDATE numbers SET up = up * 2) SELECT * FROM kinds");
+    assert_eq!(answer.unwrap().golden_rows(), [["500"]]);
+}
+
+#[test]
 fn without_a_copy_of_every_shard_there_is_no_answer() {
     let mut service = start();
     let mut client = connect(&service, 0);
