@@ -70,7 +70,7 @@ Shard-local stages were also tried through datafusion-distributed (`70a69fd`, re
 | Group 6 million rows: CPU, mean of 10 | 303, 323 ms | 363, 347 ms |
 
 It adds about 20 ms of CPU a stage on 12 nodes, and has no tree, no hedging and no retries. So those stages stay on the gather.
-A shuffle connects every node to every other, and has not been run on more than 12.
+A shuffle connects every node to every other. How it fares under faults, and on 200 machines, is in [faults.md](faults.md).
 
 ## A capture's memory: not solved
 
