@@ -73,6 +73,37 @@ up, and reported one for ever. Now only a voter's word counts.
 The window is too narrow for chance, so `quorum_lost_beside_a_learner` aims at it. Before the fix it
 stranded both of two clusters, at the second and the fourth try. After it the same two seeds pass.
 
+## 5. A scenario that shuffles waited for seconds, or was refused (fixed in 55e6e27, if its rows fit in memory)
+
+Found when a tenth of the check's scenarios were given `gather_limit_rows = 0`. On 12 machines they waited up to 5.5 s for two
+silent nodes, 12 s for two that came back empty, and 17 s behind a partial partition. On 26 nodes nine were refused. A shuffle had
+a capture's patience, chose its nodes by the coordinator's suspicions alone, watched them for 1.5 s after a failure, and gave up
+after four attempts rather than at the timeout.
+
+The shuffle itself was mended first. Each attempt now begins with a roll call, which is an empty gather, so it uses the nodes that a
+gather would. It has the gather's patience, also in staging, and its idle links are pinged. That is enough for nodes that are down.
+But it still needs the catalog, every disk and every link, and no choice of nodes by the coordinator sees a cut between two others.
+So after 0.4 s, and 0.5 µs for each row, a plan without shuffles races it.
+
+The longest wait of a scenario with that setting, on a node that is no victim. One run each on one machine, at load averages of 50
+to 350. "Mended" is 55e6e27 with the stand-in turned off.
+
+| Run | Scenarios | Before | Mended | With the stand-in |
+|---|---|---|---|---|
+| 12 nodes, two down (seed 201, 120 s) | 177 to 226 | 7.2 s; 20 past the bound | 1.87 s | 0.62 s |
+| 12 nodes, two behind one-way or partial partitions (seed 203, 80 s) | 160 and 181 | | 13.5 s | 0.49 s |
+| 26 nodes, two down or ailing (seed 103, 200 s) | 363 | 5.9 s, and refusals | | 0.53 s |
+
+The three mended waits over 1.5 s all began as the catalog's leader was lost. With all nodes up the median was 55, 37 and 46 ms
+in the first row's runs, so the roll call's cost is lost in the noise.
+
+Not done: scratch rows that need no catalog and no sync. With one copy, the stage that reads them could no longer be hedged, and
+they would need a collector of their own. So a scenario too large to gather still waits for an election and for slow disks, and
+repeats its whole shuffle for a lost node. Only small rows were tried, sent down this route by the setting.
+
+Nor was the failure on 200 machines fixed. Fewer receivers would make fewer connections in all, but each would still open 200 at
+once, and would hold an open segment for many more shards. `docs/operating.md` gives the limit.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written
