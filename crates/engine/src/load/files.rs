@@ -4,18 +4,21 @@ use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use bytes::Bytes;
-use exact::{Code, Error, Result};
+use exact::{Code, Error, Result, Type};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parquet::arrow::ParquetRecordBatchStreamBuilder;
-use parquet::arrow::arrow_reader::ArrowReaderOptions;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::async_reader::AsyncFileReader;
+use parquet::basic::Type as PhysicalType;
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -133,8 +136,7 @@ impl Files {
             let (target, origin) = (target.clone(), origin.clone());
             move |cause| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin)
         };
-        let reader = Ranges { store, key, bytes: file.bytes };
-        let builder = contain(ParquetRecordBatchStreamBuilder::new(reader)).await.map_err(&malformed)?;
+        let builder = contain(Ranges { store, key, bytes: file.bytes }.open()).await.map_err(&malformed)?;
         let groups = builder.metadata().row_groups();
         if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
             let message = format!("{origin} has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
@@ -159,6 +161,24 @@ struct Ranges {
     store: Arc<dyn ObjectStore>,
     key: Key,
     bytes: u64,
+}
+
+impl Ranges {
+    /// Spark's `INT96` timestamps are read in microseconds. In nanoseconds, those after 2262 would wrap around.
+    async fn open(mut self) -> ParquetResult<ParquetRecordBatchStreamBuilder<Ranges>> {
+        let mut footer = ArrowReaderMetadata::load_async(&mut self, ArrowReaderOptions::new()).await?;
+        let stored = footer.parquet_schema().root_schema().get_fields();
+        let is_int96 = |column: &TypePtr| column.is_primitive() && column.get_physical_type() == PhysicalType::INT96;
+        if stored.iter().any(is_int96) {
+            let retyped = footer.schema().fields().iter().zip(stored).map(|(field, column)| match is_int96(column) {
+                true => Arc::new(field.as_ref().clone().with_data_type(Type::Timestamp.arrow())),
+                false => field.clone(),
+            });
+            let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(retyped.collect::<Vec<_>>())));
+            footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?;
+        }
+        Ok(ParquetRecordBatchStreamBuilder::new_with_metadata(self, footer))
+    }
 }
 
 impl AsyncFileReader for Ranges {

@@ -2,8 +2,9 @@
 
 use std::fmt::Display;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use exact::{Code, Error, Expr, Function, Result, Vector};
+use itertools::Itertools;
 use language::{Table, TableColumn};
 use serde::{Deserialize, Serialize};
 
@@ -42,17 +43,29 @@ impl Target {
     /// Whole rows from another program's columns, which are cast. They follow `rows_before` others in `origin`.
     pub fn adopt(&self, foreign: &RecordBatch, origin: &str, rows_before: u64) -> Result<Batch> {
         let (rows, found, wanted) = (foreign.num_rows(), foreign.num_columns(), self.positions.len());
-        if found != wanted {
+        let arrays = self.by_name(foreign).unwrap_or_else(|| foreign.columns().iter().collect());
+        if arrays.len() != wanted {
             let message = format!("found {found} columns where {wanted} are expected");
             return Err(self.refusal(Error::new(Code::BAD_COPY, message), origin));
         }
         let place = |row: usize| format!("{origin}, row {}", rows_before + row as u64 + 1);
-        let cast = foreign.columns().iter().zip(self.given()).map(|(array, column)| {
+        let cast = arrays.into_iter().zip(self.given()).map(|(array, column)| {
             blame(rows, |rows| Vector::from_foreign(&array.slice(0, rows), column.ty))
                 .map_err(|(error, row)| self.refusal(error, format_args!("{}, column {}", place(row), column.name)))
         });
         let given = Batch { rows, columns: cast.collect::<Result<_>>()? };
         self.complete(&given).map_err(|(error, row)| self.refusal(error, place(row)))
+    }
+
+    /// The foreign columns that have the names of the supplied ones, if all are there. Otherwise places decide.
+    fn by_name<'f>(&self, foreign: &'f RecordBatch) -> Option<Vec<&'f ArrayRef>> {
+        let fields = foreign.schema_ref().fields();
+        let named = |column: &TableColumn| {
+            let exact = fields.iter().position(|field| *field.name() == column.name);
+            exact.or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(&column.name)))
+        };
+        let places: Vec<_> = self.given().map(named).collect::<Option<_>>()?;
+        places.iter().all_unique().then(|| places.iter().map(|place| foreign.column(*place)).collect())
     }
 
     /// Says where in the input an error arose.

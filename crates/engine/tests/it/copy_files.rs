@@ -13,6 +13,9 @@ use axum::routing::get;
 use exact::Result;
 use object_store::aws::AmazonS3Builder;
 use parquet::arrow::ArrowWriter;
+use parquet::data_type::Int96Type;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use url::Url;
 
 use crate::node::Node;
@@ -58,6 +61,40 @@ async fn a_folder_is_loaded_whole_or_not_at_all() {
     let error = client.error(&copy).await;
     assert!(error.code.as_str() == "22P04" && error.message.contains("cut.parquet"), "{error}");
     assert_eq!(client.run(TOTALS).await, "1000|499500|1300.0|3");
+}
+
+#[tokio::test]
+async fn columns_are_matched_by_name_if_all_are_there_and_otherwise_by_place() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    fs::write(node.import("file"), parquet(7..8)).unwrap();
+    for (columns, row) in
+        [("price numeric, n numeric", "1.25|7"), ("price numeric, n numeric, label text", "7|1.25|name 1")]
+    {
+        client.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t ({columns})")).await;
+        client.run(&format!("COPY t FROM '{}' (FORMAT parquet)", node.import("file").display())).await;
+        assert_eq!(client.run("SELECT * FROM t").await, row);
+    }
+}
+
+#[tokio::test]
+async fn a_far_timestamp_in_the_form_that_spark_writes_does_not_wrap_around() {
+    const LAST_JULIAN_DAY_OF_9999: u32 = 5_373_484;
+    let node = Node::start().await;
+    let schema = parse_message_type("message rows { required int96 until; }").unwrap();
+    let file = fs::File::create(node.import("file")).unwrap();
+    let mut file = SerializedFileWriter::new(file, Arc::new(schema), Arc::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<Int96Type>().write_batch(&[vec![0, 0, LAST_JULIAN_DAY_OF_9999].into()], None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    file.close().unwrap();
+
+    let mut client = node.client();
+    client.run("CREATE TABLE t (until timestamp)").await;
+    client.run(&format!("COPY t FROM '{}' (FORMAT parquet)", node.import("file").display())).await;
+    assert_eq!(client.run("SELECT * FROM t").await, "9999-12-31 00:00:00");
 }
 
 #[tokio::test]
