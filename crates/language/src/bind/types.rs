@@ -68,6 +68,10 @@ fn max_chars(length: &ast::CharacterLength) -> Result<u32> {
 
 pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> {
     let (ty, max_chars) = declared(ty)?;
+    if ty == Type::Interval {
+        let hint = "Store a number of days or seconds, and multiply: n * INTERVAL '1 day'.";
+        return Err(Error::unsupported("a column of type interval").with_hint(hint));
+    }
     Ok(TableColumn { max_chars, ..TableColumn::new(name, ty) })
 }
 

@@ -23,6 +23,7 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("22001", "INSERT INTO a (id, s) VALUES (1, ^'long')"),
         ("22023", "CREATE CAPTURE q AS SELECT 1 ALLOW (SET $n int DEFAULT ^0 BETWEEN 1 AND 3)"),
         ("0A000", "CREATE TABLE t (x integer ^PRIMARY KEY)"),
+        ("0A000", "CREATE TABLE t (x ^interval)"),
         ("0A000", "^UPDATE a SET k = 1"),
         ("0A000", "SELECT ^rank() OVER () FROM a"),
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
