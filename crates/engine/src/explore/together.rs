@@ -2,7 +2,7 @@
 //!
 //! The inputs are bound as parameters that stay open, and the question is cut once more (see [`provenance::Focus`]). All
 //! that they do not touch, the `SELECT`'s own sums included, is done once. If few terms are left, as 200 are of the total
-//! of Larkspur's revenue under a price cut, the rest is done for all points at once (see [`super::lift`]).
+//! of Larkspur's revenue under a price cut, the rest is done for many points at once (see [`super::lift`]).
 //!
 //! It is a shortcut, and gives no errors of its own: at any doubt the points are asked one by one. Nor may it hide
 //! any. The cut drops rows and keys early, so a plan in which those could still fail is not cut.
@@ -26,7 +26,9 @@ use crate::{Batch, ask};
 /// With fewer points, or more terms, asking one by one is as quick.
 const POINTS_MIN: usize = 8;
 const TERMS_MAX: u64 = 4096;
-/// The most pairs of a point and a term, or a point and a variable.
+/// Points are taken some at a time, so that their pairs with the terms stay few enough for the fast executor.
+const PAIRS_AT_ONCE: u64 = 1 << 17;
+/// The most pairs of a point and a variable.
 const PAIRS_MAX: u64 = 16_000_000;
 
 /// The whole answer, which has these `fields`; or nothing, if the points have to be asked one by one.
@@ -93,7 +95,13 @@ impl Together<'_> {
         let focus = capture.polynomials.reader.focus(plan, &self.declaration(), &open, false)?;
         let Some(terms) = self.gather(focus.terms).await? else { return Ok(None) };
         let Some(plan) = self.lifter(&focus.residual).by_point(focus.residual) else { return Ok(None) };
-        self.run(plan, terms).await
+        let at_once = PAIRS_AT_ONCE / rows_of(&terms).max(1);
+        let mut answer = call.engine.node.transit.hold();
+        for points in self.points.chunks(at_once as usize) {
+            let Some(batches) = self.run(plan.clone(), terms.clone(), points).await? else { return Ok(None) };
+            batches.into_iter().try_for_each(|batch| answer.push(batch))?;
+        }
+        Ok(Some(answer.batches.clone()))
     }
 
     async fn is_admitted(&self, admission: &Admission<'_>) -> Result<bool> {
@@ -101,7 +109,7 @@ impl Together<'_> {
         for trial in admission.trials() {
             let Some(plan) = self.lifter(trial).over_all_points(trial.clone()) else { return Ok(false) };
             let variables = self.capture.variables.inputs(self.found, trial.sources());
-            let Some(batches) = self.run(plan, variables).await? else { return Ok(false) };
+            let Some(batches) = self.run(plan, variables, self.points).await? else { return Ok(false) };
             let row = batches.iter().find(|batch| batch.rows > 0).expect("an aggregate without keys has a row");
             outcomes.push(row.columns.iter().map(|column| column.value(0)).collect());
         }
@@ -128,12 +136,12 @@ impl Together<'_> {
     }
 
     /// Runs a lifted plan, unless it would pair too many rows or reads some that are not among the `inputs`.
-    async fn run(&self, plan: Plan, mut inputs: Inputs) -> Result<Option<Vec<Batch>>> {
-        let pairs = inputs.values().map(Input::rows).sum::<u64>().saturating_mul(self.points.len() as u64);
+    async fn run(&self, plan: Plan, mut inputs: Inputs, points: &[Vec<Coordinate>]) -> Result<Option<Vec<Batch>>> {
+        let pairs = rows_of(&inputs).saturating_mul(points.len() as u64);
         let row = |(point, number): (&Vec<Coordinate>, i64)| {
             [Value::Int(number)].into_iter().chain(point.iter().map(|input| input.value.clone())).collect()
         };
-        let rows: Vec<_> = self.points.iter().zip(0..).map(row).collect();
+        let rows: Vec<_> = points.iter().zip(0..).map(row).collect();
         inputs.insert(points_source(), Input::of_values(&self.types(), &rows));
         if pairs > PAIRS_MAX || plan.sources().iter().any(|source| !inputs.contains_key(source)) {
             return Ok(None);
@@ -173,6 +181,10 @@ impl Together<'_> {
         let (types, first_parameter) = (self.types(), self.first_parameter());
         Lifter { points: points_source(), types, first_parameter, fresh: Fresh::after([plan]) }
     }
+}
+
+fn rows_of(inputs: &Inputs) -> u64 {
+    inputs.values().map(Input::rows).sum()
 }
 
 /// Whether anything can fail but the values that are computed last, for every row of the answer.

@@ -214,6 +214,13 @@ fn a_sweep_in_one_plan_equals_its_points_asked_one_by_one() {
             (quick, plain) => assert_eq!(quick.err().map(|e| e.code), plain.err().map(|e| e.code), "{sql}"),
         }
     }
+    // So many points that they are taken in several slices.
+    let sql = "WHAT IF (UPDATE plans SET rate = rate * $f) SWEEP $f FROM 0.5 TO 1.5 STEP 0.001 \
+               SELECT region, sum(revenue) FROM revenue GROUP BY 1 ORDER BY 1";
+    let [quick, plain] =
+        ["on", "off"].map(|switch| connection.execute(&format!("SET fast_paths = {switch}; {sql}")).unwrap());
+    assert!(quick.equals(&plain, true));
+
     let metrics = http.get("/metrics").1;
     let taken =
         metrics.lines().find_map(|line| line.strip_prefix("whatif_sweeps_in_one_plan_total ")?.parse::<u32>().ok());
