@@ -35,7 +35,7 @@ shard declines the first order, and is to be asked again later to run it anyhow.
 were then *silent* rather than dead, the hedge against them retried until the deadline, with the first
 holder still on its list of nodes not to ask. Now every further round asks those that declined again.
 
-## 3. Acknowledged loads lost after a commit on a bare quorum (fixed in 2c28b0c, and later for five nodes)
+## 3. Acknowledged loads lost after a commit on a bare quorum (fixed in 2c28b0c, and for five nodes in 16ab56f)
 
 **Seen** in four runs (seeds 23, 24, 33 and 42). Four of seven nodes are cut off, and the other three
 acknowledge loads. Two of those three then stay away for 45 s, and the third returns on an old disk.
