@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import day, render, wide
+from . import day, merging, render, wide
 from .measure import on_free_cores
 from .suites import all_suites
 from .workload import CACHE, ROOT
@@ -87,16 +87,22 @@ def main():
     command = commands.add_parser("render", help="remake README.md's table and plot, and docs/speed.md's tables")
     command.set_defaults(action=lambda _: render.render())
 
-    command = commands.add_parser("day", parents=[program], help="a working day on a local cluster of one-core nodes")
+    cluster = argparse.ArgumentParser(add_help=False, parents=[program])
+    cluster.add_argument("--driver", type=Path, default=ROOT / "target/release/whatif-bench")
+    cluster.add_argument("--nodes", type=int, default=12, help="each takes a core, and the driver the cores left")
+    cluster.add_argument("--calls-a-node", type=int, default=15_000_000)
+    cluster.add_argument("--port", type=int, default=15432, help="the first of four ports a node")
+    cluster.add_argument("--seconds", type=int, default=300, help="the length of the working day")
+
+    command = commands.add_parser("day", parents=[cluster], help="a working day on a local cluster of one-core nodes")
     command.add_argument("--against", metavar="COMMIT", help="build that commit too, and run the two in turn")
     command.add_argument("--rounds", type=int, nargs="+", default=[1], metavar="SEED")
     command.add_argument("--alone", nargs="+", default=[], metavar="CLASS", help="also time each of these by itself")
-    command.add_argument("--driver", type=Path, default=ROOT / "target/release/whatif-bench")
-    command.add_argument("--nodes", type=int, default=12, help="each takes a core, and the driver the cores left")
-    command.add_argument("--calls-a-node", type=int, default=15_000_000)
-    command.add_argument("--seconds", type=int, default=300)
-    command.add_argument("--port", type=int, default=15432, help="the first of four ports a node")
     command.set_defaults(action=day.run)
+
+    command = commands.add_parser("merging", parents=[cluster], help="the same, with levels merged up to other sizes")
+    command.add_argument("--limits", nargs="+", default=["400k", "4M", "20M"], metavar="TERMS")
+    command.set_defaults(action=merging.run)
 
     command = commands.add_parser("wide", parents=[program], help="one node on padded rows, and on the same unpadded")
     command.add_argument("--calls", type=int, default=3_000_000)

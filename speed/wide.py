@@ -9,10 +9,10 @@ from pathlib import Path
 
 from .render import figure, table
 from .suites import larkspur, placement
-from .systems import Node, timed_ms
+from .systems import Node, heap_mib, timed_ms
 from .workload import read_toml
 
-REPEATS = 9
+REPEATS = 21
 
 
 def run(args):
@@ -57,16 +57,20 @@ def measure(node, calls, padding_bytes, answers):
     query = captures[0].fill(captures[0].query)
     node.stop()
     evict(node.data.name)
-    node.start()
-    yield f"Rerun of `{captures[0].name}` from disk, ms", timed_ms(lambda: answer(query))
-    yield "… MB read since the start", read_bytes(node) / 1e6
-    yield "… again, from memory, ms", statistics.median(timed_ms(lambda: answer(query)) for _ in range(REPEATS))
+    yield "Start and first rerun, ms", timed_ms(lambda: (node.start(), answer(query)))
+    yield "Start and first rerun, MB read", (before := read_bytes(node)) / 1e6
+    evict(node.data.name)
+    yield "Rerun from disk, ms", timed_ms(lambda: answer(query))
+    yield "Rerun from disk, MB read", (read_bytes(node) - before) / 1e6
+    yield "Rerun from memory, ms", statistics.median(timed_ms(lambda: answer(query)) for _ in range(REPEATS))
 
     for capture in captures:
-        took_ms, peak_mib = node.cost(capture.create())
-        yield f"Capture of `{capture.name}`, ms", took_ms
-        yield f"Capture of `{capture.name}`, MiB of heap", peak_mib
-        yield f"Capture of `{capture.name}`, MB", node.size(capture)[1] / 1e6
+        evict(node.data.name)
+        with heap_mib([node.process.pid]) as heaps:
+            took_ms = timed_ms(lambda: node.run(capture.create()))
+        yield f"Capture of `{capture.name}` from disk, ms", took_ms
+        yield f"Capture of `{capture.name}`, MiB of heap", max(heaps)
+    yield "All four captures, MB", sum(node.size(capture)[1] for capture in captures) / 1e6
     for capture in captures:
         for scenario in capture.scenarios[0], capture.scenarios[-1]:
             rng = random.Random(scenario.name)
