@@ -87,6 +87,12 @@ impl Cluster {
         self.node.repair.drained.cancelled().await;
     }
 
+    /// After [`Cluster::close`], a retired node waits to be struck off the map. Until then, whatever starts at its
+    /// address would be taken to be retiring too.
+    pub async fn struck_off(&self) {
+        self.node.await_removal().await;
+    }
+
     pub fn shard_count(&self) -> u32 {
         self.node.view().map.shard_count()
     }

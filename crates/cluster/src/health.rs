@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::catalog::{Revision, Transaction, record};
+use crate::catalog::{Read, Revision, Transaction, record};
 use crate::message::{Reply, Request};
-use crate::node::Node;
+use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
 use crate::placement::{COPIES, Liveness, NodeId, voters_wanted};
 use crate::view::View;
@@ -18,6 +18,8 @@ use crate::{Error, Result};
 
 /// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
 const AUDIT_FOR: Duration = Duration::from_secs(2);
+/// A lease, and a change of steward, with much to spare.
+const REMOVED_WITHIN: Duration = Duration::from_secs(60);
 /// The share of each disk that is left for spills, repair and the catalog.
 const DISK_RESERVE: f64 = 0.2;
 
@@ -161,5 +163,19 @@ impl Node {
         }
         let key = format!("{}{address}", record::RETIRING);
         self.transact(&Transaction::default().set(&key, Some(Bytes::new()))).await.map(drop)
+    }
+
+    /// Asks without beating, since the steward removes only a node whose lease has run out.
+    pub async fn await_removal(&self) {
+        let key = format!("{}{}", record::RETIRING, self.settings.address);
+        let reading = Transaction::default().read(Read::Stamp, &key);
+        let removed = async {
+            while !self.transact(&reading).await.is_ok_and(|outcome| outcome.stamp(&key) == 0) {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        if timeout(REMOVED_WITHIN, removed).await.is_err() {
+            tracing::warn!("this node has retired, but whatif.nodes may list it for a while");
+        }
     }
 }

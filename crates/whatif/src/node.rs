@@ -78,16 +78,23 @@ impl Node {
     }
 
     pub async fn serve_until_stopped(self) -> Result<()> {
-        tokio::select! {
-        stopped = process::stop_signal() => stopped?,
-        () = self.engine.cluster().retired() => tracing::info!("retired"),
-        }
-        tracing::info!("draining");
+        let cluster = self.engine.cluster();
+        let is_retired = tokio::select! {
+            stopped = process::stop_signal() => stopped.map(|()| false)?,
+            () = cluster.retired() => true,
+        };
+        tracing::info!(is_retired, "draining");
         tokio::select! {
             is_clean = self.server.drain(self.drain) => tracing::info!(is_clean, "drained"),
             again = process::stop_signal() => again?,
         }
-        self.engine.cluster().close().await;
+        cluster.close().await;
+        if is_retired {
+            tokio::select! {
+                () = cluster.struck_off() => tracing::info!("retired"),
+                stopped = process::stop_signal() => stopped?,
+            }
+        }
         Ok(())
     }
 }

@@ -78,6 +78,18 @@ fn voters(service: &Service, node: usize) -> Result<Vec<usize>> {
     Ok((0..addresses.len()).filter(|&node| rows.contains(&vec![Some(addresses[node].clone())])).collect())
 }
 
+fn peer_address(service: &Service, node: usize) -> Result<String> {
+    let query = format!("SELECT address FROM whatif.nodes WHERE sql = '{}'", service.addresses()[node]);
+    Ok(service.connect(node)?.execute(&query)?.scalar().context("no such node")?.to_owned())
+}
+
+fn retire(service: &Service, arguments: &[&str]) -> Result<()> {
+    let mut command = Command::new(WHATIF);
+    command.args(["cluster", "retire", "--credentials"]).arg(service.data(0).with_file_name("credentials"));
+    ensure!(command.args(arguments).status()?.success());
+    Ok(())
+}
+
 /// Does something while clients of these nodes ask scenarios, none of which may be refused or wrong.
 fn under_load(service: &mut Service, nodes: &[usize], act: impl FnOnce(&mut Service) -> Result<()>) -> Result<()> {
     let clients = nodes.iter().map(|&node| service.connect(node)).collect::<Result<Vec<_>>>()?;
@@ -281,11 +293,7 @@ fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
 fn five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired() -> Result<()> {
     let mut service = start(5)?;
     let mut client = service.connect(0)?;
-    let mut peer = |node: usize| {
-        let query = format!("SELECT address FROM whatif.nodes WHERE sql = '{}'", service.addresses()[node]);
-        anyhow::Ok(client.execute(&query)?.scalar().context("no such node")?.to_owned())
-    };
-    let (via, lost) = (peer(0)?, peer(4)?);
+    let (via, lost) = (peer_address(&service, 0)?, peer_address(&service, 4)?);
     under_load(&mut service, &[1], |service| {
         [3, 4].into_iter().try_for_each(|node| service.wipe(node))?;
         assert_eq!(client.run(&capture("later", 2))?.unwrap_err().code, "WI002");
@@ -295,15 +303,24 @@ fn five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired() -> Res
         client.execute(&capture("later", 3))?;
 
         service.wipe(3)?;
-        let retire = ["cluster", "retire", &lost, "--via", &via, "--credentials"];
-        ensure!(
-            Command::new(WHATIF).args(retire).arg(service.data(0).with_file_name("credentials")).status()?.success()
-        );
+        retire(service, &[&lost, "--via", &via])?;
         await_health(service, 0)?;
         client.execute(&capture("later", 4))?;
         assert_eq!(factors(service, 0..3, "later")?, [Some(4)]);
         Ok(())
     })
+}
+
+#[test]
+fn a_node_that_has_retired_can_join_again_the_moment_that_it_exits() -> Result<()> {
+    let mut service = start(4)?;
+    service.restart(3)?;
+    let peer = peer_address(&service, 3)?;
+    retire(&service, &[&peer])?;
+    assert!(service.wait_for_exit(3)?.success());
+    service.wipe(3)?;
+    service.restart(3)?;
+    await_answer(&service, 3, "SELECT count(*) FROM whatif.nodes WHERE state = 'up' AND shards > 0", "4")
 }
 
 #[test]
