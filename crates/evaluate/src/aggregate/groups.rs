@@ -1,7 +1,7 @@
 //! From a row's codes to its group's slot, without hashing.
 //!
 //! Each dimension that holds keys sorts its own rows into classes, and the classes' numbers are the digits of the slot.
-//! One more slot, the last, is a drain for rows that a filter on a dimension rejects: it is cheaper to add such a row
+//! A few more slots, the last, are a drain for rows that a filter on a dimension rejects: it is cheaper to add such a row
 //! where nobody looks than to take it out of every column.
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
@@ -14,6 +14,8 @@ use crate::table::{Classes, Columns, Table};
 /// Slots that no row uses must still be cleared and searched, so there may be only so many.
 const SLOTS_PER_ROW_MAX: usize = 2;
 const SLOTS_ALWAYS_ALLOWED: usize = 1 << 10;
+/// Rows take turns with these, since each addition to one slot must wait for the last.
+const DRAIN_SLOTS: u32 = 16;
 
 pub struct Groups {
     digits: Vec<Digit>,
@@ -71,14 +73,14 @@ impl Groups {
     }
 
     pub fn slots(&self) -> usize {
-        self.count + usize::from(!self.is_one())
+        self.count + if self.is_one() { 0 } else { DRAIN_SLOTS as usize }
     }
 
     /// Sends the rows whose code in a dimension does not pass to the drain.
     pub fn filter(&mut self, dimension: usize, passing: &BooleanBuffer) {
-        let drain = self.count as u32;
+        let drain = self.count as u32 + DRAIN_SLOTS;
         let offsets = self.offsets(dimension, passing.len());
-        (!passing).set_indices().for_each(|code| offsets[code] = drain);
+        reject(offsets, passing, drain);
     }
 
     fn offsets(&mut self, dimension: usize, codes: usize) -> &mut [u32] {
@@ -145,14 +147,30 @@ fn digits(slots: &[u32], radix: u32, classes: u32) -> ScalarBuffer<u32> {
 vectorised! {
     fn add_offsets(slots: &mut [u32], codes: &[u32], offsets: &[u32], drain: u32) {
         let Some(last) = offsets.len().checked_sub(1) else { return };
-        for (slot, &code) in slots.iter_mut().zip(codes) {
-            *slot = drain.min(*slot + offsets[last.min(code as usize)]);
+        for ((slot, &code), row) in slots.iter_mut().zip(codes).zip(0..u32::MAX) {
+            *slot = (drain + row % DRAIN_SLOTS).min(*slot + offsets[last.min(code as usize)]);
         }
     }
 }
 
 vectorised! {
     fn add_codes(slots: &mut [u32], codes: &[u32], radix: u32, drain: u32) {
-        slots.iter_mut().zip(codes).for_each(|(slot, code)| *slot = drain.min(*slot + code * radix));
+        for ((slot, code), row) in slots.iter_mut().zip(codes).zip(0..u32::MAX) {
+            *slot = (drain + row % DRAIN_SLOTS).min(*slot + code * radix);
+        }
     }
+}
+
+fn reject(offsets: &mut [u32], passing: &BooleanBuffer, drain: u32) {
+    vectorised! {
+        fn reject_some(offsets: &mut [u32], passing: u64, drain: u32) {
+            for (bit, offset) in offsets.iter_mut().enumerate() {
+                *offset = if passing >> (bit % 64) & 1 == 1 { *offset } else { drain };
+            }
+        }
+    }
+    offsets
+        .chunks_mut(64)
+        .zip(passing.bit_chunks().iter_padded())
+        .for_each(|(some, word)| reject_some(some, word, drain));
 }
