@@ -97,7 +97,21 @@ impl Shelf {
     pub fn add(&mut self, definition: Plan, declaration: &Declaration) -> Result<Plan> {
         let mut seen = BTreeSet::new();
         let columns: Vec<Column> = definition.columns().into_iter().filter(|column| seen.insert(*column)).collect();
-        let definition = optimize(definition.keep(columns.clone()), &self.sources)?;
+        let id = self.len();
+        let stored = self.describe(id, definition.keep(columns.clone()), declaration)?;
+        self.stored.push(stored);
+        Ok(Plan::Scan { source: Source::Terms(id), columns: columns.into_iter().enumerate().collect() })
+    }
+
+    /// Gives a table that is yet to be kept other rows, with the same columns.
+    pub fn redefine(&mut self, id: u32, definition: Plan, declaration: &Declaration) -> Result<()> {
+        self.stored[id as usize] = self.describe(id, definition, declaration)?;
+        Ok(())
+    }
+
+    /// Also notes the estimates.
+    fn describe(&mut self, id: u32, definition: Plan, declaration: &Declaration) -> Result<Stored> {
+        let definition = optimize(definition, &self.sources)?;
         let knowledge = Knowledge::of(&definition, self);
         let known: Vec<Known> = definition.columns().iter().map(|column| knowledge.column(*column).clone()).collect();
         let rows = self.expected_rows(&definition, &knowledge).ceil() as u64;
@@ -107,10 +121,8 @@ impl Shelf {
 
         let mut depends = acting_in(&definition, declaration);
         depends.extend(terms_in(&definition).flat_map(|id| self.get(id).depends.clone()));
-        let source = Source::Terms(self.len());
-        self.stored.push(Stored { definition, depends, known });
-        self.sources.insert(source.clone(), facts);
-        Ok(Plan::Scan { source, columns: columns.into_iter().enumerate().collect() })
+        self.sources.insert(Source::Terms(id), facts);
+        Ok(Stored { definition, depends, known })
     }
 
     fn expected_rows(&self, plan: &Plan, knowledge: &Knowledge) -> f64 {

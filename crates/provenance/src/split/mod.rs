@@ -2,11 +2,13 @@
 //!
 //! Some classes are *live*. Whatever does not depend on them is *fixed*. The cut goes in two passes. The first moves
 //! live operators up past fixed ones (`region`), and folds the fixed rows under each aggregate into terms (`fold`).
-//! The second puts every largest fixed subplan on the shelf, and leaves a scan in its place.
+//! It ends by keeping out the rows that no live join can use (`confine`). The second puts every largest fixed subplan on
+//! the shelf, and leaves a scan in its place.
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
 //! on those. A cut that fails in this way is made again, *cautiously*: nothing that can fail overtakes anything live.
 
+mod confine;
 mod fold;
 mod narrow;
 mod polynomial;
@@ -45,6 +47,7 @@ impl<'a> Cut<'a> {
         let mut splitter = Splitter { cut: self, is_finest, fresh: Fresh::after([&plan]), first: shelf.len(), shelf };
         let columns = plan.columns();
         let separated = prune(splitter.separate(plan)?.keep(columns.clone()));
+        let separated = splitter.confine(separated)?;
         splitter.store_fixed(separated, &columns.into_iter().collect(), true)
     }
 }
