@@ -11,10 +11,10 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Vector, lanes};
 
 use super::linear::{Linear, Monomial};
-use super::scatter::{STRIP_ROWS, Scatter, Words, plus};
+use super::scatter::{Scatter, Words, plus};
 use crate::frame::Block;
 use crate::integers::Integers;
-use crate::segment::{Ahead, BLOCK_ROWS};
+use crate::segment::Ahead;
 use crate::table::set_rows;
 
 /// An addition to a slot must wait for the one before it. So with this few slots, rows take turns with several copies.
@@ -34,7 +34,6 @@ pub struct Lanes {
     /// For a block's slots in those sets, and for the two words that are computed.
     turns: Vec<u32>,
     words: [Vec<i64>; 2],
-    side_by_side: Vec<Words>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,16 +88,7 @@ impl Lanes {
         while let Some(low) = words.next() {
             pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![]));
         }
-        Lanes {
-            lanes,
-            pairs,
-            witness,
-            slots: 0,
-            copies: 1,
-            turns: vec![],
-            words: Default::default(),
-            side_by_side: vec![],
-        }
+        Lanes { lanes, pairs, witness, slots: 0, copies: 1, turns: vec![], words: Default::default() }
     }
 
     /// Makes room for the sums of so many slots.
@@ -156,11 +146,6 @@ impl Lanes {
         self.products().filter_map(|(_, dimension)| dimension)
     }
 
-    /// How many steps of fetching ahead [`Lanes::add`] takes for so many rows.
-    pub fn steps(&self, rows: usize) -> usize {
-        rows / STRIP_ROWS * self.pairs.len()
-    }
-
     /// Without `slots`, all rows are added to the first.
     pub fn add(&mut self, block: &Block, slots: Option<&[u32]>, ahead: &mut Ahead) {
         let mut slots = slots;
@@ -174,16 +159,11 @@ impl Lanes {
             match addend {
                 Addend::Tabulated { coefficients, dimension, table } => {
                     let coefficients = coefficients.map(|column| column.map(|column| block.integers(column)));
-                    let coefficients = coefficients
-                        .iter()
-                        .any(Option::is_some)
-                        .then(|| pair_up(coefficients, block.rows, &mut self.side_by_side));
                     to.add_tabulated(table, block.codes(*dimension), coefficients);
                 }
                 Addend::Computed([low, high]) => {
                     let [lows, highs] = &mut self.words;
-                    let words = [Some(low.values(block, lows)), Some(high.values(block, highs))];
-                    to.add_words(pair_up(words, block.rows, &mut self.side_by_side));
+                    to.add_words(low.values(block, lows), high.values(block, highs));
                 }
             }
         }
@@ -227,21 +207,6 @@ impl Lanes {
         };
         (used.into(), columns.into_iter().map(vector).collect())
     }
-}
-
-/// Two columns side by side. A missing one is 1.
-fn pair_up<'a>(columns: [Option<&[i64]>; 2], rows: usize, pairs: &'a mut Vec<Words>) -> &'a [Words] {
-    static ONES: [i64; BLOCK_ROWS] = [1; BLOCK_ROWS];
-    vectorised! {
-        fn interleave(pairs: &mut [Words], lows: &[i64], highs: &[i64]) {
-            for ((pair, low), high) in pairs.iter_mut().zip(lows).zip(highs) {
-                *pair = [*low, *high];
-            }
-        }
-    }
-    pairs.resize(rows, [0; 2]);
-    interleave(pairs, columns[0].unwrap_or(&ONES), columns[1].unwrap_or(&ONES));
-    pairs
 }
 
 vectorised! {

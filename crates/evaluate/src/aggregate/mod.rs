@@ -174,12 +174,12 @@ fn add_rows(
 ) -> Result<()> {
     let dimensions = groups.dimensions().chain(lanes.dimensions()).collect();
     let (reads, mut buffer) = (Reads { dimensions, columns: lanes.coefficients().collect() }, vec![]);
-    let mut ahead = Ahead::default();
     if general.is_empty() && !scan.frame().has_steps() {
-        let mut block = Block::of_frame(scan.frame(), &reads);
+        let (mut block, mut ahead) = (Block::of_frame(scan.frame(), &reads), Ahead::default());
         while block.advance() {
             context.check_cancel()?;
-            ahead.expect(block.ahead(), lanes.steps(block.rows));
+            ahead.0.clear();
+            block.look_ahead(&mut ahead);
             lanes.add(&block, (!groups.is_one()).then(|| groups.slots_of(&block, &mut buffer)), &mut ahead);
         }
         return Ok(());
@@ -192,8 +192,7 @@ fn add_rows(
             continue;
         }
         let values = general.iter().map(|(.., argument)| chunk.evaluate(argument)).collect::<Result<Vec<_>>>()?;
-        let mut block = Block::of_chunk(&chunk, &reads);
-        ahead.expect(chunk.ahead(), lanes.steps(chunk.rows()));
+        let (mut block, mut ahead) = (Block::of_chunk(&chunk, &reads), chunk.ahead());
         all_slots.clear();
         while block.advance() {
             let slots = groups.slots_of(&block, &mut buffer);

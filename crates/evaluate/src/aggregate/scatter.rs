@@ -1,12 +1,12 @@
 //! The innermost loop of every scenario: `sums[slot] += addend`, for a block of rows.
 //!
-//! Only the two words of one row can share an instruction. The loop is written with plain indices and no checks, which
-//! leaves the compiler little to get wrong. One vectorised pass checks all indices beforehand.
+//! It cannot be vectorised, so it is written with plain indices and no checks, which leaves the compiler nothing to get
+//! wrong. One vectorised pass checks all indices beforehand.
 
 use crate::segment::Ahead;
 
 /// The rows added between two requests for bits that will be read later.
-pub const STRIP_ROWS: usize = 64;
+const STRIP_ROWS: usize = 64;
 
 pub type Words = [i64; 2];
 
@@ -25,19 +25,31 @@ pub struct Scatter<'a, 'b> {
 }
 
 impl Scatter<'_, '_> {
-    /// Adds `table[code]`, times the coefficients if there are any.
-    pub fn add_tabulated(self, table: &[Words], codes: &[u32], coefficients: Option<&[Words]>) {
-        add_tabulated(self, table, codes, coefficients);
+    /// Adds `coefficients × table[code]`, word by word. A missing coefficient is 1.
+    pub fn add_tabulated(self, table: &[Words], codes: &[u32], coefficients: [Option<&[i64]>; 2]) {
+        assert!(all_below(codes, table.len()), "a code is past the end");
+        assert!(codes.len() == self.rows && coefficients.iter().flatten().all(|values| values.len() == self.rows));
+        // SAFETY: `add` asks only for its rows, and all codes were just checked.
+        let factors = move |row: usize| unsafe { *table.get_unchecked(*codes.get_unchecked(row) as usize) };
+        // SAFETY: likewise.
+        let times =
+            |factor: i64, values: &[i64], row: usize| factor.wrapping_mul(unsafe { *values.get_unchecked(row) });
+        match coefficients {
+            [None, None] => self.add(factors),
+            [Some(a), None] => self.add(move |row| [times(factors(row)[0], a, row), factors(row)[1]]),
+            [None, Some(b)] => self.add(move |row| [factors(row)[0], times(factors(row)[1], b, row)]),
+            [Some(a), Some(b)] => self.add(move |row| [times(factors(row)[0], a, row), times(factors(row)[1], b, row)]),
+        }
     }
 
-    pub fn add_words(self, words: &[Words]) {
-        assert_eq!(words.len(), self.rows);
+    pub fn add_words(self, low: &[i64], high: &[i64]) {
+        assert!(low.len() == self.rows && high.len() == self.rows);
         // SAFETY: `add` asks only for its rows.
-        self.add(move |row| unsafe { *words.get_unchecked(row) });
+        self.add(move |row| unsafe { [*low.get_unchecked(row), *high.get_unchecked(row)] });
     }
 
     /// Calls `addend` with each number below `rows`, and no other.
-    #[inline(always)]
+    #[inline(never)]
     fn add(self, addend: impl Fn(usize) -> Words) {
         let Scatter { sums, slots, rows, ahead } = self;
         let Some(slots) = slots else {
@@ -51,32 +63,16 @@ impl Scatter<'_, '_> {
             *sum = plus(*sum, addend(row));
         };
         let (strips, rest) = slots[..rows].as_chunks::<STRIP_ROWS>();
+        let lines = ahead.lines().div_ceil(strips.len().max(1)) + 1;
         for (index, strip) in strips.iter().enumerate() {
-            ahead.step();
-            for (eighth, slots) in strip.as_chunks::<8>().0.iter().enumerate() {
-                for (place, &slot) in slots.iter().enumerate() {
-                    add(slot, index * STRIP_ROWS + eighth * 8 + place);
-                }
+            ahead.fetch(lines);
+            for (place, &slot) in strip.iter().enumerate() {
+                add(slot, index * STRIP_ROWS + place);
             }
         }
         for (place, &slot) in rest.iter().enumerate() {
             add(slot, strips.len() * STRIP_ROWS + place);
         }
-    }
-}
-
-vectorised! {
-    fn add_tabulated(to: Scatter, table: &[Words], codes: &[u32], coefficients: Option<&[Words]>) {
-        assert!(codes.len() == to.rows && all_below(codes, table.len()), "a code is past the end");
-        // SAFETY: `add` asks only for its rows, and all codes were just checked.
-        let factors = move |row: usize| unsafe { *table.get_unchecked(*codes.get_unchecked(row) as usize) };
-        let Some(coefficients) = coefficients else { return to.add(factors) };
-        assert_eq!(coefficients.len(), to.rows);
-        to.add(move |row| {
-            // SAFETY: likewise.
-            let ([a, b], [x, y]) = (factors(row), unsafe { *coefficients.get_unchecked(row) });
-            [a.wrapping_mul(x), b.wrapping_mul(y)]
-        });
     }
 }
 

@@ -8,7 +8,7 @@ use exact::{Column, Vector};
 
 use super::{ByRow, Chunk, Digit, Frame};
 use crate::integers::{Integers, fixed};
-use crate::segment::{BLOCK_ROWS, Packed};
+use crate::segment::{Ahead, BLOCK_ROWS, Packed};
 use crate::table::Columns;
 
 /// Stored bits are asked for this many rows before they are unpacked.
@@ -99,9 +99,9 @@ impl<'a> Block<'a> {
         true
     }
 
-    /// The bits that it will soon unpack.
-    pub fn ahead(&self) -> impl Iterator<Item = &'a [u8]> {
-        self.stored.iter().map(|packed| packed.bits_of(self.start + ROWS_AHEAD, BLOCK_ROWS))
+    /// Notes which bits it will soon unpack, if it unpacks any.
+    pub fn look_ahead(&self, ahead: &mut Ahead<'a>) {
+        ahead.0.extend(self.stored.iter().map(|packed| packed.bits_of(self.start + ROWS_AHEAD, BLOCK_ROWS)));
     }
 
     /// Each is below the number of rows in that dimension.

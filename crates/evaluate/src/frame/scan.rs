@@ -7,7 +7,7 @@ use exact::{Column, Expr, Result, Vector};
 
 use super::ranges::add_runs;
 use super::{ByRow, Codes, Digit, Frame, Step, first_rows};
-use crate::segment::BLOCK_ROWS;
+use crate::segment::{Ahead, BLOCK_ROWS};
 use crate::table::{compose, set_rows};
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
@@ -88,7 +88,7 @@ impl Scan {
     }
 }
 
-impl<'a> Chunk<'a> {
+impl Chunk<'_> {
     pub fn rows(&self) -> usize {
         self.passing.as_ref().map_or(self.len, |rows| rows.len())
     }
@@ -121,7 +121,7 @@ impl<'a> Chunk<'a> {
     }
 
     /// The next chunk's bits, of all that has been read of this one.
-    pub fn ahead(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    pub fn ahead(&self) -> Ahead<'_> {
         let (frame, mut packed) = (&self.scan.frame, vec![]);
         for (column, ..) in self.vectors.0.borrow().iter() {
             if let Some(ByRow::Stored(stored)) = frame.by_row(*column) {
@@ -134,8 +134,7 @@ impl<'a> Chunk<'a> {
                 packed.push(codes);
             }
         }
-        let next = self.start + CHUNK_ROWS;
-        packed.into_iter().map(move |packed| packed.bits_of(next, CHUNK_ROWS))
+        Ahead(packed.into_iter().map(|packed| packed.bits_of(self.start + CHUNK_ROWS, CHUNK_ROWS)).collect())
     }
 
     fn unfiltered_codes(&self, dimension: usize) -> ScalarBuffer<u32> {
