@@ -112,6 +112,29 @@ fn a_distinct_aggregate_adds_terms_and_does_not_multiply_them() -> Result<()> {
 }
 
 #[test]
+fn a_live_join_keeps_and_sums_only_the_rows_that_can_find_a_partner() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let (allow, halve) = ("UPDATE calls SET seconds BY (kind)", "UPDATE calls SET seconds = seconds / 2");
+    let query = "SELECT count(*) FROM customers cu WHERE region = 'Islands'
+                 AND EXISTS (SELECT FROM calls c WHERE c.customer_id = cu.customer_id AND seconds > 600)";
+    let terms = larkspur.finest(query, allow)?;
+    assert!(terms < 20_000, "{terms} terms for a twentieth of the customers");
+    let rerun = larkspur.client.execute(&query.replace("seconds", "seconds / 2"))?;
+    assert!(larkspur.client.execute(&format!("WHAT IF ({halve}) SELECT * FROM c"))?.equals(&rerun, true));
+
+    let query = "SELECT max(total) FROM (SELECT customer_id, sum(seconds) AS total FROM calls GROUP BY 1) u
+                 JOIN customers USING (customer_id) WHERE region = 'Islands'";
+    larkspur.finest(query, &format!("{allow}; UPDATE customers SET region"))?;
+    let merge = "UPDATE customers SET region = 'Islands' WHERE region = 'Highlands'";
+    let scenario = format!("WHAT IF ({halve}; {merge}) SELECT * FROM c");
+    assert!(larkspur.text(&format!("EXPLAIN {scenario}"))?.contains("Semi join"));
+    let rerun = query.replace("(seconds)", "(seconds / 2)").replace("= 'Islands'", "IN ('Islands', 'Highlands')");
+    let rerun = larkspur.client.execute(&rerun)?;
+    assert!(larkspur.client.execute(&scenario)?.equals(&rerun, true));
+    Ok(())
+}
+
+#[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
