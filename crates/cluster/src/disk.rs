@@ -6,8 +6,14 @@ use std::path::Path;
 use async_trait::async_trait;
 use bytes::Bytes;
 use store::{SegmentWriter, Store};
+use tokio::task::JoinHandle;
 
+use crate::background::BACKGROUND;
+use crate::fetch::CHUNK_BYTES;
 use crate::{Error, Result, Segment};
+
+/// In place of a number of bytes, for work that is not to be [`paced`].
+const URGENT: u64 = 0;
 
 /// A damaged segment counts as missing.
 #[async_trait]
@@ -35,34 +41,35 @@ pub(crate) trait Receiver: Send {
 #[async_trait]
 impl Disk for Store {
     async fn holds(&self, segment: Segment) -> Result<bool> {
-        Ok(self.is_verified(&segment.0) || on(self, move |store| store.path(&segment.0)).await?.is_some())
+        Ok(self.is_verified(&segment.0)
+            || on(self, segment.bytes(), move |store| store.path(&segment.0)).await?.is_some())
     }
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
-        on(self, move |store| Store::scrub(store, &segment.0)).await
+        on(self, segment.bytes(), move |store| Store::scrub(store, &segment.0)).await
     }
 
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
         match self.cached(&segment.0) {
             Some(content) => Ok(Some(content)),
-            None => on(self, move |store| Store::read(store, &segment.0)).await,
+            None => on(self, URGENT, move |store| Store::read(store, &segment.0)).await,
         }
     }
 
     async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>> {
-        on(self, move |store| Store::read_range(store, &segment.0, offset, most_bytes)).await
+        on(self, segment.bytes(), move |store| Store::read_range(store, &segment.0, offset, most_bytes)).await
     }
 
     async fn receive(&self) -> Result<Box<dyn Receiver>> {
-        Ok(Box::new(on(self, Store::writer).await?))
+        Ok(Box::new(on(self, URGENT, Store::writer).await?))
     }
 
     async fn list(&self) -> Result<Vec<Segment>> {
-        Ok(on(self, Store::list).await?.into_iter().map(Segment).collect())
+        Ok(on(self, URGENT, Store::list).await?.into_iter().map(Segment).collect())
     }
 
     async fn remove(&self, segment: Segment) -> Result<()> {
-        on(self, move |store| Store::remove(store, &segment.0)).await
+        on(self, segment.bytes(), move |store| Store::remove(store, &segment.0)).await
     }
 
     async fn free_bytes(&self) -> Result<u64> {
@@ -73,24 +80,34 @@ impl Disk for Store {
 #[async_trait]
 impl Receiver for SegmentWriter {
     async fn append(mut self: Box<Self>, chunk: Bytes) -> Result<Box<dyn Receiver>> {
-        blocking(move || Ok(self.write_all(&chunk).map(|()| self as Box<dyn Receiver>)?)).await
+        paced(chunk.len() as u64, move || Ok(self.write_all(&chunk).map(|()| self as Box<dyn Receiver>)?)).await
     }
 
     async fn finish(self: Box<Self>, segment: Segment) -> Result<()> {
-        blocking(move || Ok(self.finish_as(&segment.0)?)).await
+        paced(segment.bytes(), move || Ok(self.finish_as(&segment.0)?)).await
     }
 }
 
 async fn on<T: Send + 'static>(
     store: &Store,
+    bytes: u64,
     work: impl FnOnce(&Store) -> io::Result<T> + Send + 'static,
 ) -> Result<T> {
     let store = store.clone();
-    blocking(move || Ok(work(&store)?)).await
+    paced(bytes, move || Ok(work(&store)?)).await
+}
+
+/// Work on many bytes is done in the background.
+async fn paced<T: Send + 'static>(bytes: u64, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    if bytes < CHUNK_BYTES { blocking(work).await } else { joined(BACKGROUND.spawn_blocking(work)).await }
 }
 
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+    joined(tokio::task::spawn_blocking(work)).await
+}
+
+async fn joined<T>(work: JoinHandle<Result<T>>) -> Result<T> {
+    match work.await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         Err(Err(_)) => Err(Error::Unreachable("the node is shutting down".into())),

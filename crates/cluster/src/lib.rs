@@ -16,6 +16,7 @@
 //! | the catalog outlives its voters | `voter` |
 
 mod address;
+mod background;
 mod catalog;
 mod cluster;
 mod config;
@@ -51,6 +52,7 @@ mod voter;
 mod write;
 
 pub use address::{PEER_PORTS, listen};
+pub use background::{BACKGROUND_NICENESS, lower_priority};
 pub use cluster::Cluster;
 pub use config::{Config, Peering};
 pub use credentials::{has_credentials, make_credentials};

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use cluster::{BACKGROUND_NICENESS, lower_priority};
 use exact::{Code, Error, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -54,8 +55,14 @@ impl Lanes {
         Ok(Lanes([
             // More jobs than cores, so that one that was wrongly thought cheap does not hold up the others.
             Lane::new("interactive", 0, cores, cores + 3, 64 << 20)?,
-            Lane::new("scan", 6, cores, cores + 1, 256 << 20)?,
-            Lane::new("bulk", 13, cores, cores, 256 << 20)?,
+            Lane::new(
+                "scan",
+                std::env::var("WHATIF_TRY_SCAN_NICE").map_or(3, |it| it.parse().unwrap_or(3)),
+                cores,
+                cores + 1,
+                256 << 20,
+            )?,
+            Lane::new("bulk", BACKGROUND_NICENESS, cores, cores, 256 << 20)?,
         ]))
     }
 
@@ -233,17 +240,6 @@ impl Drop for RaiseOnDrop {
 
 fn crashed(cause: JoinError) -> Error {
     Error::internal(format!("a worker stopped: {cause}"))
-}
-
-/// Only on Linux does each thread have a niceness of its own.
-fn lower_priority(niceness: i32) {
-    if cfg!(target_os = "linux") && niceness > 0 {
-        // SAFETY: the call takes no pointers.
-        let failed = unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) } != 0;
-        if failed {
-            tracing::debug!(niceness, error = %std::io::Error::last_os_error(), "a thread keeps its priority");
-        }
-    }
 }
 
 #[cfg(test)]
