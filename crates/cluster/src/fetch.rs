@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use store::SegmentId;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::Receiver;
@@ -26,19 +28,32 @@ use crate::{Error, Place, Result, Segment};
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 /// How many chunks are asked for ahead.
 const CHUNKS_IN_FLIGHT: usize = 3;
+/// The same for all the large segments of shards together. Whatever an analyst sends queues behind these.
+const BULK_CHUNKS_IN_FLIGHT: usize = 2;
 /// With a full disk, a segment up to this size is read into memory. Otherwise the node could not read
 /// the manifests that tell it what to remove.
 const IN_MEMORY_BYTES_MAX: u64 = 64 << 20;
 const ALIGNMENT: usize = 64;
 
-/// A lock for each segment that is being fetched, so that it is fetched once.
-#[derive(Default)]
-pub(crate) struct Fetches(Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>);
+pub(crate) struct Fetches {
+    /// For each segment that is being fetched, so that it is fetched once.
+    locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
+    bulk_chunks: Semaphore,
+}
+
+impl Default for Fetches {
+    fn default() -> Fetches {
+        Fetches {
+            locks: Mutex::default(),
+            bulk_chunks: Semaphore::new(crate::tree::knob("CHUNKS", BULK_CHUNKS_IN_FLIGHT)),
+        }
+    }
+}
 
 impl Fetches {
     async fn lock(&self, segment: Segment) -> tokio::sync::OwnedMutexGuard<()> {
         let lock = {
-            let mut locks = self.0.lock();
+            let mut locks = self.locks.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);
             let lock = locks.get(&segment).and_then(Weak::upgrade).unwrap_or_default();
             locks.insert(segment, Arc::downgrade(&lock));
@@ -159,9 +174,13 @@ impl Node {
     /// Tells whether these sources were enough to finish the download. Errors are this node's disk's.
     async fn pull(self: &Arc<Self>, download: &mut Download, sources: &[String], patience: Duration) -> Result<bool> {
         let segment = download.segment;
+        let is_bulk = segment.place() != Place::Whole && segment.bytes() > CHUNK_BYTES;
         for source in sources {
             let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
-            let ask = |offset| self.ask(source, Request::Read { segment, offset }, patience);
+            let ask = |offset| async move {
+                let _turn = OptionFuture::from(is_bulk.then(|| self.fetches.bulk_chunks.acquire())).await;
+                self.ask(source, Request::Read { segment, offset }, patience).await
+            };
             let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
             while let Some(Ok(reply)) = chunks.next().await {
                 let Reply::Chunk(chunk) = reply else {
