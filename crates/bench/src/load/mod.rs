@@ -65,6 +65,11 @@ struct Kept {
 }
 
 pub fn run(target: &Target, options: &Options) -> Result<Run> {
+    run_beside(target, options, || ())
+}
+
+/// The same, calling `meanwhile` once every analyst is connected and has begun.
+pub fn run_beside(target: &Target, options: &Options, meanwhile: impl FnOnce()) -> Result<Run> {
     let workload = Workload::larkspur();
     let mix = Mix::new(&workload, options)?;
     let pool = (0..options.pattern.connections()).map(|number| Analyst::connect(target, options.seed, number));
@@ -99,11 +104,10 @@ pub fn run(target: &Target, options: &Options) -> Result<Run> {
     };
     let captures_made = std::thread::scope(|scope| {
         pool.into_iter().for_each(|analyst| drop(scope.spawn(|| work(analyst))));
-        if options.capturing {
-            keep_capturing(target, &workload, options.seed, start + options.duration)
-        } else {
-            Ok(0)
-        }
+        let capture = || keep_capturing(target, &workload, options.seed, start + options.duration);
+        let capturing = options.capturing.then(|| scope.spawn(capture));
+        meanwhile();
+        capturing.map_or(Ok(0), |capturing| capturing.join().expect("capturing does not panic"))
     })?;
 
     let spent =

@@ -40,13 +40,12 @@ fn a_working_day_is_answered_as_reruns_are() {
 fn analysts_leave_a_dead_node_and_a_frozen_one() {
     let mut service = Service::start(WHATIF, 5).unwrap();
     let (target, options) = set_up(&service, Pattern::FlatOut { analysts: 5 });
-    let run = std::thread::scope(|scope| {
-        let running = scope.spawn(|| load::run(&target, &options));
+    let faults = || {
         std::thread::sleep(options.duration / 2);
         service.kill(1).unwrap();
         service.pause(3).unwrap();
-        running.join().unwrap().unwrap()
-    });
+    };
+    let run = load::run_beside(&target, &options, faults).unwrap();
     assert!(run.samples.iter().all(|sample| sample.miss.is_none()));
     assert!(run.samples.iter().filter(|sample| sample.failovers > 0).count() >= 2);
     assert!(run.check(&target).unwrap() > 10);
