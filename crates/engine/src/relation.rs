@@ -1,9 +1,12 @@
 //! Stored rows, as manifests describe them.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use algebra::{ColumnFacts, Distribution, Facts};
 use cluster::{Place, Segment, Shard};
 use evaluate::Summary;
-use exact::Type;
+use exact::{Type, Value};
 use serde::{Deserialize, Serialize};
 
 /// A table's rows, or one of a capture's tables of terms.
@@ -12,6 +15,8 @@ pub(crate) struct Relation {
     pub types: Vec<Type>,
     pub format: Format,
     pub facts: Facts,
+    /// Where the segments have its columns, if they have others too, which they share with another relation.
+    pub positions: Option<Arc<[usize]>>,
     /// By shard, and within a shard in the order written.
     pieces: Vec<Piece>,
 }
@@ -52,7 +57,21 @@ impl Relation {
         pieces.sort_by_key(Piece::shard);
         let mut columns = summary.columns();
         columns.resize(types.len(), ColumnFacts { distinct: 0, nullable: true, range: None });
-        Relation { types, format, facts: Facts { rows, distribution, columns }, pieces }
+        Relation { types, format, facts: Facts { rows, distribution, columns }, positions: None, pieces }
+    }
+
+    /// Only the columns at these positions.
+    pub fn select(self, positions: &[usize]) -> Relation {
+        let Facts { rows, mut distribution, columns } = self.facts;
+        if let Distribution::Sharded { key, split } = &mut distribution {
+            // An outer join puts NULLs in any shard, but these rows may be those that had a partner.
+            split.retain(|value| *value != Value::Null || key.is_some_and(|key| columns[key].nullable));
+            *key = positions.iter().position(|position| Some(*position) == *key);
+            split.retain(|_| key.is_some());
+        }
+        let columns = positions.iter().map(|position| columns[*position].clone()).collect();
+        let types = positions.iter().map(|position| self.types[*position]).collect();
+        Relation { types, facts: Facts { rows, distribution, columns }, positions: Some(positions.into()), ..self }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -79,5 +98,11 @@ impl Relation {
     /// Of one copy.
     pub fn bytes(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.segment.bytes()).sum()
+    }
+
+    /// Of one copy of relations that may share segments.
+    pub fn bytes_of<'a>(relations: impl IntoIterator<Item = &'a Arc<Relation>>) -> u64 {
+        let pieces = relations.into_iter().flat_map(|relation| &relation.pieces);
+        pieces.map(|piece| piece.segment).collect::<BTreeSet<_>>().iter().map(Segment::bytes).sum()
     }
 }

@@ -19,7 +19,7 @@ use crate::relation::Piece;
 const MAX_IN_FLIGHT: usize = 16;
 
 /// Segments that are safe on their holders, and what is known of their rows.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Written {
     /// Each with its count of rows, in the order written.
     pub segments: Vec<(Staged, u64)>,

@@ -8,6 +8,7 @@ use crate::Engine;
 use crate::catalog::{Entry, Kind, Note};
 use crate::dataflow::Input;
 use crate::errors::{decode, from_cluster};
+use crate::relation::Relation;
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -75,7 +76,7 @@ impl Engine {
         let mut rows = vec![];
         for entry in self.entries().await?.iter().filter(|entry| entry.kind() == Kind::Capture) {
             let terms = entry.relations.iter().map(|relation| relation.facts.rows).sum();
-            let bytes = entry.relations.iter().map(|relation| relation.bytes()).sum();
+            let bytes = Relation::bytes_of(&entry.relations);
             let (name, owner) = (text(&entry.table.name), text(&entry.owner));
             rows.push(vec![name, text("committed"), owner, Value::Null, fraction(1.0), count(terms), count(bytes)]);
         }

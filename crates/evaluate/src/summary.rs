@@ -1,7 +1,7 @@
 //! Statistics that can be gathered in pieces and merged.
 
 use algebra::ColumnFacts;
-use exact::{Value, Vector};
+use exact::{Value, Vector, lanes};
 use serde::{Deserialize, Serialize};
 
 use crate::Batch;
@@ -45,9 +45,7 @@ impl Summary {
     /// Takes note of values, and not of how often they occur: a dictionary serves as well as the rows that use it.
     pub(crate) fn observe_column(&mut self, position: usize, vector: &Vector) {
         let column = &mut self.columns[position];
-        let mut hashes = vec![0; vector.len];
-        vector.mix_hashes(&mut hashes);
-        hashes.into_iter().for_each(|hash| column.sketch.insert(hash));
+        column.sketch.insert_all(&vector.hashes());
         if vector.present().count_set_bits() == 0 {
             column.nullable |= vector.len > 0;
             return;
@@ -102,6 +100,12 @@ impl Range {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sketch(Vec<u8>);
 
+#[inline(always)]
+fn mixed(value: u64) -> u64 {
+    let hash = (value ^ (value >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+}
+
 impl Default for Sketch {
     fn default() -> Sketch {
         Sketch(vec![0; 1 << REGISTER_BITS])
@@ -111,15 +115,25 @@ impl Default for Sketch {
 impl Sketch {
     pub fn of(values: &[u64]) -> Sketch {
         let mut sketch = Sketch::default();
-        values.iter().for_each(|value| sketch.insert(*value));
+        sketch.insert_all(values);
         sketch
+    }
+
+    /// Once every register has some zeros, few values have more, and the others need not be looked at one by one.
+    fn insert_all(&mut self, values: &[u64]) {
+        let fewest = lanes::extremes(&self.0).0;
+        if fewest == 0 {
+            return values.iter().for_each(|value| self.insert(*value));
+        }
+        let bound = u64::MAX.checked_shr(fewest.into()).unwrap_or(0);
+        let may_count = lanes::test(values, move |value| mixed(value) << REGISTER_BITS <= bound);
+        may_count.set_indices().for_each(|at| self.insert(values[at]));
     }
 
     /// The value need not be well mixed.
     #[inline]
     pub fn insert(&mut self, value: u64) {
-        let hash = (value ^ (value >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let hash = (hash ^ (hash >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let hash = mixed(value);
         let zeros = ((hash << REGISTER_BITS) | 1).leading_zeros() as u8 + 1;
         let register = &mut self.0[(hash >> (u64::BITS - REGISTER_BITS)) as usize];
         *register = zeros.max(*register);

@@ -2,16 +2,17 @@
 //!
 //! It places rows in shards, so changing it would lose stored data's rows.
 
+use arrow::buffer::ScalarBuffer;
 use num_traits::ToPrimitive;
 
 use crate::calendar::DAY;
-use crate::{Data, Value, Vector};
+use crate::{Data, Value, Vector, lanes};
 
 /// 2^64 over the golden ratio.
 pub(crate) const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// SplitMix64's step.
-#[inline]
+#[inline(always)]
 fn scramble(word: u64) -> u64 {
     let word = word.wrapping_add(GOLDEN);
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -62,6 +63,16 @@ fn hash_decimal(mut digits: i64, mut scale: u16) -> u64 {
 }
 
 impl Vector {
+    /// Each row's [`Value::stable_hash`].
+    pub fn hashes(&self) -> ScalarBuffer<u64> {
+        if let (Data::Narrow { values, .. }, None, true) = (&self.data, &self.nulls, self.ty.is_integer()) {
+            return lanes::map(values, |value| scramble(value as u64));
+        }
+        let mut hashes = vec![0; self.len];
+        self.mix_hashes(&mut hashes);
+        hashes.into()
+    }
+
     /// Mixes each row's [`Value::stable_hash`] into `hashes`. From zeros, one column gives its values' own hashes.
     pub fn mix_hashes(&self, hashes: &mut [u64]) {
         assert_eq!(hashes.len(), self.len);

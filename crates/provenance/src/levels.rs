@@ -99,6 +99,15 @@ impl Subject<'_> {
         self.whole(&mut |_| answers.next().expect("the questions are the same"))
     }
 
+    /// What capturing it will most likely order for the finest level.
+    pub fn first_orders(&self, merge_limit_terms: u64) -> Result<Vec<Order>> {
+        let (whole, mut shelf) = (self.whole(&mut |_| true)?, Shelf::new(self.tables));
+        let finest = whole.cut(Cut::new(self.declaration, &whole.live), &mut shelf)?;
+        (0..shelf.len())
+            .map(|id| shelf.order(id, Some(&finest.residual), self.declaration, merge_limit_terms))
+            .collect()
+    }
+
     /// Estimates for each class alone, and lastly for all together.
     pub fn estimate(&self) -> Result<Vec<Size>> {
         let whole = self.whole(&mut |_| true)?;

@@ -33,6 +33,7 @@ mod split;
 mod valuation;
 mod variables;
 mod vary;
+mod widen;
 
 pub use admit::Admission;
 pub use classes::{Classes, Line};
@@ -42,3 +43,4 @@ pub use route::{Route, Terrain, Way};
 pub use shelf::{Grouping, Keeper, Order};
 pub use valuation::Valuation;
 pub use variables::Variables;
+pub use widen::{Widened, widen};

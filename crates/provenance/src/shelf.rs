@@ -144,12 +144,9 @@ impl Shelf {
         keeper: &mut impl Keeper,
     ) -> Result<()> {
         for id in first..self.len() {
-            let plan =
-                optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
-            let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
-            let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
-            let whole = self.facts(id).rows <= keeper.merge_limit_terms();
-            self.record(id, keeper.keep(Order { id, plan, grouping: grouping.clone(), whole }).await?);
+            let order = self.order(id, reader, declaration, keeper.merge_limit_terms())?;
+            let grouping = order.grouping.clone();
+            self.record(id, keeper.keep(order).await?);
 
             // The estimate is much better now that the keys' distinct values have been counted.
             let plan = self.merging(id);
@@ -159,6 +156,19 @@ impl Shelf {
             }
         }
         Ok(())
+    }
+
+    pub fn order(
+        &self,
+        id: u32,
+        reader: Option<&Plan>,
+        declaration: &Declaration,
+        merge_limit_terms: u64,
+    ) -> Result<Order> {
+        let plan = optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
+        let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
+        let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
+        Ok(Order { id, plan, grouping, whole: self.facts(id).rows <= merge_limit_terms })
     }
 
     fn record(&mut self, id: u32, mut facts: Facts) {

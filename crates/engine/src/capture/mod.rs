@@ -12,7 +12,7 @@ use algebra::{Source, Sources};
 use cluster::{Change, Write};
 use exact::{Error, Result};
 use language::{CreateCapture, Declaration, Definition, Field, Table};
-use provenance::{Classes, Polynomials, Subject, Variables};
+use provenance::{Classes, Keeper, Polynomials, Subject, Variables};
 use serde::{Deserialize, Serialize};
 
 use crate::Outcome;
@@ -124,6 +124,7 @@ async fn provision<'a>(
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
     let terms_done = if definition.why_not.is_some() { 0.4 } else { 0.85 };
     shelves.begin("terms", 0.0..terms_done);
+    shelves.expect(WhyNot::first_orders(definition, tables, shelves.merge_limit_terms()));
     let polynomials =
         Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await.map_err(blame(false))?;
     for (live, terms) in polynomials.levels() {

@@ -18,17 +18,18 @@ use crate::lanes::Turn;
 pub(super) const LOOKUP_ROWS_MAX: usize = 500_000;
 
 impl Step {
-    /// A step that gives numbers in place of some columns, and the dictionaries for those numbers.
-    pub(super) async fn deferred(&self, shards: &[Shard], turn: &Turn) -> Result<(Step, Vec<Dictionary>)> {
-        self.prepared(&self.plan.columns(), shards, turn).await
-    }
-
     /// The same step, with the small sides of its joins in memory.
     pub(super) async fn with_sides_at_hand(&self, shards: &[Shard], turn: &Turn) -> Result<Step> {
-        Ok(self.prepared(&[], shards, turn).await?.0)
+        Ok(self.deferred(&[], shards, turn).await?.0)
     }
 
-    async fn prepared(&self, deferrable: &[Column], shards: &[Shard], turn: &Turn) -> Result<(Step, Vec<Dictionary>)> {
+    /// A step that gives numbers in place of some of these columns, and the dictionaries for those numbers.
+    pub(super) async fn deferred(
+        &self,
+        deferrable: &[Column],
+        shards: &[Shard],
+        turn: &Turn,
+    ) -> Result<(Step, Vec<Dictionary>)> {
         // The fast executor keeps a join's side factored by itself.
         if self.executor == Executor::Fast || self.waits_for_others() {
             return Ok((self.clone(), vec![]));

@@ -43,7 +43,7 @@ pub(crate) use open_terms::OpenTerms;
 pub(crate) use shards::StageRequest;
 pub(crate) use shuffle::RollCall;
 pub(crate) use stand_in::StandIns;
-pub(crate) use store::{StoreRequest, Stored, Storing};
+pub(crate) use store::{Materialized, StoreRequest, Stored, Storing, check_budget};
 pub(crate) use wire::{from_arrow, to_arrow};
 
 use self::merge::MergeTask;

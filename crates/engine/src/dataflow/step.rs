@@ -251,7 +251,8 @@ impl Step {
                     let content = seals.read(cluster, &segment).await?;
                     // A running capture would otherwise hold the dictionaries of all its levels at once.
                     let is_kept = matches!(input, Input::Committed(..));
-                    if is_kept { node.open_terms.get(segment, content) } else { Terms::open(content) }.map(Part::Terms)
+                    let terms = if is_kept { node.open_terms.get(segment, content) } else { Terms::open(content) };
+                    terms.map(|terms| Part::Terms(terms.select(relation.positions.clone())))
                 });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }

@@ -7,7 +7,7 @@
 use algebra::{Plan, Sources};
 use exact::Result;
 use language::{Declaration, Definition};
-use provenance::{Classes, Line, Polynomials, Subject};
+use provenance::{Classes, Line, Order, Polynomials, Subject};
 use serde::{Deserialize, Serialize};
 use whynot::{Purpose, Relaxations};
 
@@ -60,6 +60,12 @@ pub(super) fn switches(relaxations: &Relaxations) -> Classes {
 }
 
 impl WhyNot {
+    /// What [`WhyNot::capture`] will most likely order first, if anything. Any error shows again there.
+    pub fn first_orders(definition: &Definition, tables: &Sources, merge_limit_terms: u64) -> Vec<Order> {
+        let relaxed = Relaxed::of(definition, tables, Purpose::Scenarios).filter(|_| has_scenarios(definition));
+        relaxed.and_then(|relaxed| relaxed.subject(tables).first_orders(merge_limit_terms).ok()).unwrap_or_default()
+    }
+
     /// For a definition that declares it.
     pub async fn capture(
         call: &Call,
@@ -68,8 +74,7 @@ impl WhyNot {
         shelves: &mut Shelves<'_>,
     ) -> Result<WhyNot> {
         let relaxed = |purpose| Relaxed::of(definition, tables, purpose).expect("WHY NOT is declared");
-        let Declaration { classes, parameters, .. } = &definition.declaration;
-        if classes.is_empty() && parameters.is_empty() {
+        if !has_scenarios(definition) {
             let baseline = keep(call, relaxed(Purpose::Baseline), tables, shelves, "WHY NOT").await?;
             return Ok(WhyNot { baseline: Some(baseline), scenarios: None });
         }
@@ -77,6 +82,10 @@ impl WhyNot {
         let baseline = unless_about_data(keep(call, relaxed(Purpose::Baseline), tables, shelves, "WHY NOT").await)?;
         Ok(WhyNot { baseline, scenarios: Some(scenarios) })
     }
+}
+
+fn has_scenarios(definition: &Definition) -> bool {
+    !(definition.declaration.classes.is_empty() && definition.declaration.parameters.is_empty())
 }
 
 async fn keep(call: &Call, relaxed: Relaxed, tables: &Sources, shelves: &mut Shelves<'_>, what: &str) -> Result<Kept> {

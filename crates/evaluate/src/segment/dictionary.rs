@@ -5,6 +5,7 @@ use exact::{Type, Value, Vector};
 use crate::numbering::{Keys, Numbered};
 
 /// The distinct rows of some columns. Row 0 is NULL throughout.
+#[derive(Clone)]
 pub struct Dictionary {
     pub(super) positions: Vec<usize>,
     pub(super) columns: Vec<Vector>,

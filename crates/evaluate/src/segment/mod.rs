@@ -27,9 +27,9 @@ use crate::Batch;
 use crate::frame::{Frame, Scan};
 use crate::table::{Dimension, Table};
 
-/// One segment, open for reading. Cheap to clone.
+/// One segment, open for reading, and where its columns are stored if not at their own positions. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Terms(Arc<Segment>);
+pub struct Terms(Arc<Segment>, Option<Arc<[usize]>>);
 
 #[derive(Debug)]
 struct Segment {
@@ -43,13 +43,23 @@ impl Terms {
     /// Reads only the header. Dimensions are decoded on first use and then kept; the terms themselves never are.
     pub fn open(bytes: Bytes) -> Result<Terms> {
         let (types, terms) = format::read(&bytes).ok_or_else(format::damaged)?;
-        Ok(Terms(Arc::new(Segment { types, terms, dimensions: OnceLock::new() })))
+        Ok(Terms(Arc::new(Segment { types, terms, dimensions: OnceLock::new() }), None))
+    }
+
+    /// The same rows, with the stored columns at these positions as their columns.
+    pub fn select(self, positions: Option<Arc<[usize]>>) -> Terms {
+        Terms(self.0, positions)
+    }
+
+    fn stored(&self, position: usize) -> usize {
+        self.1.as_ref().map_or(position, |positions| positions[position])
     }
 
     pub fn rows(&self) -> usize {
         self.0.terms.rows
     }
 
+    /// Of the stored columns.
     pub fn types(&self) -> &[Type] {
         &self.0.types
     }
@@ -78,7 +88,9 @@ impl Terms {
 
     /// The columns at these positions, a few thousand rows at a time.
     pub fn decode(&self, positions: &[usize]) -> impl Iterator<Item = Result<Batch>> + Send + use<> {
-        let name = |(id, &position): (usize, &usize)| (position, Column { id: id as u32, ty: self.types()[position] });
+        let name = |(id, &position): (usize, &usize)| {
+            (position, Column { id: id as u32, ty: self.types()[self.stored(position)] })
+        };
         let columns: Vec<_> = positions.iter().enumerate().map(name).collect();
         let (scan, failure) = match self.frame(&columns) {
             Ok(frame) => (Some(Scan::new(frame)), None),
@@ -99,6 +111,7 @@ impl Terms {
     /// The columns at these positions, under these names.
     pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
         let Segment { types, terms, dimensions } = &*self.0;
+        let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
         if columns.iter().any(|(position, column)| types.get(*position) != Some(&column.ty)) {
             return Err(Error::internal(format!("a plan reads {columns:?} from terms of {types:?}")));
         }

@@ -347,13 +347,22 @@ vectorised! {
 
 vectorised! {
     fn pack_plane(values: &[u32; BLOCK_ROWS], width: usize, bits: &mut Vec<u8>) {
-        let mut words = [[0_u32; LANES]; 33];
-        for (row, values) in values.as_chunks::<LANES>().0.iter().enumerate() {
-            let (stripe, shift) = (row * width / 32, (row * width % 32) as u32);
-            words[stripe].iter_mut().zip(values).for_each(|(word, value)| *word |= value << shift);
-            words[stripe + 1].iter_mut().zip(values).for_each(|(word, value)| *word |= value >> 1 >> (31 - shift));
+        let (mut words, mut filled) = ([0_u32; LANES], 0);
+        for row in values.as_chunks::<LANES>().0 {
+            for lane in 0..LANES {
+                words[lane] |= row[lane] << filled;
+            }
+            filled += width;
+            if filled >= 32 {
+                let mut stripe = [[0; 4]; LANES];
+                filled -= 32;
+                for lane in 0..LANES {
+                    stripe[lane] = words[lane].to_le_bytes();
+                    words[lane] = row[lane] >> 1 >> (width - filled - 1);
+                }
+                bits.extend_from_slice(stripe.as_flattened());
+            }
         }
-        words[..width].iter().for_each(|stripe| bits.extend_from_slice(stripe.map(u32::to_le_bytes).as_flattened()));
     }
 }
 
