@@ -6,6 +6,7 @@ use crate::random::Random;
 use crate::sql::{Capture, Query, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
+const WHY_NOT_PERCENT: u32 = 40;
 
 /// Tables this small would always be merged and read directly. These send them down the ways meant for large ones.
 const SETTINGS: &[(u32, &[&str])] = &[
@@ -19,6 +20,8 @@ const SETTINGS: &[(u32, &[&str])] = &[
 pub struct Case {
     pub tables: Vec<Table>,
     pub capture: Capture,
+    /// Whether the capture declares `WHY NOT`, if it can. That changes how its terms are made, and must change no answer.
+    pub why_not: bool,
     /// `SET` statements for whatif alone. None may change an answer.
     pub settings: Vec<&'static str>,
     pub requests: Vec<Request>,
@@ -49,7 +52,16 @@ impl Case {
                 settings.push(*random.pick(ones));
             }
         }
-        Case { tables, capture, settings, requests }
+        Case { tables, capture, why_not: random.chance(WHY_NOT_PERCENT), settings, requests }
+    }
+
+    pub fn create_capture(&self) -> String {
+        let Capture { name, query, .. } = &self.capture;
+        if !self.why_not {
+            return self.capture.create();
+        }
+        let allow = self.capture.allow().into_iter().chain(["WHY NOT".into()]).join("; ");
+        format!("CREATE CAPTURE {name} AS {query}\nALLOW ({allow})")
     }
 
     /// The statements that make the tables in whatif.

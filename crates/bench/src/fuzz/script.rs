@@ -39,5 +39,5 @@ pub fn for_sqllogictest(case: &Case, check: &Check) -> String {
 
 fn setup(case: &Case, check: &Check) -> impl Iterator<Item = String> {
     let captures = check.step != Step::Load && !matches!(check.request, Request::Plain);
-    case.settings.iter().map(ToString::to_string).chain(case.load()).chain(captures.then(|| case.capture.create()))
+    case.settings.iter().map(ToString::to_string).chain(case.load()).chain(captures.then(|| case.create_capture()))
 }

@@ -88,5 +88,5 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
     let query =
         Query::of(Select { items: vec![Item { expr, alias: Some("c".into()) }], from, filter, ..Select::default() });
     let capture = Capture { name: "capture".into(), query, classes: Vec::new(), parameters: Vec::new() };
-    Case { tables: vec![table], capture, settings: Vec::new(), requests: Vec::new() }
+    Case { tables: vec![table], capture, why_not: false, settings: Vec::new(), requests: Vec::new() }
 }

@@ -93,7 +93,11 @@ impl Trial {
                 _ => Step::Scenario,
             };
             if step != Step::PlainQuery && !std::mem::replace(&mut captured, true) {
-                let got = self.send(&case.capture.create());
+                let mut got = self.send(&case.create_capture());
+                // The relaxed query may fail, or have too many operators. Whether it should is another fuzzer's affair.
+                if case.why_not && got.is_err() && !self.connections.is_empty() {
+                    got = self.send(&case.capture.create());
+                }
                 if got.is_err() {
                     checks.push(self.check(case, Step::Capture, &Request::BASELINE, got)?);
                     break;

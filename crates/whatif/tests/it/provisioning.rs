@@ -135,6 +135,22 @@ fn a_live_join_keeps_and_sums_only_the_rows_that_can_find_a_partner() -> Result<
 }
 
 #[test]
+fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(600_000)?;
+    let folded = "UPDATE customers SET plan_id BY (region, segment); UPDATE calls SET discount BY (seconds)";
+    for allow in [folded, "DELETE FROM calls BY (call_id, seconds, started_at)"] {
+        let mut size = |allow: &str| {
+            let terms = larkspur.finest(&revenue(), allow)?;
+            let bytes = larkspur.client.execute("SELECT bytes FROM whatif.captures")?;
+            anyhow::Ok((terms, bytes.scalar().context("no capture")?.parse::<u64>()?))
+        };
+        let (alone, with) = (size(allow)?, size(&format!("{allow}; WHY NOT"))?);
+        assert!(with.0 == alone.0 && with.1 * 2 < alone.1 * 3, "{with:?} terms and bytes against {alone:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
