@@ -136,6 +136,9 @@ struct SetupFlags {
     /// The captures to make, if not all.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
+    /// Keep no capture. Time each `--copies` times, without and with WHY NOT, in turn with its plain query.
+    #[arg(long)]
+    costs: bool,
 }
 
 #[derive(Args)]
@@ -223,13 +226,14 @@ fn run_tpch(flags: TpchFlags) -> Result<()> {
 }
 
 fn set_up(flags: SetupFlags) -> Result<()> {
-    let SetupFlags { larkspur, hot_key, padding_bytes, keep_tables, only } = flags;
+    let SetupFlags { larkspur, hot_key, padding_bytes, keep_tables, only, costs } = flags;
     let target = larkspur.target()?;
     if !keep_tables {
         let generator = Generator { calls: larkspur.calls, seed: DATA_SEED, hot_key, padding_bytes };
         load::fill_tables(&target, &generator, |line| println!("{line}"))?;
     }
-    load::capture_all(&target, larkspur.copies.into(), &only, |line| println!("{line}"))
+    let capture = if costs { load::time_captures } else { load::capture_all };
+    capture(&target, larkspur.copies.into(), &only, |line| println!("{line}"))
 }
 
 fn run_load(flags: LoadFlags) -> Result<()> {

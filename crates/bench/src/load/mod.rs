@@ -6,6 +6,7 @@
 //! afterwards compared with reruns that use no provenance.
 
 mod analyst;
+mod costs;
 mod mix;
 mod report;
 mod schedule;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use analyst::Analyst;
 pub use analyst::Target;
 use anyhow::{Result, bail};
+pub use costs::time_captures;
 use larkspur::{Generator, Workload};
 use mix::{Mix, Request};
 use parking_lot::Mutex;

@@ -44,13 +44,13 @@ pub fn capture_all(target: &Target, copies: usize, only: &[String], mut say: imp
     Ok(())
 }
 
-fn connect(target: &Target) -> Result<Connection> {
+pub(super) fn connect(target: &Target) -> Result<Connection> {
     let mut connection = target.connect_any()?;
     connection.set_patience(PATIENCE)?;
     Ok(connection)
 }
 
-fn timed(connection: &mut Connection, sql: &str) -> Result<(Answer, f64)> {
+pub(super) fn timed(connection: &mut Connection, sql: &str) -> Result<(Answer, f64)> {
     let started = Instant::now();
     Ok((connection.execute(sql)?, started.elapsed().as_secs_f64()))
 }
