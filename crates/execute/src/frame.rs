@@ -53,6 +53,13 @@ impl Frame {
         self.places.push(places);
     }
 
+    /// Some of the rows, with only the columns that were looked up.
+    pub fn looked_up(&self, rows: &[u32]) -> Frame {
+        let slot = |slot: &Slot| Some(Slot { looked_up: Some(slot.looked_up.clone()?), ..Slot::new(slot.column) });
+        let places = self.places.iter().map(|places| lanes::take(places, rows, 0)).collect();
+        Frame { rows: rows.len(), slots: self.slots.iter().filter_map(slot).collect(), places }
+    }
+
     fn slot(&self, column: Column) -> &Slot {
         let slot = self.slots.iter().find(|slot| slot.column.id == column.id);
         slot.unwrap_or_else(|| panic!("the plan reads {column:?}, which its input lacks"))

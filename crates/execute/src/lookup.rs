@@ -137,6 +137,26 @@ impl Links {
         });
     }
 
+    /// For each argument that is a side's column and mostly NULL: a column that is true wherever it is not. Those of one
+    /// side share that column, so that the few rows are picked out once.
+    pub fn guards(&mut self, arguments: &[&Expr], fresh: &mut Fresh) -> Vec<Option<Column>> {
+        let mut guards = vec![None; arguments.len()];
+        for home in 0..self.sides.len() {
+            let (side, guard) = (&self.sides[home], fresh.column(Type::Bool));
+            let mut any = BooleanBuffer::new_unset(side.rows);
+            for (argument, own) in arguments.iter().zip(&mut guards) {
+                if let Expr::Column(column) = argument
+                    && let Some(wider) = side.get(*column).map(|values| &any | &values.present())
+                    && wider.count_set_bits() * 2 < side.rows
+                {
+                    (any, *own) = (wider, Some(guard));
+                }
+            }
+            self.attach(home, guard, Vector::booleans(any, None));
+        }
+        guards
+    }
+
     /// Replaces the keys that one side decides by a number. The lookups turn such numbers back into those keys.
     pub fn number(&mut self, keys: &mut Vec<Column>, fresh: &mut Fresh) -> Vec<Lookup> {
         let mut lookups = vec![];

@@ -178,8 +178,11 @@ impl<'a> Lowering<'a> {
         let (mut keys, mut aggregates) = (keys.to_vec(), aggregates.to_vec());
         aggregates.iter_mut().for_each(|(_, aggregate)| rows.pending.hoist(&mut aggregate.argument, &mut self.fresh));
         let numbered = rows.pending.number(&mut keys, &mut self.fresh);
-        let reads = aggregates.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).chain(keys.clone());
-        let group = Group::new(Chain::new(rows.columns, rows.pending.links, reads), &keys, &aggregates, additive);
+        let arguments: Vec<&Expr> = aggregates.iter().map(|(_, aggregate)| &aggregate.argument).collect();
+        let guards = rows.pending.guards(&arguments, &mut self.fresh);
+        let reads = arguments.into_iter().flat_map(Expr::columns).chain(guards.iter().flatten().chain(&keys).copied());
+        let chain = Chain::new(rows.columns, rows.pending.links, reads);
+        let group = Group::new(chain, &keys, &aggregates, additive).guarded(guards);
         let (columns, schema) = (group.outputs.clone(), group.schema.clone());
         let mut groups = Rows::new(StepExec::operator(Arc::new(group), vec![rows.operator], schema), columns);
         numbered.into_iter().for_each(|lookup| groups.pending.look_up(lookup, &mut self.fresh));

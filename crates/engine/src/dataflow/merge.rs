@@ -13,13 +13,12 @@ use evaluate::{Encoder, Layout, Terms};
 use exact::Result;
 use execute::Merger;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
 use super::step::{Step, StepRequest};
 use crate::errors::{decode, encode, from_cluster, to_cluster};
-use crate::lanes::Turn;
 use crate::tasks::Request;
 use crate::{Batch, Batches, Engine};
 
@@ -55,17 +54,25 @@ impl MergeTask {
         task.step.lane().spawn(unpacking).await
     }
 
+    /// A shard at a time, since the fast executor holds all that it makes.
     async fn run_together(&self, shards: &[Shard]) -> Result<Parts> {
-        let turn = self.step.lane().turn(false).await?;
-        let step = self.step.with_sides_at_hand(shards, &turn).await?;
-        self.merge(step.batches(step.start(shards, Some(&turn)).await?), turn).await
+        let (turn, mut merging) = (self.step.lane().turn(false).await?, self.merging());
+        for shard in shards.chunks(1) {
+            let step = self.step.with_sides_at_hand(shard, &turn).await?;
+            let batches = step.batches(step.start(shard, Some(&turn)).await?);
+            merging = self.step.lane().spawn(merging.add(batches)).await?;
+        }
+        self.hold(self.step.lane().spawn(merging.finish()).await?)
     }
 
     async fn merge_parts(&self, parts: Vec<Parts>) -> Result<Parts> {
-        match <[Parts; 1]>::try_from(parts) {
-            Ok([only]) => Ok(only),
-            Err(parts) => self.merge(self.rows(parts), self.step.lane().turn(false).await?).await,
-        }
+        let parts = match <[Parts; 1]>::try_from(parts) {
+            Ok([only]) => return Ok(only),
+            Err(parts) => parts,
+        };
+        let _turn = self.step.lane().turn(false).await?;
+        let merging = self.merging().add(self.rows(parts));
+        self.hold(self.step.lane().spawn(merging.and_then(Merging::finish)).await?)
     }
 
     fn rows(&self, parts: Vec<Parts>) -> Batches {
@@ -76,35 +83,53 @@ impl MergeTask {
         batches.try_flatten().inspect(move |_| _ = &parts).boxed()
     }
 
-    async fn merge(&self, mut batches: Batches, _turn: Turn) -> Result<Parts> {
-        let mut merger = Merger::new(&self.combine).expect("it was tried when the task was made");
-        let (mut encoder, table_bytes_max) =
-            (Encoder::new(&self.step.types(), &Layout::Group(vec![])), self.step.lane().job_bytes);
-        let merging = async move {
-            let mut segments = vec![];
-            loop {
-                let batch = batches.try_next().await?;
-                let is_last = batch.is_none();
-                if let Some(Batch { rows, columns }) = batch {
-                    merger.push(rows, columns)?;
-                }
-                if is_last || merger.size_bytes() > table_bytes_max {
-                    segments.extend(merger.take()?.flat_map(|(rows, columns)| encoder.push(&Batch { rows, columns })));
-                }
-                if is_last {
-                    return Ok(segments.into_iter().chain(encoder.finish().0).collect());
-                }
-                // Here a statement that was given up stops.
-                tokio::task::yield_now().await;
-            }
-        };
-        self.hold(self.step.lane().spawn(merging).await?)
+    fn merging(&self) -> Merging {
+        Merging {
+            merger: Merger::new(&self.combine).expect("it was tried when the task was made"),
+            table_bytes_max: self.step.lane().job_bytes,
+            encoder: Encoder::new(&self.step.types(), &Layout::Group(vec![])),
+            segments: vec![],
+        }
     }
 
     fn hold(&self, segments: Vec<Bytes>) -> Result<Parts> {
         let mut held = self.step.engine.node.transit.hold();
         held.count(segments.iter().map(Bytes::len).sum())?;
         Ok(Parts { segments, _held: held })
+    }
+}
+
+/// From rows to segments with fewer.
+struct Merging {
+    merger: Merger,
+    /// A table that grows larger is written out, and its groups may then come in several parts.
+    table_bytes_max: usize,
+    encoder: Encoder,
+    segments: Vec<Bytes>,
+}
+
+impl Merging {
+    async fn add(mut self, mut batches: Batches) -> Result<Merging> {
+        while let Some(Batch { rows, columns }) = batches.try_next().await? {
+            self.merger.push(rows, columns)?;
+            if self.merger.size_bytes() > self.table_bytes_max {
+                self.write_out()?;
+            }
+            // Here a statement that was given up stops.
+            tokio::task::yield_now().await;
+        }
+        Ok(self)
+    }
+
+    async fn finish(mut self) -> Result<Vec<Bytes>> {
+        self.write_out()?;
+        Ok(self.segments.into_iter().chain(self.encoder.finish().0).collect())
+    }
+
+    fn write_out(&mut self) -> Result<()> {
+        self.segments
+            .extend(self.merger.take()?.flat_map(|(rows, columns)| self.encoder.push(&Batch { rows, columns })));
+        Ok(())
     }
 }
 

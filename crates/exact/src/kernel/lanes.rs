@@ -157,6 +157,17 @@ pub(crate) fn uniform(truth: bool, len: usize) -> BooleanBuffer {
     if truth { BooleanBuffer::new_set(len) } else { BooleanBuffer::new_unset(len) }
 }
 
+/// Asks for the value at this place, if there is one, to be brought into the second-level cache.
+#[inline(always)]
+pub fn prefetch<T>(_values: &[T], _at: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has the instruction, and whatever the address, it has no effect but on the cache.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(_values.as_ptr().wrapping_add(_at).cast());
+    }
+}
+
 /// The values at these rows, and `absent` for a row past the end.
 pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
     gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))

@@ -11,13 +11,14 @@ mod numbering;
 mod packing;
 mod spill;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use exact::{Accumulator, Aggregate, Column, Result, Type, Vector};
+use exact::{Accumulator, Aggregate, Column, Result, Type, Vector, lanes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::merger::Merger;
@@ -41,6 +42,8 @@ pub(crate) struct Group {
     chain: Chain,
     keys: Vec<Column>,
     aggregates: Vec<Aggregate>,
+    /// For each aggregate: if its argument is a column that was looked up, one that is true wherever that is not NULL.
+    guards: Vec<Option<Column>>,
     additive: bool,
     /// How many times these rows have been through a file.
     spills: u64,
@@ -53,7 +56,12 @@ impl Group {
         let (results, aggregates): (Vec<_>, Vec<_>) = aggregates.iter().cloned().unzip();
         let outputs = [keys, &results].concat();
         let schema = schema(outputs.iter().map(|column| column.ty));
-        Group { chain, keys: keys.to_vec(), aggregates, additive, spills: 0, outputs, schema }
+        let guards = vec![None; aggregates.len()];
+        Group { chain, keys: keys.to_vec(), aggregates, guards, additive, spills: 0, outputs, schema }
+    }
+
+    pub fn guarded(self, guards: Vec<Option<Column>>) -> Group {
+        Group { guards, ..self }
     }
 
     fn has_parts(&self) -> bool {
@@ -149,13 +157,29 @@ impl Table {
         let keys: Vec<_> = group.keys.iter().map(|key| frame.vector(*key)).collect();
         let numbers = self.groups.number(&keys, frame.rows);
         let count = self.groups.len();
-        for (aggregate, (accumulator, met)) in group.aggregates.iter().zip(&mut self.accumulators) {
+        let mut picked = BTreeMap::new();
+        for ((aggregate, guard), (accumulator, met)) in
+            group.aggregates.iter().zip(&group.guards).zip(&mut self.accumulators)
+        {
+            let (frame, numbers) = match guard {
+                None => (frame, &numbers[..]),
+                Some(guard) => {
+                    let (frame, numbers) = picked.entry(guard).or_insert_with(|| {
+                        let rows: Vec<u32> = frame.vector(*guard).truths().set_indices_u32().collect();
+                        (frame.looked_up(&rows), lanes::take(&numbers, &rows, 0))
+                    });
+                    (&*frame, &numbers[..])
+                }
+            };
+            if frame.rows == 0 {
+                continue;
+            }
             let values = frame.evaluate(&aggregate.argument)?;
             let Some(met) = met else {
-                accumulator.update(&values, &numbers, count)?;
+                accumulator.update(&values, numbers, count)?;
                 continue;
             };
-            let rows = first_meetings(met, &numbers, &values)?;
+            let rows = first_meetings(met, numbers, &values)?;
             let numbers: Vec<_> = rows.iter().map(|row| numbers[*row as usize]).collect();
             accumulator.update(&values.take(&rows), &numbers, count)?;
         }

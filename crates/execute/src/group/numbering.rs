@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 
+use exact::lanes::prefetch;
 use exact::{Type, Vector};
 
 use super::digits::{Digits, LANES};
@@ -116,12 +117,14 @@ impl Numbering {
         let mut numbers: Vec<u32> = if slots.len() <= SPARSE_SLOTS_MAX {
             rows.map(|row| home(seed, row, mask)).map(|(slot, tag)| slots[slot] ^ tag).collect()
         } else {
-            let homes: Vec<_> = rows.map(|row| home(seed, row, mask)).collect();
+            let homes = rows.map(|row| home(seed, row, mask));
+            let homes: Vec<_> = homes.inspect(|(slot, _)| prefetch(slots, *slot)).collect();
             let likeliest = |(slot, tag): (usize, u32)| {
                 let near = slots[slot..].first_chunk::<NEAR_SLOTS>();
                 near.map_or(VACANT, |near| near.iter().fold(VACANT, |least, held| least.min(held ^ tag)))
             };
-            homes.into_iter().map(likeliest).collect()
+            let (known, numbers) = (&self.packed[..], homes.into_iter().map(likeliest));
+            numbers.inspect(|number| prefetch(known, (*number as usize * words).min(known.len()))).collect()
         };
 
         let mut unsettled: Vec<u32> = (0..numbers.len() as u32).collect();
