@@ -145,13 +145,14 @@ impl Shelf {
     ) -> Result<()> {
         for id in first..self.len() {
             let order = self.order(id, reader, declaration, keeper.merge_limit_terms())?;
-            let grouping = order.grouping.clone();
+            let (grouping, whole) = (order.grouping.clone(), order.whole);
             self.record(id, keeper.keep(order).await?);
 
             // The estimate is much better now that the keys' distinct values have been counted.
             let plan = self.merging(id);
             let is_small = self.expected_rows(&plan, &Knowledge::of(&plan, self)) <= keeper.merge_limit_terms() as f64;
-            if is_small && self.facts(id).distribution != Distribution::Whole {
+            // Terms that were made along with a larger table's are still in their shards.
+            if (whole || is_small) && self.facts(id).distribution != Distribution::Whole {
                 self.record(id, keeper.keep(Order { id, plan, grouping, whole: true }).await?);
             }
         }

@@ -138,6 +138,10 @@ fn a_live_join_keeps_and_sums_only_the_rows_that_can_find_a_partner() -> Result<
 fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let folded = "UPDATE customers SET plan_id BY (region, segment); UPDATE calls SET discount BY (seconds)";
+    let merged = larkspur.finest(&revenue(), folded)?;
+    assert_eq!(larkspur.finest(&revenue(), &format!("{folded}; WHY NOT"))?, merged);
+
+    larkspur.client.execute("SET merge_limit_terms = 0")?;
     for allow in [folded, "DELETE FROM calls BY (call_id, seconds, started_at)"] {
         let mut size = |allow: &str| {
             let terms = larkspur.finest(&revenue(), allow)?;
