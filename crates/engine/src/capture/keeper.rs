@@ -1,6 +1,5 @@
 //! Running the term queries that [`provenance`] orders.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,8 +7,9 @@ use algebra::{Facts, Plan, Source};
 use cluster::Write;
 use evaluate::Layout;
 use exact::{Code, Result};
+use parking_lot::Mutex;
 use provenance::{Grouping, Keeper, Order, Widened, widen};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::Shelved;
 use crate::call::Call;
@@ -19,78 +19,100 @@ use crate::relation::Relation;
 /// A client is told of progress in steps of at least this share.
 const NOTICE_STEP: f32 = 0.1;
 
-/// The relations of a capture that is being made.
-pub(crate) struct Shelves<'a> {
+/// A capture that is being made. Its readers are made side by side, so that the nodes can scan for one while another
+/// waits for its copies, or for a merge that only a few nodes work on.
+pub(crate) struct Provision<'a> {
     call: &'a Call,
     write: &'a Write,
     tables: Inputs,
     budget_bytes: u64,
-    kept: Vec<Stored>,
-    /// What a later reader will most likely order.
-    expected: Vec<Order>,
-    /// Terms that were stored for it along with the present one's, each with the plan that it will order.
-    ahead: Vec<(Plan, Stored)>,
-    /// Where those of the reader at hand begin.
-    first: usize,
-    doing: &'static str,
-    /// The part of the whole progress that is left for the reader at hand.
-    share: Range<f32>,
-    noticed: f32,
+    /// The relations of the readers that are finished.
+    closed: Mutex<Vec<Stored>>,
+    /// The share of the work that is done, and that which the client was last told.
+    progress: Mutex<(f32, f32)>,
 }
 
-impl<'a> Shelves<'a> {
-    pub fn new(call: &'a Call, write: &'a Write, tables: Inputs, budget_bytes: u64) -> Shelves<'a> {
-        Shelves {
-            call,
-            write,
-            tables,
-            budget_bytes,
-            kept: vec![],
-            expected: vec![],
-            ahead: vec![],
-            first: 0,
-            doing: "",
-            share: 0.0..1.0,
-            noticed: 0.0,
-        }
+/// Terms that were stored for one reader along with another's, each with the plan that it will order.
+pub(crate) type Ahead = Vec<(Plan, Stored)>;
+
+/// The relations of one reader.
+pub(crate) struct Shelves<'a> {
+    provision: &'a Provision<'a>,
+    kept: Vec<Stored>,
+    /// What another reader will most likely order, and the way to that reader.
+    expected: Option<(Vec<Order>, oneshot::Sender<Ahead>)>,
+    /// Made for that reader, or else by the one that expected this one.
+    ahead: Ahead,
+    doing: &'static str,
+    /// The part of the whole progress that is left for this reader.
+    share: f32,
+}
+
+impl<'a> Provision<'a> {
+    pub fn new(call: &'a Call, write: &'a Write, tables: Inputs, budget_bytes: u64) -> Provision<'a> {
+        Provision { call, write, tables, budget_bytes, closed: Mutex::default(), progress: Mutex::default() }
     }
 
-    pub fn begin(&mut self, doing: &'static str, share: Range<f32>) {
-        (self.doing, self.share) = (doing, share);
-    }
-
-    /// Lets the reader at hand share its passes over the tables with these orders of a later one.
-    pub fn expect(&mut self, orders: Vec<Order>) {
-        self.expected = orders;
-    }
-
-    /// Ends a reader, which has turned out to need so many of the tables that it ordered.
-    pub fn close<T>(&mut self, tables: usize, reader: T) -> Shelved<T> {
-        let first = self.first;
-        self.first += tables;
-        self.kept.truncate(self.first);
-        self.expected.clear();
-        Shelved { reader, first }
+    pub fn begin(&'a self, doing: &'static str, share: f32) -> Shelves<'a> {
+        Shelves { provision: self, kept: vec![], expected: None, ahead: vec![], doing, share }
     }
 
     pub fn into_kept(self) -> Vec<Stored> {
-        self.kept
+        self.closed.into_inner()
     }
 
-    fn report(&mut self, progress: f32) {
-        self.write.set_progress(progress);
-        if progress - self.noticed >= NOTICE_STEP {
-            self.noticed = progress;
-            self.call.notice(format!("{:.0}%: storing {}", progress * 100.0, self.doing));
+    fn advance(&self, share: f32, doing: &str) {
+        let (done, noticed) = &mut *self.progress.lock();
+        *done += share;
+        self.write.set_progress(*done);
+        if *done - *noticed >= NOTICE_STEP {
+            *noticed = *done;
+            self.call.notice(format!("{:.0}%: storing {doing}", *done * 100.0));
         }
+    }
+
+    /// With these further relations.
+    fn spent_bytes(&self, open: &[Stored]) -> u64 {
+        Relation::bytes_of(self.closed.lock().iter().chain(open).map(|stored| &stored.relation))
+    }
+}
+
+impl Shelves<'_> {
+    /// Lets this reader share its passes over the tables with these orders of another, which is to wait for the result.
+    pub fn expect(&mut self, orders: Vec<Order>) -> oneshot::Receiver<Ahead> {
+        let (sender, receiver) = oneshot::channel();
+        self.expected = Some((orders, sender));
+        receiver
+    }
+
+    pub fn with_ahead(self, ahead: Ahead) -> Self {
+        Shelves { ahead, ..self }
+    }
+
+    fn hand_over(&mut self) {
+        if let Some((_, sender)) = self.expected.take() {
+            _ = sender.send(std::mem::take(&mut self.ahead));
+        }
+    }
+
+    /// Ends the reader, which has turned out to need so many of the tables that it ordered.
+    pub fn close<T>(mut self, tables: usize, reader: T) -> Result<Shelved<T>> {
+        self.hand_over();
+        self.kept.truncate(tables);
+        check_budget(self.provision.spent_bytes(&self.kept), self.provision.budget_bytes)?;
+        let mut closed = self.provision.closed.lock();
+        let first = closed.len();
+        closed.append(&mut self.kept);
+        Ok(Shelved { reader, first })
     }
 
     /// Stores the order's terms together with those of an expected one, which are then [`Shelves::ahead`]. None if there
     /// is no such order, or if the two turn out to be better run apart.
     async fn store_with_wider(&mut self, order: &Order) -> Result<Option<Stored>> {
+        let Some((expected, _)) = &mut self.expected else { return Ok(None) };
         let widened = |(at, wider): (usize, &Order)| Some((at, widen(&order.plan, &wider.plan)?));
-        let Some((at, widened)) = self.expected.iter().enumerate().find_map(widened) else { return Ok(None) };
-        let (wider, Widened { plan, positions, finer_keys }) = (self.expected.remove(at), widened);
+        let Some((at, widened)) = expected.iter().enumerate().find_map(widened) else { return Ok(None) };
+        let (wider, Widened { plan, positions, finer_keys }) = (expected.remove(at), widened);
         let own: Vec<usize> = (0..order.plan.columns().len()).collect();
         let layouts = (layout(&order.grouping, &own), Some(layout(&wider.grouping, &positions)));
         let both = match self.store(order.id, plan, layouts, order.whole && wider.whole).await {
@@ -111,51 +133,52 @@ impl<'a> Shelves<'a> {
         layouts: (Layout, Option<Layout>),
         whole: bool,
     ) -> Result<Materialized> {
-        let reads_tables = plan.sources().iter().any(|source| matches!(source, Source::Named(_)));
-        let terms = self.kept[self.first..].iter().zip(0..);
+        let Provision { call, write, tables, budget_bytes, .. } = self.provision;
+        let terms = self.kept.iter().zip(0..);
         let terms = terms.map(|(stored, id)| (Source::Terms(id), Input::Staged(stored.relation.clone())));
-        let inputs = self.tables.clone().into_iter().chain(terms).collect();
+        let inputs = tables.clone().into_iter().chain(terms).collect();
 
         let (sender, mut progress) = watch::channel(0.0);
         let storing = Storing {
-            write: self.write.id(),
+            write: write.id(),
             layout: layouts.0,
             rest: layouts.1,
             whole,
-            budget_bytes: self.budget_bytes.saturating_sub(self.spent_bytes(self.first + id as usize)),
+            budget_bytes: budget_bytes.saturating_sub(self.provision.spent_bytes(&self.kept[..id as usize])),
             progress: Some(Arc::new(move |done| _ = sender.send_replace(done))),
         };
         tracing::trace!(%plan, grouping = ?storing.layout, "storing terms");
-        let executor = if reads_tables { Executor::General } else { Executor::Fast };
-        let call = self.call;
-        let mut storing = std::pin::pin!(call.engine.materialize(plan, inputs, executor, storing));
         // How many orders will follow is not known, so each takes a part of what is left.
-        let (start, span) =
-            (self.share.start, (self.share.end - self.share.start) * if reads_tables { 0.7 } else { 0.2 });
-        let stored = loop {
-            tokio::select! {
-                stored = &mut storing => break stored?,
-                Ok(()) = progress.changed() => {
-                    let done = *progress.borrow();
-                    self.report(start + span * done);
-                }
-            }
+        let (executor, part) = if reads_tables(&plan) { (Executor::General, 0.7) } else { (Executor::Fast, 0.2) };
+        let (span, mut reported) = (self.share * part, 0.0);
+        self.share -= span;
+        let mut report = |done: f32| {
+            let done = done.max(reported);
+            self.provision.advance(span * (done - std::mem::replace(&mut reported, done)), self.doing);
         };
-        self.share.start += span;
-        self.report(self.share.start);
-        Ok(stored)
+        let mut storing = std::pin::pin!(call.engine.materialize(plan, inputs, executor, storing));
+        loop {
+            tokio::select! {
+                stored = &mut storing => return stored.inspect(|_| report(1.0)),
+                Ok(()) = progress.changed() => report(*progress.borrow()),
+            }
+        }
     }
+}
 
-    /// By the relations before this place.
-    fn spent_bytes(&self, place: usize) -> u64 {
-        Relation::bytes_of(self.kept[..place].iter().map(|stored| &stored.relation))
-    }
+fn reads_tables(plan: &Plan) -> bool {
+    plan.sources().iter().any(|source| matches!(source, Source::Named(_)))
 }
 
 impl Keeper for Shelves<'_> {
     async fn keep(&mut self, order: Order) -> Result<Facts> {
-        let (place, started) = (self.first + order.id as usize, Instant::now());
-        let stored = if let Some(at) = self.ahead.iter().position(|(plan, _)| *plan == order.plan) {
+        let (id, started) = (order.id as usize, Instant::now());
+        let is_coarser_level = id == self.kept.len() && !reads_tables(&order.plan);
+        if is_coarser_level {
+            self.hand_over();
+        }
+        let made = self.ahead.iter().position(|(plan, _)| self.expected.is_none() && *plan == order.plan);
+        let stored = if let Some(at) = made {
             self.ahead.remove(at).1
         } else if let Some(stored) = self.store_with_wider(&order).await? {
             stored
@@ -165,14 +188,14 @@ impl Keeper for Shelves<'_> {
         };
         let facts = stored.relation.facts.clone();
         let (terms, bytes, took_ms) = (facts.rows, stored.relation.bytes(), started.elapsed().as_millis() as u64);
-        tracing::debug!(place, whole = order.whole, terms, bytes, took_ms, "stored terms");
-        self.kept.truncate(place);
+        tracing::debug!(doing = self.doing, id, whole = order.whole, terms, bytes, took_ms, "stored terms");
+        self.kept.truncate(id);
         self.kept.push(stored);
-        check_budget(self.spent_bytes(place + 1), self.budget_bytes).map(|()| facts)
+        Ok(facts)
     }
 
     fn merge_limit_terms(&self) -> u64 {
-        self.call.settings.merge_limit_terms()
+        self.provision.call.settings.merge_limit_terms()
     }
 }
 

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use algebra::{Source, Sources};
 use cluster::{Change, Write};
 use exact::{Error, Result};
+use futures::FutureExt;
+use futures::future::{join, try_join};
 use language::{CreateCapture, Declaration, Definition, Field, Table};
 use provenance::{Classes, Keeper, Polynomials, Subject, Variables};
 use serde::{Deserialize, Serialize};
@@ -22,7 +24,7 @@ use crate::dataflow::{Input, Inputs, Stored, facts};
 use crate::errors::from_cluster;
 use crate::why_not::WhyNot;
 pub(crate) use explain::{classes, size_fields};
-pub(crate) use keeper::Shelves;
+pub(crate) use keeper::{Ahead, Provision, Shelves};
 
 /// What a capture's manifest holds besides its relations.
 #[derive(Serialize, Deserialize)]
@@ -118,33 +120,32 @@ async fn provision<'a>(
         Some(bytes) => bytes,
         None => call.engine.cluster.spare_bytes().await.map_err(from_cluster)?,
     };
-    let mut shelves = Shelves::new(call, write, scope.inputs(), budget_bytes);
-    let declaration = &definition.declaration;
-
+    let (provision, declaration) = (Provision::new(call, write, scope.inputs(), budget_bytes), &definition.declaration);
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
-    let terms_done = if definition.why_not.is_some() { 0.4 } else { 0.85 };
-    shelves.begin("terms", 0.0..terms_done);
-    shelves.expect(WhyNot::first_orders(definition, tables, shelves.merge_limit_terms()));
-    let polynomials =
-        Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await.map_err(blame(false))?;
-    for (live, terms) in polynomials.levels() {
+
+    let mut shelves = provision.begin("terms", if definition.why_not.is_some() { 0.55 } else { 0.85 });
+    let ahead = shelves.expect(WhyNot::first_orders(definition, tables, shelves.merge_limit_terms()));
+    let polynomials = async {
+        let polynomials = Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await?;
+        shelves.close(polynomials.tables(), polynomials)
+    };
+    let variables = async {
+        let mut shelves = provision.begin("variables", 0.15);
+        let variables = Variables::capture(declaration, tables, &mut shelves).await?;
+        shelves.close(variables.tables(), variables)
+    };
+    // An error of the query itself comes first, whichever is met first.
+    let others = join(WhyNot::capture(definition, tables, &provision, ahead), variables).map(Ok);
+    let (polynomials, (why_not, variables)) = try_join(polynomials, others).await.map_err(blame(false))?;
+    let (why_not, variables) = (why_not.map_err(blame(true))?, variables.map_err(blame(false))?);
+
+    for (live, terms) in polynomials.reader.levels() {
         call.notice(format!("{terms} terms for {}", explain::classes(live, declaration)));
     }
-    let polynomials = shelves.close(polynomials.tables(), polynomials);
-
-    let mut why_not = None;
-    if definition.why_not.is_some() {
-        shelves.begin("terms for WHY NOT", terms_done..0.85);
-        why_not = Some(WhyNot::capture(call, definition, tables, &mut shelves).await.map_err(blame(true))?);
-    }
-
-    shelves.begin("variables", 0.85..1.0);
-    let variables = Variables::capture(declaration, tables, &mut shelves).await.map_err(blame(false))?;
-    let variables = shelves.close(variables.tables(), variables);
-
+    why_not.iter().for_each(|why_not| why_not.announce(call));
     let (query_text, fields) = (create.query_text.clone(), definition.query.fields.clone());
     Ok((
         Capture { query_text, fields, declaration: declaration.clone(), polynomials, variables, why_not },
-        shelves.into_kept(),
+        provision.into_kept(),
     ))
 }

@@ -6,14 +6,19 @@
 
 use algebra::{Plan, Sources};
 use exact::Result;
+use futures::FutureExt;
+use futures::future::try_join;
 use language::{Declaration, Definition};
 use provenance::{Classes, Line, Order, Polynomials, Subject};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use whynot::{Purpose, Relaxations};
 
 use super::unless_about_data;
 use crate::call::Call;
-use crate::capture::{Shelved, Shelves};
+use crate::capture::{Ahead, Provision, Shelved, Shelves};
+
+const DOING: &str = "terms for WHY NOT";
 
 /// It has at least one of the two.
 #[derive(Serialize, Deserialize)]
@@ -66,21 +71,31 @@ impl WhyNot {
         relaxed.and_then(|relaxed| relaxed.subject(tables).first_orders(merge_limit_terms).ok()).unwrap_or_default()
     }
 
-    /// For a definition that declares it.
+    /// If the definition declares it. Some of its terms may come from `ahead`.
     pub async fn capture(
-        call: &Call,
         definition: &Definition,
         tables: &Sources,
-        shelves: &mut Shelves<'_>,
-    ) -> Result<WhyNot> {
-        let relaxed = |purpose| Relaxed::of(definition, tables, purpose).expect("WHY NOT is declared");
+        provision: &Provision<'_>,
+        ahead: oneshot::Receiver<Ahead>,
+    ) -> Result<Option<WhyNot>> {
+        let Some(baseline) = Relaxed::of(definition, tables, Purpose::Baseline) else { return Ok(None) };
+        let baseline = keep(baseline, tables, provision.begin(DOING, 0.2));
         if !has_scenarios(definition) {
-            let baseline = keep(call, relaxed(Purpose::Baseline), tables, shelves, "WHY NOT").await?;
-            return Ok(WhyNot { baseline: Some(baseline), scenarios: None });
+            return Ok(Some(WhyNot { baseline: Some(baseline.await?), scenarios: None }));
         }
-        let scenarios = keep(call, relaxed(Purpose::Scenarios), tables, shelves, "WHY NOT under scenarios").await?;
-        let baseline = unless_about_data(keep(call, relaxed(Purpose::Baseline), tables, shelves, "WHY NOT").await)?;
-        Ok(WhyNot { baseline, scenarios: Some(scenarios) })
+        let scenarios = async {
+            let relaxed = Relaxed::of(definition, tables, Purpose::Scenarios).expect("WHY NOT is declared");
+            keep(relaxed, tables, provision.begin(DOING, 0.1).with_ahead(ahead.await.unwrap_or_default())).await
+        };
+        let (scenarios, baseline) = try_join(scenarios, baseline.map(unless_about_data)).await?;
+        Ok(Some(WhyNot { baseline, scenarios: Some(scenarios) }))
+    }
+
+    pub fn announce(&self, call: &Call) {
+        for (kept, what) in [(&self.scenarios, "WHY NOT under scenarios"), (&self.baseline, "WHY NOT")] {
+            let terms = |kept: &Kept| kept.polynomials.reader.levels().map(|(_, terms)| terms).sum::<u64>();
+            kept.iter().for_each(|kept| call.notice(format!("{} terms for {what}", terms(kept))));
+        }
     }
 }
 
@@ -88,9 +103,7 @@ fn has_scenarios(definition: &Definition) -> bool {
     !(definition.declaration.classes.is_empty() && definition.declaration.parameters.is_empty())
 }
 
-async fn keep(call: &Call, relaxed: Relaxed, tables: &Sources, shelves: &mut Shelves<'_>, what: &str) -> Result<Kept> {
-    let captured = Polynomials::capture(relaxed.subject(tables), shelves).await;
-    let polynomials = captured.inspect_err(|_| _ = shelves.close(0, ()))?;
-    call.notice(format!("{} terms for {what}", polynomials.levels().map(|(_, terms)| terms).sum::<u64>()));
-    Ok(Kept { relaxations: relaxed.relaxations, polynomials: shelves.close(polynomials.tables(), polynomials) })
+async fn keep(relaxed: Relaxed, tables: &Sources, mut shelves: Shelves<'_>) -> Result<Kept> {
+    let polynomials = Polynomials::capture(relaxed.subject(tables), &mut shelves).await?;
+    Ok(Kept { relaxations: relaxed.relaxations, polynomials: shelves.close(polynomials.tables(), polynomials)? })
 }
