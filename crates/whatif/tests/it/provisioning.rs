@@ -33,7 +33,12 @@ impl Larkspur {
     fn finest(&mut self, query: &str, allow: &str) -> Result<u64> {
         self.client.notices.clear();
         self.client.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({allow})"))?;
-        let notice = self.client.notices.iter().find(|notice| notice.contains(" terms for ")).context("no level")?;
+        let notice = self
+            .client
+            .notices
+            .iter()
+            .find(|notice| notice.contains(" terms for ") && !notice.contains("storing"))
+            .context("no level")?;
         Ok(notice.split(' ').next().context("no count")?.parse()?)
     }
 
