@@ -43,10 +43,7 @@ pub(crate) struct Fetches {
 
 impl Default for Fetches {
     fn default() -> Fetches {
-        Fetches {
-            locks: Mutex::default(),
-            bulk_chunks: Semaphore::new(crate::tree::knob("CHUNKS", BULK_CHUNKS_IN_FLIGHT)),
-        }
+        Fetches { locks: Mutex::default(), bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT) }
     }
 }
 

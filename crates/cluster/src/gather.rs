@@ -12,8 +12,8 @@
 //!                                                                  └─ C {4 6 7} ✓
 //! ```
 //!
-//! The same is done for a node that merely lags behind its siblings, but with *spare* orders. A node runs only one of
-//! those at a time, so under overload, when many lag, they add next to nothing.
+//! While an analyst waits, the same is done for a node that merely lags behind its siblings, but with *spare* orders.
+//! A node runs only one of those at a time, so under overload, when many lag, they add next to nothing.
 //!
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `linger`).
@@ -38,10 +38,12 @@ use crate::peers::Patience;
 use crate::placement::{Cell, NodeId};
 use crate::receipt::{Complete, Part, Receipt};
 use crate::task::{AnyTask, typed};
-use crate::tree::{DIRECT_NODES_MAX, districts, knob};
+use crate::tree::{DIRECT_NODES_MAX, districts};
 use crate::view::View;
 use crate::{Error, Handler, Pace, Result, Shard, StatementId, Task};
 
+/// Less than this behind its siblings, an order is not worth repeating.
+const LAG_FLOOR: Duration = Duration::from_millis(25);
 /// Long work may have large outputs, so they are combined as they arrive.
 const OUTPUTS_HELD_MAX: usize = 6;
 /// After so many nodes have failed a shard, only its holders are still asked.
@@ -90,22 +92,11 @@ impl Role {
         if self == Role::Hub { Role::Relay } else { Role::IfReady }
     }
 
-    /// When an order lags, if half of its siblings took this long. Gatherers look after their own laggards, so they get
-    /// more time, and no stand-in where outputs may be large.
-    fn lags_after(self, pace: Pace, median: Duration) -> Option<Duration> {
-        let (percent, floor_ms) = match (pace, self.gathers()) {
-            (Pace::Interactive, false) => (knob("LAG", 125), knob("LAG_MS", 25)),
-            (Pace::Interactive, true) => (knob("RELAY_LAG", 150), knob("RELAY_LAG_MS", 50)),
-            (Pace::Long, false) if knob("LONG_LAG", 0) > 0 => (knob("LONG_LAG", 0), 500),
-            (Pace::Long, _) => return None,
-        };
-        Some(median * percent as u32 / 100 + Duration::from_millis(floor_ms as u64))
+    /// When an order lags, if half of its siblings took this long. A gatherer looks after its own laggards, so it gets more time.
+    fn lags_after(self, median: Duration) -> Duration {
+        if self.gathers() { median * 3 / 2 + LAG_FLOOR * 2 } else { median * 5 / 4 + LAG_FLOOR }
     }
 }
-
-/// For each pace, held while a spare order runs.
-#[derive(Default)]
-pub(crate) struct SpareTurns([tokio::sync::Mutex<()>; 2]);
 
 /// One node's view of one gather.
 struct Gather<'a> {
@@ -180,7 +171,7 @@ impl Node {
         let Some(handler) = self.handler.get().filter(|_| self.is_ready(role, &order.shards)) else {
             return Ok(Reply::Declined);
         };
-        let _turn = self.turn(role, pace).await;
+        let _turn = self.turn(role).await;
         let lingers = order.lingers.filter(|_| !role.gathers()).map(|id| (id, order.shards.clone()));
         let work = UNREACHABLE_TIMEOUT.scope(order.timeout, self.clone().carry_out(handler.clone(), order));
         Ok(Reply::Ran(match lingers {
@@ -193,8 +184,8 @@ impl Node {
         !matches!(role, Role::IfReady | Role::Spare) || self.repair.has_all_of(shards)
     }
 
-    async fn turn(&self, role: Role, pace: Pace) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        OptionFuture::from((role == Role::Spare).then(|| self.spare_turns.0[pace as usize].lock())).await
+    async fn turn(&self, role: Role) -> Option<tokio::sync::MutexGuard<'_, ()>> {
+        OptionFuture::from((role == Role::Spare).then(|| self.spare_turn.lock())).await
     }
 
     async fn carry_out(self: Arc<Self>, handler: Arc<dyn Handler>, order: Order) -> Result<Ran> {
@@ -250,8 +241,8 @@ impl Gather<'_> {
                     }
                     Err(_) => lagging.cancel(),
                 }
-                if lag_at.is_none() && attempts.len() <= half {
-                    lag_at = self.asks.lags_after(self.pace, began.elapsed()).map(|after| began + after);
+                if self.pace == Pace::Interactive && attempts.len() <= half {
+                    lag_at.get_or_insert_with(|| began + self.asks.lags_after(began.elapsed()));
                 }
             }
         }
@@ -415,7 +406,7 @@ impl Gather<'_> {
             if !self.node.is_ready(role, shards) {
                 return Err(Miss::Here(Reply::Declined.into_error(address)));
             }
-            let _turn = self.node.turn(role, self.pace).await;
+            let _turn = self.node.turn(role).await;
             return self.run_here(shards).await.map_err(blame);
         }
         let task = self.encoded.get_or_init(|| self.task.encode_any()).clone().map_err(Miss::Anywhere)?;

@@ -14,7 +14,6 @@ use tokio_util::sync::CancellationToken;
 use crate::catalog::{Catalog, Outcome, Transaction};
 use crate::disk::Disk;
 use crate::fetch::Fetches;
-use crate::gather::SpareTurns;
 use crate::lease::Lease;
 use crate::linger::Lingering;
 use crate::message::{Network, Reply, Request};
@@ -58,7 +57,8 @@ pub(crate) struct Node {
     pub fetches: Fetches,
     pub repair: Repair,
     pub lingering: Lingering,
-    pub spare_turns: SpareTurns,
+    /// Held while a spare order runs.
+    pub spare_turn: tokio::sync::Mutex<()>,
 }
 
 impl Node {
@@ -83,7 +83,7 @@ impl Node {
             fetches: Fetches::default(),
             repair: Repair::default(),
             lingering: Lingering::default(),
-            spare_turns: SpareTurns::default(),
+            spare_turn: tokio::sync::Mutex::default(),
         })
     }
 

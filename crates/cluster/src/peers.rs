@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::message::{Reply, Request};
 use crate::node::Node;
 use crate::placement::{Cell, Map, NodeId};
-use crate::tree::{DIRECT_NODES_MAX, knob};
+use crate::tree::DIRECT_NODES_MAX;
 use crate::view::View;
 use crate::{Error, Result};
 
@@ -35,7 +35,7 @@ pub(crate) enum Patience {
 impl Patience {
     pub fn duration(self) -> Duration {
         Duration::from_millis(match self {
-            Patience::Short => knob("SHORT_MS", 300) as u64,
+            Patience::Short => 300,
             Patience::Ordinary => 1000,
             Patience::Long => 3000,
         })
@@ -110,7 +110,7 @@ impl Node {
         loop {
             let replies = peer.replies.load(Relaxed);
             let heard = || peer.replies.load(Relaxed) != replies;
-            sleep(patience / knob("PINGS", 2) as u32).await;
+            sleep(patience / 2).await;
             let ping = async {
                 let _pinging = peer.pinging.lock().await;
                 heard() || self.call(address, Request::Ping).await.is_ok()

@@ -24,6 +24,9 @@ use crate::view::View;
 
 /// So few are asked directly, not through a relay or a hub.
 pub(crate) const DIRECT_NODES_MAX: usize = 2;
+/// How many relays a coordinator asks itself. Long work may have large outputs, which take longer to combine.
+const RELAYS_MAX: usize = 24;
+const LONG_RELAYS_MAX: usize = 12;
 /// How many nodes are tried as a cell's relay or a district's hub: one more than may be lost.
 pub(crate) const CANDIDATES_MAX: usize = 3;
 /// With how many of those a link is kept open.
@@ -31,22 +34,10 @@ const CANDIDATES_WARM: usize = 2;
 /// Some networks forget a route after half a minute.
 const WARM_EVERY: Duration = Duration::from_secs(20);
 
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    static KNOBS: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
-        let knob =
-            |(name, value): (String, String)| Some((name.strip_prefix("WHATIF_TRY_")?.into(), value.parse().ok()?));
-        std::env::vars().filter_map(knob).collect()
-    });
-    KNOBS.iter().find(|(knob, _)| knob == name).map_or(default, |(_, value)| *value)
-}
-
 /// The cells in about as many districts as each has cells, or all in one if a node can combine what they send.
 pub(crate) fn districts(map: &Map, pace: Pace) -> Vec<Vec<Cell>> {
     let cells = Vec::from_iter(map.members.values().map(|member| member.cell).collect::<BTreeSet<_>>());
-    let relays_max = match pace {
-        Pace::Interactive => knob("RELAYS_MAX", 24),
-        Pace::Long => 12,
-    };
+    let relays_max = if pace == Pace::Long { LONG_RELAYS_MAX } else { RELAYS_MAX };
     let count = if cells.len() > relays_max { cells.len().isqrt() } else { 1 };
     (0..count).map(|place| cells[cells.len() * place / count..cells.len() * (place + 1) / count].to_vec()).collect()
 }

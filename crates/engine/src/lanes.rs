@@ -55,13 +55,7 @@ impl Lanes {
         Ok(Lanes([
             // More jobs than cores, so that one that was wrongly thought cheap does not hold up the others.
             Lane::new("interactive", 0, cores, cores + 3, 64 << 20)?,
-            Lane::new(
-                "scan",
-                std::env::var("WHATIF_TRY_SCAN_NICE").map_or(3, |it| it.parse().unwrap_or(3)),
-                cores,
-                cores + 1,
-                256 << 20,
-            )?,
+            Lane::new("scan", 3, cores, cores + 1, 256 << 20)?,
             Lane::new("bulk", BACKGROUND_NICENESS, cores, cores, 256 << 20)?,
         ]))
     }

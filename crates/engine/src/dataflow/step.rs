@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use algebra::{Plan, Source};
 use arrow::array::RecordBatch;
@@ -169,9 +168,7 @@ impl Step {
 
     /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
     pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
-        let began = Instant::now();
         let (mut opened, mut seals) = self.open_all(shards).await?;
-        let (opened_at, span, shard_count) = (began.elapsed(), tracing::Span::current(), shards.len());
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
             _ => None,
@@ -184,16 +181,7 @@ impl Step {
                 Some(turn) => turn.clone(),
                 None => self.lane().turn(false).await?,
             };
-            let evaluating = move |cancel: &_| {
-                let (started_at, before) = (began.elapsed(), thread_usage());
-                let answer = evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
-                let (after, rows) = (thread_usage(), answer.as_ref().map_or(-1, |answer| answer.batch.rows as i64));
-                let [opened_us, started_us, ended_us] =
-                    [opened_at, started_at, began.elapsed()].map(|at| at.as_micros() as u64);
-                let [cpu_us, faults, reads] = [0, 1, 2].map(|at| after[at] - before[at]);
-                tracing::debug!(parent: &span, shard_count, rows, opened_us, started_us, ended_us, cpu_us, faults, reads, "evaluated");
-                answer
-            };
+            let evaluating = move |cancel: &_| evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
             match self.lane().compute(turn, evaluating).await {
                 _ if !seals.are_intact() => (opened, seals) = self.open_all(shards).await?,
                 Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
@@ -269,16 +257,6 @@ impl Step {
         let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));
         let (plan, executor, priority) = (self.plan.clone(), self.executor, self.priority);
         Ok(StepRequest { plan, inputs: inputs.collect::<Result<_>>()?, executor, priority })
-    }
-}
-
-fn thread_usage() -> [i64; 3] {
-    // SAFETY: the structures are plain numbers, and outlive the calls.
-    unsafe {
-        let (mut usage, mut time) = std::mem::zeroed::<(libc::rusage, libc::timespec)>();
-        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-        libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time);
-        [time.tv_sec * 1_000_000 + time.tv_nsec / 1000, usage.ru_minflt, usage.ru_majflt]
     }
 }
 
