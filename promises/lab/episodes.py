@@ -188,6 +188,38 @@ def _forget(stage, rng, spares_lag, absence_s, old=True):
         time.sleep(absence_s)
 
 
+def two_of_four_forget(stage, rng):
+    """Four voters commit. Two of them forget, and with the laggard they are a majority."""
+    _forget_among_four(stage, rng, forgetting=2, absence_s=12)
+
+
+def one_of_four_forgets_and_two_stay_away(stage, rng):
+    """They stay until they are given up, and then only one voter remembers."""
+    _forget_among_four(stage, rng, forgetting=1, absence_s=45)
+
+
+def _forget_among_four(stage, rng, forgetting, absence_s):
+    four = rng.sample(stage.cluster.voters()[:4], 4)
+    forgetful, returning, witnesses = four[:forgetting], four[:2], four[2:]
+    for node in forgetful:
+        node.disk.back_up()
+    stage.phase(SAFE, stage.cluster.nodes)
+    with ExitStack() as absent:
+        with ExitStack() as lagging:
+            for node in stage.cluster.others(*four):
+                lagging.enter_context(stage.inflict(rng.choice(PASSING), node, rng))
+            stage.await_commit()
+            for node in witnesses:
+                absent.enter_context(stage.inflict(faults.kill, node, rng))
+            for node in returning:
+                node.kill()
+            for node in forgetful:
+                stage.swap_disk(node, old=True)
+        for node in returning:
+            node.start()
+        time.sleep(absence_s)
+
+
 def quorum_lost_beside_a_learner(stage, rng):
     """Three voters restart while a fourth is being replaced, and its successor cannot vote yet."""
     leader, second, third, *_, replaced = stage.cluster.voters()
@@ -227,6 +259,8 @@ DECK = [
     forgetful_voter_without_spares,
     forgetful_voter_and_a_long_absence,
     blank_voter_without_spares,
+    two_of_four_forget,
+    one_of_four_forgets_and_two_stay_away,
     two_damaged_disks,
     quorum_lost_beside_a_learner,
 ]
