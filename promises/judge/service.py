@@ -12,7 +12,7 @@ EXTRA_WAIT_S = 2
 # These are answers of a kind, and the history says whether they are the right ones.
 ANSWERS = {OK, "42P01", "WI001"}
 REFUSALS = {"WI002", UNSENT, LOST, SILENT}
-CONFLICT = "40001"
+CONFLICT, SENT_AWAY = "40001", "57P01"
 
 
 def check(calls, events, verdict):
@@ -39,6 +39,7 @@ def _check_error(call, spared, verdict):
         return
     allowed = REFUSALS if call.kind in READS | VIEWS else REFUSALS | {"40003", CONFLICT}
     kept = call.outcome in allowed or call.outcome.startswith("53")
+    kept = kept or (call.outcome == SENT_AWAY and not spared)
     verdict.hold(HONEST_ERRORS, kept, call, "no such error is documented for this")
     if call.outcome == "WI002":
         complaint = f"refused before the timeout of {call.timeout_s} s"

@@ -57,6 +57,9 @@ class Node:
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, number)
 
+    def terminate(self):
+        self._process.terminate()
+
     def signal_voter(self, number):
         """Signals what the node has started, and spares the node itself."""
         for children in Path(f"/proc/{self._process.pid}/task").glob("*/children"):
@@ -96,6 +99,7 @@ class Cluster:
     def __init__(self, binary, size, scratch, logs):
         self.network = Network()
         data = scratch / "cluster"
+        self._binary, self._credentials = binary, data / "credentials"
         disks = [Disk(data / f"node-{n}", scratch / f"disk-{n}.image") for n in range(size)]
         run(binary, "cluster", "up", "--nodes", size, "--data", data, "--port", PORT)
         listings = json.loads((data / "cluster.json").read_text())["nodes"]
@@ -109,6 +113,10 @@ class Cluster:
 
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
+
+    def retire(self, node):
+        address = f"127.0.0.1:{node.peer_port}"
+        run(self._binary, "cluster", "retire", address, "--credentials", self._credentials)
 
     def voters(self):
         """The nodes that run a voter of the catalog, the leader first."""

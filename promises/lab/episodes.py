@@ -69,6 +69,39 @@ def two_for_good_then_two_more(stage, rng):
             hold(rng)
 
 
+def loss_while_a_node_retires(stage, rng):
+    """Its shards and its vote are on their way to others. Then it joins again, as a new node."""
+    losses = 2 if len(stage.cluster.nodes) > 5 else 1
+    victims = stage.aim(1 + losses, rng)
+    retiring, *lost = rng.sample(victims, len(victims))
+    stage.phase(PROMPT, victims)
+    stage.note("retirement", [retiring])
+    stage.cluster.retire(retiring)
+    time.sleep(rng.uniform(0, 1))
+    with ExitStack() as stack:
+        for node in lost:
+            stack.enter_context(stage.inflict(rng.choice(OUTAGES), node, rng))
+        hold(rng)
+    stage.await_exit(retiring, "retire")
+    retiring.disk.replace_with_empty()
+    retiring.disk.back_up()
+    retiring.start()
+
+
+def two_asked_to_stop(stage, rng):
+    """They let their statements finish first, and send their other clients away."""
+    victims = stage.aim(2, rng)
+    stage.phase(PROMPT, victims)
+    for node in victims:
+        stage.note("stop", [node])
+        node.terminate()
+    for node in victims:
+        stage.await_exit(node, "stop")
+    hold(rng)
+    for node in victims:
+        node.start()
+
+
 def split(stage, rng):
     """The network falls into two sides, at times with the leader on the smaller."""
     cluster = stage.cluster
@@ -251,6 +284,8 @@ DECK = [
     *[loss_during_repair] * 2,
     *[blackout_that_ruins_two_disks] * 2,
     two_for_good_then_two_more,
+    loss_while_a_node_retires,
+    two_asked_to_stop,
     split,
     bad_network,
     many_down,

@@ -73,6 +73,14 @@ class Stage:
         self.breach(f"not whole again after {RECOVERY_S} s; whatif.health: {health}")
         return False
 
+    def await_exit(self, node, order):
+        deadline = now() + RECOVERY_S
+        while node.running and now() < deadline:
+            time.sleep(0.1)
+        if node.running:
+            self.breach(f"node {node.index} was told to {order}, and runs {RECOVERY_S} s later")
+        node.kill()
+
     def expect_bad_health(self, witness):
         if seems_whole_to(witness.address, len(self.cluster.nodes)):
             self.breach(f"node {witness.index} says that nothing lacks, while a node is down")
