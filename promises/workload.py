@@ -37,7 +37,7 @@ MEASURES = [
 ]
 
 # How often each setting sends these small tables down a route that is meant for large ones.
-ROUTES = [("long_scan_terms", 0, 0.3), ("fast_paths", "off", 0.1)]
+ROUTES = [("long_scan_terms", 0, 0.3), ("gather_limit_rows", 0, 0.1), ("fast_paths", "off", 0.1)]
 
 
 def route(rng):
