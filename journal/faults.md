@@ -104,6 +104,17 @@ repeats its whole shuffle for a lost node. Only small rows were tried, sent down
 Nor was the failure on 200 machines fixed. Fewer receivers would make fewer connections in all, but each would still open 200 at
 once, and would hold an open segment for many more shards. `docs/operating.md` gives the limit.
 
+## 6. A retired node retired again when it came back empty
+
+**Seen** in the first run that retired nodes (seed 109). A node exited, as `cluster retire` says it will, and was started at once
+on an empty disk. It joined, served, and exited again, three times over. Nothing was wrong or lost.
+
+**Cause.** The order to retire was kept by address until the steward had seen that address down, which each restart put off.
+
+We first made the episode wait until `whatif.nodes` had dropped the node, as the crate's own test did. On review that was looser
+than the interface, which says that a node's command works on an empty disk. So the wait was taken out again, and a node now exits
+only once it is off the list. The same seed passes.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written
@@ -124,6 +135,9 @@ neither them nor the code under test.
 | f282521, the fuzzer ignores names when it compares with stand-ins | **Looser than the promise:** where PostgreSQL failed and we answered, no name was compared at all. Restored. The 8 such scenarios of `--seed 100000 --cases 5100` pass. |
 | c08fdae, `AnotherOfSeveralErrors` | As strict: the same outcomes pass, and are counted apart. |
 | fe4ed79, tests reserve their ports | No assertion, limit or wait changed. |
+| d35cba9, the test of damage skips a file that has been collected | As strict, and now asserts that something was damaged. |
+| 60bca99, the test of writes gives up after 600 s | As strict: it fails where it hung. |
+| 994cb7c, the planted voter also removes the margin of a fourth voter | **Proved less:** with two bugs planted, nothing shows that the check would catch the one. It is one bug again, and `two_of_four_forget` catches it with the margin in place, on seven nodes. |
 
 ## Mistakes of the check
 
