@@ -16,7 +16,7 @@ use crate::frame::Frame;
 use crate::index::Index;
 use crate::integers::Integers;
 use crate::ranks::ABSENT;
-use crate::table::{Columns, Table, set_rows};
+use crate::table::{Classes, Columns, Table, set_rows};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
 const PAIRS_TESTED_MAX: usize = 1 << 13;
@@ -53,8 +53,7 @@ impl<'a> Join<'a> {
     pub fn apply(&self, mut left: Frame, context: &mut Context) -> Result<Frame> {
         let keys = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
         let partner = left.look_up(&self.index, keys, context);
-        let absent = Expr::Literal(Value::Int(ABSENT.into()), partner.ty);
-        let mut matched = Expr::call(Function::NotEqual, vec![partner.into(), absent])?;
+        let mut matched = is_found(partner)?;
         if let JoinKind::Inner | JoinKind::Semi = self.kind {
             left.filter(&std::mem::replace(&mut matched, true.into()), context);
         }
@@ -74,7 +73,16 @@ impl<'a> Join<'a> {
                 return Ok(left);
             }
             JoinKind::Inner | JoinKind::Left | JoinKind::Full => {
-                return Ok(self.pairs(left.settle(&needed, context)?, partner, context)?.into());
+                let mut table = left.settle(&needed, context)?;
+                let Some(only) = self.only_partners(&mut table, partner, context)? else {
+                    return Ok(self.pairs(table, partner, context)?.into());
+                };
+                self.attach(&mut table, only);
+                left = table.into();
+                if self.kind == JoinKind::Inner {
+                    left.filter(&is_found(only)?, context);
+                }
+                return Ok(left);
             }
             _ if self.rest.is_empty() => {}
             _ => {
@@ -101,6 +109,39 @@ impl<'a> Join<'a> {
         let right = if pads { self.right.padded() } else { self.right.clone() };
         let last = right.rows as u32 - 1;
         home.attach(lanes::map(&partners, move |row| row.min(last)), right);
+    }
+
+    /// A column with each row's one partner, if the other conditions leave none with two, as a table of price bands does.
+    /// They are tested once for each combination of the values that they read, so those must lie in dimensions.
+    fn only_partners(&self, left: &mut Table, first: Column, context: &mut Context) -> Result<Option<Column>> {
+        let mut read: Columns = self.rest.iter().flat_map(Expr::columns).filter(|column| left.has(*column)).collect();
+        let has_many_values = left.columns.iter().any(|(column, _)| read.contains(column));
+        if self.kind == JoinKind::Full
+            || self.rest.is_empty()
+            || has_many_values
+            || self.rest.iter().any(Expr::can_fail)
+        {
+            return Ok(None);
+        }
+        read.insert(first);
+        let Classes { ids: Some(ids), keys } = left.classes(&read) else { return Ok(None) };
+        let (mut only, mut has_two) = (vec![i64::from(ABSENT); keys.rows], false);
+        if keys.rows * 2 > left.rows {
+            return Ok(None);
+        }
+        self.each_pair(&keys, (&partners(&keys, first), usize::MAX), context, |classes, rows, _| {
+            for (&class, &row) in classes.iter().zip(rows) {
+                has_two |= std::mem::replace(&mut only[class as usize], row.into()) != i64::from(ABSENT);
+            }
+            Ok(())
+        })?;
+        if has_two {
+            return Ok(None);
+        }
+        let column = context.fresh.column(Type::Int8);
+        left.attach(ids, Table::flat(keys.rows, [(column, Vector::narrow(only.into(), column.ty, None))]));
+        context.trace.dimension_joins += 1;
+        Ok(Some(column))
     }
 
     /// Whether each left row is in some pair. Most that are, are in one of their first, and need try no more.
@@ -187,6 +228,10 @@ impl<'a> Join<'a> {
         joined.attach(right_rows.into(), right);
         Ok(joined)
     }
+}
+
+fn is_found(partner: Column) -> Result<Expr> {
+    Expr::call(Function::NotEqual, vec![partner.into(), Expr::Literal(Value::Int(ABSENT.into()), partner.ty)])
 }
 
 fn partners(table: &Table, partner: Column) -> ScalarBuffer<u32> {

@@ -84,6 +84,28 @@ fn a_join_and_a_sum_of_products_never_write_a_term() {
 }
 
 #[test]
+fn a_join_on_a_range_is_made_once_for_each_value() {
+    let mut shop = Shop::new();
+    let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
+    let prices = Plan::Scan { source: Source::Terms(1), columns: vec![(0, product), (1, price)] };
+    // With the second pair of bounds, some orders have two partners.
+    for (kind, above, by_value) in [
+        (JoinKind::Inner, Function::Less, true),
+        (JoinKind::Left, Function::Less, true),
+        (JoinKind::Inner, Function::NotEqual, false),
+    ] {
+        let on = vec![
+            call(Function::GreaterOrEqual, [product.into(), shop.product.into()]),
+            call(Function::Less, [product.into(), shop.size.into()]),
+            call(above, [shop.size.into(), Expr::integer(2)]),
+        ];
+        let plan = shop.sum_by_shop(shop.orders().join(kind, prices.clone(), on), price.into());
+        let without_keys = 2;
+        assert_eq!(shop.check(&plan).unwrap().dimension_joins > without_keys, by_value);
+    }
+}
+
+#[test]
 fn a_case_over_a_dimension_and_an_id_is_tabulated() {
     let mut shop = Shop::new();
     let small = call(Function::Less, [shop.size.into(), Expr::integer(2)]);
