@@ -145,6 +145,7 @@ impl Ids {
         let start = self.rows;
         self.rows += keys.len() as u32;
         match &mut self.slots {
+            Slots::Array(slots) if limit == usize::MAX => Some(number_in(slots, keys, start, &mut self.firsts)),
             Slots::Array(slots) => number_with(keys, start, &mut self.firsts, limit, |key, next| {
                 let slot = &mut slots[key as usize];
                 if *slot == 0 {
@@ -157,6 +158,21 @@ impl Ids {
             }
         }
     }
+}
+
+/// Without a branch, since whether a key is new can seldom be foreseen.
+fn number_in(slots: &mut [u32], keys: &[u64], start: u32, firsts: &mut Vec<u32>) -> Vec<u32> {
+    let (mut ids, mut count) = (vec![0; keys.len()], firsts.len());
+    firsts.resize(slots.len().min(count + keys.len()) + 1, 0);
+    for (row, (id, &key)) in (start..).zip(ids.iter_mut().zip(keys)) {
+        let slot = &mut slots[key as usize];
+        let is_new = *slot == 0;
+        *slot = std::hint::select_unpredictable(is_new, count as u32 + 1, *slot);
+        (*id, firsts[count]) = (*slot - 1, row);
+        count += usize::from(is_new);
+    }
+    firsts.truncate(count);
+    ids
 }
 
 fn number_with(

@@ -180,10 +180,11 @@ pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
         return test(rows, |row| (row as usize) < len && bits.value(row as usize));
     }
     // Vector instructions can gather words if they are aligned, but not in the same loop as they pack bits.
-    let mut words = vec![[0; 2]; len / WORD + 1];
-    let halves = bits.bit_chunks().iter_padded().map(|word| [word as u32, (word >> 32) as u32]);
-    words.iter_mut().zip(halves).for_each(|(word, halves)| *word = halves);
-    let (words, end) = (words.as_flattened(), len as u32);
+    let (bytes, mut words) = (bits.sliced(), Vec::with_capacity(len / 32 + 1));
+    let (whole, rest) = bytes[..len.div_ceil(8)].split_at(len / 32 * 4);
+    words.extend(whole.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)));
+    words.push(rest.iter().rev().fold(0, |word, byte| word << 8 | u32::from(*byte)) & !(u32::MAX << (len % 32)));
+    let (words, end) = (&words[..], len as u32);
     let picked = map(rows, move |row| {
         let place = row.min(end);
         // SAFETY: the words hold one bit more than `len`, which is unset. A check would keep the loop from vectors.
