@@ -199,6 +199,7 @@ impl Polynomials {
         let most_levels = polynomials.levels.len() + if subject.always.is_empty() { MAX_SIDE_LEVELS } else { 0 };
         for live in sides {
             if polynomials.levels.len() < most_levels {
+                let live = polynomials.with_free_parameters(live, declaration)?;
                 polynomials.try_level(&live, false, declaration, keeper).await?;
             }
         }
@@ -245,6 +246,25 @@ impl Polynomials {
             _ => self.shelf.truncate(first),
         }
         Ok(())
+    }
+
+    /// These classes, and the parameters that a level for them can leave live without having more terms.
+    fn with_free_parameters(&mut self, mut live: Classes, declaration: &Declaration) -> Result<Classes> {
+        let (finer, first) = (self.smallest(&live), self.shelf.len());
+        let others: Vec<Line> = self.levels[finer].live.difference(&live).copied().collect();
+        let mut estimate = |live: &Classes| {
+            let draft = self.levels[finer].cut(Cut::new(declaration, live), &mut self.shelf);
+            let terms = draft.map(|draft| self.shelf.terms_read(&draft.residual));
+            self.shelf.truncate(first);
+            terms
+        };
+        for line in others.into_iter().filter(|line| matches!(line, Line::Parameter(_))) {
+            let more = &live | &Classes::from([line]);
+            if estimate(&more)? <= estimate(&live)? {
+                live = more;
+            }
+        }
+        Ok(live)
     }
 
     /// Whether the baseline, if it stopped short at the level's sums, would still be much the smaller. Those sums can be
