@@ -126,6 +126,15 @@ impl<'a> Admission<'a> {
         mut bounds: BTreeMap<Column, Bounds>,
         fresh: &mut Fresh,
     ) -> Result<()> {
+        // Rows that no statement picks stay as they were captured, and so can break nothing.
+        let conditions = edits.iter().filter_map(|index| match &self.changes[*index].edit {
+            Edit::Update { condition, .. } | Edit::Delete { condition } => Some(rows.picks(condition, None)),
+            Edit::Insert { .. } => None,
+        });
+        let conditions: Vec<Expr> = conditions.collect();
+        if conditions.iter().all(|condition| !condition.can_fail() && !condition.columns().is_empty()) {
+            rows.plan = rows.plan.filter(vec![Expr::any(conditions)]);
+        }
         let (mut alive, mut breaches) = (None, vec![]);
         for &index in edits {
             let (set, condition) = match &self.changes[index].edit {
