@@ -199,7 +199,6 @@ impl Polynomials {
         let most_levels = polynomials.levels.len() + if subject.always.is_empty() { MAX_SIDE_LEVELS } else { 0 };
         for live in sides {
             if polynomials.levels.len() < most_levels {
-                let live = polynomials.with_free_parameters(live, declaration)?;
                 polynomials.try_level(&live, false, declaration, keeper).await?;
             }
         }
@@ -222,6 +221,7 @@ impl Polynomials {
         if !on_spine && live.len() > 1 {
             worthwhile = worthwhile.min(keeper.merge_limit_terms());
         }
+        let live = &if on_spine { live.clone() } else { self.with_free_parameters(live.clone(), declaration)? };
         let (first, mut cut) = (self.shelf.len(), Cut::new(declaration, live));
         if live.is_empty() && self.terms(finer) > keeper.merge_limit_terms() {
             cut.keeps_sums = self.has_few_sums(finer, cut)?;

@@ -160,6 +160,20 @@ fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Res
 }
 
 #[test]
+fn a_parameter_that_adds_no_terms_joins_a_small_level() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let query = "SELECT kind, sum(seconds * $factor * p.rate)
+                 FROM calls JOIN customers USING (customer_id) JOIN plans p USING (plan_id) GROUP BY 1";
+    larkspur.client.execute("SET merge_limit_terms = 0")?;
+    larkspur
+        .finest(query, "DELETE FROM calls BY (kind); UPDATE customers SET plan_id; SET $factor integer DEFAULT 1")?;
+    let scenario = "WHAT IF (DELETE FROM calls WHERE kind = 'local'; SET $factor = 2) SELECT * FROM c";
+    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+    assert!(explained.contains("for DELETE FROM calls BY (kind); SET $factor"), "{explained}");
+    Ok(())
+}
+
+#[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
