@@ -197,6 +197,20 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
 }
 
 #[test]
+fn a_few_rows_are_corrected_for_even_if_only_their_table_has_classes() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(600_000)?;
+    let query = "SELECT kind, sum(seconds * discount) FROM calls GROUP BY 1 ORDER BY 1";
+    larkspur.finest(query, "UPDATE calls SET discount BY (call_id)")?;
+    let scenario = "WHAT IF (UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)) SELECT * FROM c";
+    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+    assert!(explained.contains("Corrected"), "{explained}");
+    let rerun = query.replace("discount", "CASE WHEN call_id IN (7, 4711) THEN 0.5 ELSE discount END");
+    let rerun = larkspur.client.execute(&rerun)?;
+    assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
+    Ok(())
+}
+
+#[test]
 fn a_capture_over_its_budget_names_the_class_that_costs_most() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(300_000)?;
     let create = format!("CREATE CAPTURE c AS {} ALLOW (UPDATE plans SET rate; DELETE FROM calls)", revenue());
