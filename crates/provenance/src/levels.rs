@@ -18,6 +18,7 @@ use crate::lift::lift;
 use crate::shelf::{Grouping, Keeper, Order, Shelf, terms_in};
 use crate::split::Cut;
 use crate::vary::{hold, introduce};
+use crate::widen::Wider;
 
 /// The most levels off the spine.
 const MAX_SIDE_LEVELS: usize = 8;
@@ -100,12 +101,11 @@ impl Subject<'_> {
     }
 
     /// What capturing it will most likely order for the finest level.
-    pub fn first_orders(&self, merge_limit_terms: u64) -> Result<Vec<Order>> {
+    pub fn first_orders(&self, merge_limit_terms: u64) -> Result<Vec<Wider>> {
         let (whole, mut shelf) = (self.whole(&mut |_| true)?, Shelf::new(self.tables));
         let finest = whole.cut(Cut::new(self.declaration, &whole.live), &mut shelf)?;
-        (0..shelf.len())
-            .map(|id| shelf.order(id, Some(&finest.residual), self.declaration, merge_limit_terms))
-            .collect()
+        let order = |id| shelf.order(id, Some(&finest.residual), self.declaration, merge_limit_terms);
+        (0..shelf.len()).map(|id| Ok(Wider { order: order(id)?, may_repeat: false })).collect()
     }
 
     /// Estimates for each class alone, and lastly for all together.

@@ -43,4 +43,4 @@ pub use route::{Route, Terrain, Way};
 pub use shelf::{Grouping, Keeper, Order};
 pub use valuation::Valuation;
 pub use variables::Variables;
-pub use widen::{Widened, widen};
+pub use widen::{Widened, Wider};

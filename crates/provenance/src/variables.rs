@@ -12,8 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::build::{is_true, name};
 use crate::classes::{on_table, readable};
+use crate::levels::is_aggregate;
 use crate::shelf::{Keeper, Shelf};
 use crate::vary::{Row, fresh_row, over, positions, scan};
+use crate::widen::Wider;
 
 /// By how much a single class's variables must be fewer than the table's to be kept as well.
 const NARROW_GAIN: u64 = 4;
@@ -47,36 +49,63 @@ pub(crate) fn held_for(index: usize, class: &Class) -> BTreeSet<Holds> {
     readable(class).into_iter().map(Holds::Value).chain(class.scope.as_ref().map(|_| Holds::Scope(index))).collect()
 }
 
+/// All that a table's classes can read of its rows.
+struct Readable {
+    plan: Plan,
+    columns: BTreeMap<Holds, Column>,
+    /// What each class reads, if that is less.
+    narrower: BTreeSet<BTreeSet<Holds>>,
+}
+
+impl Readable {
+    fn of(table: &language::Table, declaration: &Declaration) -> Option<Readable> {
+        let classes: Vec<_> =
+            on_table(declaration, &table.name).filter(|(_, class)| class.action != Action::Insert).collect();
+        if classes.is_empty() {
+            return None;
+        }
+        let mut narrower: BTreeSet<_> = classes.iter().map(|(index, class)| held_for(*index, class)).collect();
+        let all: BTreeSet<Holds> = narrower.iter().flatten().copied().collect();
+        narrower.remove(&all);
+        let read = classes
+            .iter()
+            .flat_map(|(_, class)| readable(class).into_iter().chain(class.scope.iter().flat_map(positions)));
+        let mut fresh = Fresh::default();
+        let row = fresh_row(table, &read.collect(), &mut fresh);
+        let mut plan = scan(Source::Named(table.name.clone()), &row);
+        let mut column = |holds: &Holds| match holds {
+            Holds::Value(position) => row[position],
+            Holds::Scope(class) => {
+                let scope = declaration.classes[*class].scope.as_ref().expect("the class has a scope");
+                name(&mut plan, is_true(over(scope, &row)), &mut fresh)
+            }
+        };
+        let columns = all.iter().map(|holds| (*holds, column(holds))).collect();
+        Some(Readable { plan, columns, narrower })
+    }
+}
+
 impl Variables {
+    /// What [`Variables::capture`] will order for the tables whose rows do not fold.
+    pub fn unfolded_orders(declaration: &Declaration, tables: &Sources, merge_limit_terms: u64) -> Result<Vec<Wider>> {
+        let (mut variables, mut orders) = (Variables { shelf: Shelf::new(tables), tables: vec![] }, vec![]);
+        for table in declaration.tables.values() {
+            let Some(Readable { plan, columns, .. }) = Readable::of(table, declaration) else { continue };
+            variables.add(&table.name, plan, &columns, declaration)?;
+            let order = variables.shelf.order(variables.shelf.len() - 1, None, declaration, merge_limit_terms)?;
+            orders.extend((!order.plan.contains(&is_aggregate)).then_some(Wider { order, may_repeat: true }));
+        }
+        Ok(orders)
+    }
+
     pub async fn capture(declaration: &Declaration, tables: &Sources, keeper: &mut impl Keeper) -> Result<Variables> {
         let mut variables = Variables { shelf: Shelf::new(tables), tables: vec![] };
         for table in declaration.tables.values() {
-            let classes: Vec<_> =
-                on_table(declaration, &table.name).filter(|(_, class)| class.action != Action::Insert).collect();
-            if classes.is_empty() {
-                continue;
-            }
-            let all: BTreeSet<Holds> = classes.iter().flat_map(|(index, class)| held_for(*index, class)).collect();
-            let read = classes
-                .iter()
-                .flat_map(|(_, class)| readable(class).into_iter().chain(class.scope.iter().flat_map(positions)));
-            let mut fresh = Fresh::default();
-            let row = fresh_row(table, &read.collect(), &mut fresh);
-            let mut plan = scan(Source::Named(table.name.clone()), &row);
-            let mut column = |holds: &Holds| match holds {
-                Holds::Value(position) => row[position],
-                Holds::Scope(class) => {
-                    let scope = declaration.classes[*class].scope.as_ref().expect("the class has a scope");
-                    name(&mut plan, is_true(over(scope, &row)), &mut fresh)
-                }
-            };
-            let columns: BTreeMap<Holds, Column> = all.iter().map(|holds| (*holds, column(holds))).collect();
+            let Some(Readable { plan, columns, narrower }) = Readable::of(table, declaration) else { continue };
             let id = variables.shelf.len();
             let stored = variables.add(&table.name, plan, &columns, declaration)?;
             variables.shelf.keep(id, None, declaration, keeper).await?;
 
-            let mut narrower: BTreeSet<_> = classes.iter().map(|(index, class)| held_for(*index, class)).collect();
-            narrower.remove(&all);
             for own in narrower {
                 let next = variables.shelf.len();
                 let own = own.into_iter().map(|holds| (holds, columns[&holds])).collect();

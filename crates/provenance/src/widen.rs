@@ -10,18 +10,32 @@
 //! both     the wide one, grouped also by `billable AND customers.id IS NOT NULL`
 //! ```
 //!
+//! A table's variables are wider still: all of its rows. Where neither they nor the terms fold, they are joined as the
+//! terms are, by outer joins, and then share the pass in the same way.
+//!
 //! That is exact because, where every outer join has found a partner, a tree of joins is its tables' product under all
 //! its conditions, whatever its shape. It then suffices that the wide one has no condition that the narrow one lacks.
 
 use std::collections::HashMap;
 
-use algebra::{Fresh, JoinKind, Plan, Source, prune};
+use algebra::{Fresh, JoinKind, Plan, Source, Sources, estimate_rows, prune};
 use exact::{Aggregate, Column, Expr, Function};
 
 use crate::build::{is_null, is_true, not};
+use crate::shelf::Order;
 
 /// The largest expression, in nodes, that is written out over the tables' columns.
 const MAX_NODES: usize = 200;
+
+/// Variables are joined only if the terms are likely to have this share of them. The others would be joined in vain.
+const JOINED_SHARE_MIN: f64 = 0.3;
+
+/// An order that is yet to be given, and might share a pass with an earlier one.
+pub struct Wider {
+    pub order: Order,
+    /// Whether its reader only asks which rows there are, and not how many.
+    pub(crate) may_repeat: bool,
+}
 
 pub struct Widened {
     /// Has the narrow query's columns, then any others of the wide one's, then whether the term is the narrow one's too.
@@ -32,16 +46,64 @@ pub struct Widened {
     pub finer_keys: Vec<usize>,
 }
 
-/// None if the two are not alike enough. It may raise errors about data that neither would.
-pub fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
+impl Wider {
+    /// None if the two are not alike enough. It may raise errors about data that neither would.
+    pub fn widen(&self, narrow: &Plan, tables: &Sources) -> Option<Widened> {
+        let wide = &self.order.plan;
+        if !self.may_repeat {
+            return widen(narrow, wide);
+        }
+        (estimate_rows(narrow, tables) >= JOINED_SHARE_MIN * estimate_rows(wide, tables)).then_some(())?;
+        let joined = joined_like(narrow.renumbered(&mut Fresh::after([narrow, wide])), wide)?;
+        widen(narrow, &joined.keep(wide.columns()))
+    }
+}
+
+/// The rows of `wide`, which reads one table, each at least once, with their partners in `narrow` if they have any.
+fn joined_like(narrow: Plan, wide: &Plan) -> Option<Plan> {
+    Some(match narrow {
+        Plan::Keep { input, .. } | Plan::Filter { input, .. } => joined_like(*input, wide)?,
+        Plan::Extend { input, column, value } => joined_like(*input, wide)?.extend(column, value),
+        Plan::Join { kind: JoinKind::Inner, left, right, on } => {
+            joined_like(*left, wide)?.join(JoinKind::Left, *right, on)
+        }
+        Plan::Scan { source, columns } => {
+            let (mut wide, mut own) = (without_keeps(wide.clone()), HashMap::new());
+            (wide.sources().into_iter().eq([source]) && Product::of(&wide).is_some()).then_some(())?;
+            wide.walk_mut(&mut |node| {
+                let Plan::Scan { columns: scanned, .. } = node else { return };
+                for (position, column) in &columns {
+                    match scanned.iter().find(|(at, _)| at == position) {
+                        Some((_, twin)) => _ = own.insert(*column, *twin),
+                        None => scanned.push((*position, *column)),
+                    }
+                }
+            });
+            let aliases = columns.iter().filter_map(|(_, column)| Some((*column, *own.get(column)?)));
+            aliases.fold(wide, |plan, (column, twin)| plan.extend(column, twin.into()))
+        }
+        _ => return None,
+    })
+}
+
+/// The plan with all the columns that its operators define.
+fn without_keeps(mut plan: Plan) -> Plan {
+    plan.walk_mut(&mut |node| {
+        if let Plan::Keep { input, .. } = node {
+            *node = input.take();
+        }
+    });
+    plan
+}
+
+fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
     let mut fresh = Fresh::after([narrow, wide]);
     let (narrow, wide) = (TermQuery::of(narrow.renumbered(&mut fresh))?, TermQuery::of(wide.clone())?);
     let (own, all) = (Product::of(&narrow.rows)?, Product::of(&wide.rows)?);
     let is_alike = narrow.keys.is_some() == wide.keys.is_some() && own.scans.len() == all.scans.len();
     (is_alike && own.partners.is_empty()).then_some(())?;
 
-    let mut rows =
-        wide.rows.rewrite(&mut |node| Ok(if let Plan::Keep { input, .. } = node { *input } else { node })).ok()?;
+    let mut rows = without_keeps(wide.rows);
     let twins = own.twins(&all, &mut rows, &mut fresh)?;
     let translated = |expr: &Expr| written_out(&written_out(expr, &own.values)?, &twins);
     let mut conditions: Vec<Expr> = own.conditions.iter().map(translated).collect::<Option<_>>()?;
@@ -55,11 +117,13 @@ pub fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
     for key in narrow.keys.as_ref().unwrap_or(&narrow.columns) {
         let value = translated(&(*key).into())?;
         let is_twin = |other: &&Column| all.value(**other) == value && !same.values().any(|taken| taken == *other);
-        let twin = keys.iter().find(is_twin).copied().unwrap_or_else(|| {
+        // A table's own column goes by its own name, or it could not be deferred.
+        let scanned = if let Expr::Column(column) = &value { Some(column) } else { None };
+        let twin = keys.iter().chain(scanned).find(is_twin).copied().unwrap_or_else(|| {
             rows = rows.take().extend(*key, value.clone());
             *key
         });
-        keys.extend((twin == *key).then_some(twin));
+        keys.extend((!keys.contains(&twin)).then_some(twin));
         same.insert(*key, twin);
     }
     let finer: Vec<Column> = keys.iter().copied().filter(|key| !same.values().any(|own| own == key)).collect();

@@ -8,12 +8,12 @@ use cluster::Write;
 use evaluate::Layout;
 use exact::{Code, Result};
 use parking_lot::Mutex;
-use provenance::{Grouping, Keeper, Order, Widened, widen};
+use provenance::{Grouping, Keeper, Order, Widened, Wider};
 use tokio::sync::{oneshot, watch};
 
 use super::Shelved;
 use crate::call::Call;
-use crate::dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget};
+use crate::dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget, facts};
 use crate::relation::Relation;
 
 /// A client is told of progress in steps of at least this share.
@@ -39,9 +39,9 @@ pub(crate) type Ahead = Vec<(Plan, Stored)>;
 pub(crate) struct Shelves<'a> {
     provision: &'a Provision<'a>,
     kept: Vec<Stored>,
-    /// What another reader will most likely order, and the way to that reader.
-    expected: Option<(Vec<Order>, oneshot::Sender<Ahead>)>,
-    /// Made for that reader, or else by the one that expected this one.
+    /// What other readers will most likely order, and the way to those readers.
+    expected: Option<(Vec<Wider>, oneshot::Sender<Ahead>)>,
+    /// Made for those readers, or else by the one that expected this one.
     ahead: Ahead,
     doing: &'static str,
     /// The part of the whole progress that is left for this reader.
@@ -78,8 +78,8 @@ impl<'a> Provision<'a> {
 }
 
 impl Shelves<'_> {
-    /// Lets this reader share its passes over the tables with these orders of another, which is to wait for the result.
-    pub fn expect(&mut self, orders: Vec<Order>) -> oneshot::Receiver<Ahead> {
+    /// Lets this reader share its passes over the tables with these orders of others, which are to wait for the result.
+    pub fn expect(&mut self, orders: Vec<Wider>) -> oneshot::Receiver<Ahead> {
         let (sender, receiver) = oneshot::channel();
         self.expected = Some((orders, sender));
         receiver
@@ -110,9 +110,10 @@ impl Shelves<'_> {
     /// is no such order, or if the two turn out to be better run apart.
     async fn store_with_wider(&mut self, order: &Order) -> Result<Option<Stored>> {
         let Some((expected, _)) = &mut self.expected else { return Ok(None) };
-        let widened = |(at, wider): (usize, &Order)| Some((at, widen(&order.plan, &wider.plan)?));
+        let tables = facts(&self.provision.tables);
+        let widened = |(at, wider): (usize, &Wider)| Some((at, wider.widen(&order.plan, &tables)?));
         let Some((at, widened)) = expected.iter().enumerate().find_map(widened) else { return Ok(None) };
-        let (wider, Widened { plan, positions, finer_keys }) = (expected.remove(at), widened);
+        let (wider, Widened { plan, positions, finer_keys }) = (expected.remove(at).order, widened);
         let own: Vec<usize> = (0..order.plan.columns().len()).collect();
         let layouts = (layout(&order.grouping, &own), Some(layout(&wider.grouping, &positions)));
         let both = match self.store(order.id, plan, layouts, order.whole && wider.whole).await {

@@ -124,18 +124,26 @@ async fn provision<'a>(
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
 
     let mut shelves = provision.begin("terms", if definition.why_not.is_some() { 0.55 } else { 0.85 });
-    let ahead = shelves.expect(WhyNot::first_orders(definition, tables, shelves.merge_limit_terms()));
+    let mut wider = WhyNot::first_orders(definition, tables, shelves.merge_limit_terms());
+    let unfolded = Variables::unfolded_orders(declaration, tables, shelves.merge_limit_terms())?;
+    // Only those of a large table are worth waiting for.
+    let variables_wait = unfolded.iter().any(|wider| !wider.order.whole);
+    wider.extend(unfolded.into_iter().filter(|_| variables_wait));
+    let ahead = shelves.expect(wider).map(Result::unwrap_or_default).shared();
     let polynomials = async {
         let polynomials = Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await?;
         shelves.close(polynomials.tables(), polynomials)
     };
     let variables = async {
         let mut shelves = provision.begin("variables", 0.15);
+        if variables_wait {
+            shelves = shelves.with_ahead(ahead.clone().await);
+        }
         let variables = Variables::capture(declaration, tables, &mut shelves).await?;
         shelves.close(variables.tables(), variables)
     };
     // An error of the query itself comes first, whichever is met first.
-    let others = join(WhyNot::capture(definition, tables, &provision, ahead), variables).map(Ok);
+    let others = join(WhyNot::capture(definition, tables, &provision, ahead.clone()), variables).map(Ok);
     let (polynomials, (why_not, variables)) = try_join(polynomials, others).await.map_err(blame(false))?;
     let (why_not, variables) = (why_not.map_err(blame(true))?, variables.map_err(blame(false))?);
 

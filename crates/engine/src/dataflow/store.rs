@@ -38,6 +38,7 @@ pub(crate) struct Storing {
     pub progress: Option<Progress>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Stored {
     /// Readable as `Input::Staged` while the write runs.
     pub relation: Arc<Relation>,

@@ -9,9 +9,8 @@ use exact::Result;
 use futures::FutureExt;
 use futures::future::try_join;
 use language::{Declaration, Definition};
-use provenance::{Classes, Line, Order, Polynomials, Subject};
+use provenance::{Classes, Line, Polynomials, Subject, Wider};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use whynot::{Purpose, Relaxations};
 
 use super::unless_about_data;
@@ -66,7 +65,7 @@ pub(super) fn switches(relaxations: &Relaxations) -> Classes {
 
 impl WhyNot {
     /// What [`WhyNot::capture`] will most likely order first, if anything. Any error shows again there.
-    pub fn first_orders(definition: &Definition, tables: &Sources, merge_limit_terms: u64) -> Vec<Order> {
+    pub fn first_orders(definition: &Definition, tables: &Sources, merge_limit_terms: u64) -> Vec<Wider> {
         let relaxed = Relaxed::of(definition, tables, Purpose::Scenarios).filter(|_| has_scenarios(definition));
         relaxed.and_then(|relaxed| relaxed.subject(tables).first_orders(merge_limit_terms).ok()).unwrap_or_default()
     }
@@ -76,7 +75,7 @@ impl WhyNot {
         definition: &Definition,
         tables: &Sources,
         provision: &Provision<'_>,
-        ahead: oneshot::Receiver<Ahead>,
+        ahead: impl Future<Output = Ahead>,
     ) -> Result<Option<WhyNot>> {
         let Some(baseline) = Relaxed::of(definition, tables, Purpose::Baseline) else { return Ok(None) };
         let baseline = keep(baseline, tables, provision.begin(DOING, 0.2));
@@ -85,7 +84,7 @@ impl WhyNot {
         }
         let scenarios = async {
             let relaxed = Relaxed::of(definition, tables, Purpose::Scenarios).expect("WHY NOT is declared");
-            keep(relaxed, tables, provision.begin(DOING, 0.1).with_ahead(ahead.await.unwrap_or_default())).await
+            keep(relaxed, tables, provision.begin(DOING, 0.1).with_ahead(ahead.await)).await
         };
         let (scenarios, baseline) = try_join(scenarios, baseline.map(unless_about_data)).await?;
         Ok(Some(WhyNot { baseline, scenarios: Some(scenarios) }))

@@ -174,6 +174,29 @@ fn a_parameter_that_adds_no_terms_joins_a_small_level() -> Result<()> {
 }
 
 #[test]
+fn variables_that_do_not_fold_are_stored_once_and_still_cover_the_rows_that_the_query_drops() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(600_000)?;
+    let mut bytes = |allow: &str| {
+        larkspur.finest(
+            "SELECT kind, sum(seconds) FROM calls JOIN customers USING (customer_id) WHERE billable GROUP BY 1",
+            allow,
+        )?;
+        let bytes = larkspur.client.execute("SELECT bytes FROM whatif.captures")?;
+        anyhow::Ok(bytes.scalar().context("no capture")?.parse::<u64>()?)
+    };
+    // Twenty bits for the call and twelve for its seconds. A second copy would be as much again.
+    let stored = bytes("UPDATE calls SET seconds BY (call_id)")?;
+    assert!(stored < 600_000 * 6, "{stored} bytes");
+    let dropped = larkspur.client.execute("SELECT min(call_id) FROM calls WHERE NOT billable")?;
+    let dropped = dropped.scalar().context("no such call")?;
+    let failure = larkspur
+        .client
+        .run(&format!("WHAT IF (UPDATE calls SET seconds = 1 / (call_id - {dropped})) SELECT * FROM c"))?;
+    assert_eq!(failure.expect_err("one call divides by zero").code, "22012");
+    Ok(())
+}
+
+#[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
