@@ -15,7 +15,8 @@ Choices made on paper, with no second version built:
   coordinator dies) nodes may differ about it. A new name cannot differ, since an unknown name goes to the catalog.
 - *A refused connection is not taken as proof of death*, because a firewall gives the same. So writes wait up to 7 s
   after a node dies, until it is marked down. Reads do not.
-- *The beat slows as the cluster grows* (5 s at 1,000 founders), to hold the catalog near 200 transactions a second.
+- *The beat slows as the cluster grows* (10 s at 1,000 founders, with a lease of 20), to hold the catalog near 100
+  transactions a second. It was 200 until one-core voters proved to spend half their time on that (`scale.md`).
 
 **Measured.** With 200 idle node processes on one machine, a node used 0.10% of a core on average and the busiest
 0.45%. The five etcd processes used 5% to 12.5% each: the beats are the one idle cost that grows with the cluster, and

@@ -119,9 +119,11 @@ impl Voter {
     pub async fn answer(&self, question: Question) -> Report {
         match question {
             Question::Report { from, is_new } => {
+                let would_found = self.would_found();
                 let mut known = self.known.lock();
-                if known.map.is_none() {
-                    known.callers.insert(from, is_new);
+                let is_news = known.map.is_none() && known.callers.insert(from.clone(), is_new) != Some(is_new);
+                if is_news && would_found && !is_new {
+                    tracing::warn!(node = from, "no cluster is founded, since that node knows of an earlier one");
                 }
             }
             Question::Enlist(roster) => {
@@ -266,9 +268,13 @@ impl Voter {
         !self.has_history && self.known.lock().roster.seats.is_empty()
     }
 
+    fn would_found(&self) -> bool {
+        self.is_new() && self.peering.seeds.first() == Some(&self.peering.address)
+    }
+
     /// A first seed with an empty folder may just have been wiped, so every founder must be as new as it is.
     fn may_found(&self) -> bool {
-        let is_first = self.is_new() && self.peering.seeds.first() == Some(&self.peering.address);
+        let is_first = self.would_found();
         let callers = &self.known.lock().callers;
         is_first && callers.len() >= self.peering.founders && callers.values().all(|&is_new| is_new)
     }
