@@ -65,7 +65,8 @@ impl Entry {
 
 pub(crate) async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Outcome> {
     if let Some(name) = scope.views.keys().chain(scope.captures().map(|(name, ..)| name)).next() {
-        return Err(Error::unsupported(format_args!("capturing a query over \"{name}\", which is no table")));
+        return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
+            .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
     let definition = call.binder(scope).capture(create)?;
     let tables = facts(&scope.inputs());
