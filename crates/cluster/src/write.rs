@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::catalog::record::{self, Beat, Superseded, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction};
 use crate::message::encode;
-use crate::node::{Node, UNREACHABLE_TIMEOUT};
+use crate::node::{Node, RETRY_AFTER, UNREACHABLE_TIMEOUT};
 use crate::placement::voters_for_a_change;
 use crate::snapshot::Manifest;
 use crate::{Error, Place, Result, Segment, Snapshot, Staged, WriteId};
@@ -307,17 +307,17 @@ impl Node {
             let replaced_by = Instant::now() + VOTER_REPLACED_WITHIN;
             sleep_until(deadline).await;
             // A leader replaces the lost voters, if there are nodes to take their seats.
-            let map = self.view().map;
-            let (up, needed) = (map.up().count(), voters_for_a_change(map.node_count()));
-            if up < needed {
-                return format!(
-                    "a change needs {needed} nodes and {up} are up: start or add one, or retire a lost one"
-                );
+            loop {
+                let map = self.view().map;
+                let (up, needed) = (map.up().count(), voters_for_a_change(map.node_count()));
+                if up < needed {
+                    let remedy = "start or add one, or retire a lost one";
+                    return format!("a change needs {needed} nodes and {up} are up: {remedy}");
+                } else if !has_leader || Instant::now() >= replaced_by {
+                    return "too few of the catalog's voters are reachable to make a change".into();
+                }
+                sleep(RETRY_AFTER).await;
             }
-            if has_leader {
-                sleep_until(replaced_by).await;
-            }
-            "too few of the catalog's voters are reachable to make a change".into()
         };
         tokio::select! {
             biased;
