@@ -20,12 +20,11 @@ alternatives were run in turns where the difference was small, and the tables gi
 | listed | 500 of those | picks calls by id |
 | invoices | 600 thousand | changes rates under a `round` and a `greatest` |
 
-## Vectorised against fused kernels
+## Vectorised against compiled kernels
 
 The first evaluator (edaec28) was vectorised throughout: one pass to look a factor up, one to multiply, one to add into
 the slots. 89be09b fuses the three for sums that are linear in their coefficients, in a few loops that are compiled
-ahead of time. No code is generated while a scenario runs, and we built no such compiler. As a stand-in for what one
-could reach, a C loop that takes both codes from one 32-bit word, with nothing above it, needed 22 ms for the calls.
+ahead of time. Whether to go on and compile a loop for each scenario is [weighed below](#a-loop-compiled-for-the-scenario).
 
 | | plans | customers | folded | calls | listed | invoices |
 |---|---|---|---|---|---|---|
@@ -45,13 +44,41 @@ Everything else stays vectorised, through `exact`, so that there is one arithmet
 
 What did not pay:
 
-- **Dropping the bounds checks** in the innermost loop: 37.8–38.6 ms against 38.8–40.4. The loop stays safe.
+- **Dropping the bounds checks** in the innermost loop: 37.8–38.6 ms against 38.8–40.4. They went later all the same,
+  in favour of one vectorised check for each block.
 - **One word a slot, not two**: 25.2 ms against 27.9 in C. It needs a spill whenever a count overflows. Not built.
 - **Prefetching the slots**: no change in C. **Prefetching the next chunk all at once** only moved the wait from the
   unpacking to the prefetch. Asking for a few lines every 64 rows gave 23.5 ms against 27.9 in C, and is what we do.
 - **Vector gathers for every `take`**: invoices went from 4.3 to 4.9 ms. Taken out again.
-- **Sharing a pass between scenarios** was not built. Reading the codes is 5 ms of the C loop's 28. The rest is each
-  scenario's own additions, and two scenarios' slots would not fit the cache that one's barely does.
+- **Reading four rows before adding any**, through chained iterators: one of them was no longer inlined, and
+  `everything` went from 20 to 44 ms. Since eee3afd the loop has plain indices, and gets 1,024 rows at a time in
+  buffers that stay in the first-level cache: 12.4 ms against 18.3.
+- **Both words of a term in one vector multiplication** (289b22c, out again in dd9c088): 20.1–21.0 ms against 19.5–20.3.
+  Putting the coefficients side by side costs what it saves. Unrolling eight times changed nothing either.
+
+### A loop compiled for the scenario
+
+f7cbe2a holds the scan of the calls in C, with Larkspur's skew and our packing and nothing above it. It is built once
+with the widths as variables, as ours are, and once with them as constants and the unpacking unrolled, which is what
+generating code for a scenario would add. It can also carry two or four scenarios' sums side by side in each slot.
+The least of 21 runs, twice, in ms:
+
+| Codes in a bucket | Ahead of time | Compiled for it | 2 scenarios in one pass | 4 in one pass |
+|---|---|---|---|---|
+| all 75 thousand | 25.5, 25.7 | 24.2, 23.5 | 32.4, 32.4 | 40.3, 40.5 |
+| 1,024 | 15.9, 15.9 | 14.7, 14.5 | 19.6, 18.8 | 25.8, 24.6 |
+
+Compiling gains 1.3 ms on the longest scan there is, and `cc` takes 180 ms to do it. A compiler inside the process would
+be quicker, and we tried none: it would have to take less than that 1.3 ms. The scenario's own expressions are not in
+the loop at all, since they are tabulated. So kernels stay compiled ahead of time.
+
+### A shared pass
+
+We had guessed that sharing could save only the reading of the codes. The table says otherwise: with the sums side by
+side, four scenarios share each cache miss, and cost 6.3 ms each in place of 15.9. It is still **not built**. The loop is
+about 15 of a scenario's 26 ms, so the gain would be at most a third, and only for scenarios that wait for the same
+segment at the same moment with sums of the same shape. It would need runs that can stop in the middle of a plan for one
+another. Small buckets gave about as much, to every scenario. Forty `touch_every_term` now take a node 1.05 s of its 2.
 
 ## The order of terms
 
@@ -83,6 +110,25 @@ the slots, 2.4 MB, and they overflow the cache. With `SHARDS = 4`, the calls too
 b4d65b4, which also let a segment hold a whole such shard. That commit chose 40 thousand. Since listed calls had the
 less room to spare, 3917c62 went to 80 thousand: one bucket on a lone node, and two in a cluster, which was not timed.
 
+### Having it both ways
+
+The C loop showed what that compromise cost: 25.5 ms against 15.9. Since 59fc793 **only the id keeps the order of
+loading**. All else goes into buckets of about 600 codes, and beside each id is the number of its term's bucket, in the
+bits that the bucketed codes no longer need. Counting those numbers turns a place among the ids into a row, and a range
+of ids into one run of rows in each bucket (`segment/arrived.rs`).
+
+| | Bytes of `revenue_fine` | `touch_every_term` | `refund_listed_calls` |
+|---|---|---|---|
+| Two buckets (eee3afd) | 113.6 million | 35.5–36.9 | 3.6–3.7 |
+| The id apart (59fc793, fc5326b) | 114.0 million | 24.4–27.4 | 3.7–4.7 |
+
+The price is paid by a scenario that computes with every id, such as `call_id % 2 = 0`. The first one puts the ids into
+the rows' order, and that copy stays in memory. Hashes or trees from id to row were not tried: they need two or three
+bytes a term, which the budget does not have.
+
+The fuzzer's tables are too small for buckets. So it was also run, for 2,000 cases, on a build that buckets every
+segment and keeps any column apart. It found no difference.
+
 ## Bits, not bytes
 
 Byte-aligned codes would be 3 + 2 + 2 bytes for these terms, which with the variables is over the budget. Packed bits are
@@ -105,8 +151,28 @@ key it wrote out every left row before it dropped any, and q17 ran out of memory
 right side is indexed once, by a bitmap with ranks where the keys are dense enough. q1 was no fault of the evaluator:
 `DATE '1998-12-01' - $days` was not seen to fall with `$days`, so every shipping date stayed a term of its own.
 
-The target of a median of 50×, with no scenario slower than the rerun, is **not met**. The slow scenarios (in q2, q4,
-q11, q17 and q21) change a column under a subquery on a large table, so that millions of terms are read and joined.
+The slow scenarios that were left changed a column under a subquery on a large table, so that millions of terms were read
+and joined. Most of those terms could never have found a partner. These figures are from `python -m speed run`, which
+asks cold, in turn with DuckDB; medians in ms.
+
+| Scenario | 56b0aee | 4075be5 | DuckDB | What did it |
+|---|---|---|---|---|
+| `q2.joins` | 19.4 | 1.2 | 16 | [confining a join](provenance.md#terms-that-need-not-be-stored) |
+| `q4.filters` | 68 | 5.2 | 108 | the same |
+| `q21.values` | 300 | 12 | 242 | the same |
+| `q17.values` | 100 | 48 | 81 | the same, by keys that the scenario decides |
+| `q12.joins` | 79 | 34 | 185 | The cost was the trial. It now sees only the variables that a statement picks (f534e4a). |
+| `lanes.rezone` | 42 | 11 | 1,200 | A join on a range is made once for each combination of values (58660fa). |
+| `lanes.fuel_and_no_overnight` | 263 | 1.6 | 1,200 | [a free parameter](provenance.md#terms-that-need-not-be-stored) |
+
+**The target is still not met.** In that run the median of all 81 scenarios was 45× where 50× is asked, and that of
+TPC-H's 66 alone was 27×. One was slower than the rerun: `q11.joins`, at 0.9×. Three more runs of it gave 2.2× to 4.5×,
+and back to back it takes 4.7 ms against 13. We suspect that it meets the warming of a capture that has just been made.
+
+What stands in the way of the median is not the evaluator. DuckDB runs most of TPC-H in 30 to 120 ms, so 50× is 0.6 to
+2.4 ms. A scenario over a few dozen terms takes 0.5 ms back to back, but 1.5 ms after a pause of 50 ms. A fifth of that
+is the client. The rest is spread thinly over parsing, binding, planning, logging and waking threads, and no function of
+ours has 2% of it. Telling the allocator never to give memory back made no difference that we could see.
 
 Variants of Larkspur's revenue at b4d65b4, in ms. The budget is in the heading.
 
@@ -125,6 +191,19 @@ The fourth was a gap in the rewrite: a `CASE` was multiplied out only if it was 
 `cut_prices` fell to 2.6 ms. But `everything` rose to 599, because the evaluator never gave memory back between segments,
 declined, and left it to DataFusion. With 536f6cf it takes 100 ms. It and `touch_every_term` remain far over budget.
 
+The same at 4075be5, as medians on a busy machine. The `CASE` of the third row is a new one of the same form.
+
+| The sum is of | `cut_prices` | `everything` | `refund_listed_calls` | `touch_every_term` |
+|---|---|---|---|---|
+| `seconds * greatest(rate, 0.001) * CASE …` | 1.3 | 16 | 43 | 47 |
+| `seconds / 60.0 * rate * (1 - discount)` | 1.9 | 76 | 122 | 113 |
+| `CASE WHEN kind = … THEN … END * (1 - discount)` | 1.6 | 37 | 4.7 | 66 |
+| `round(…, 2)` of each call | 80 | 83 | 3.5 | 120 |
+
+Where a dimension decides the places, they are now counted in lanes of their own beside the digits (1382a67), so the first
+row is packed. It is still not corrected. The second has places that differ from term to term, and digits beyond 64 bits.
+`refund_listed_calls` under `round` is corrected now, from a baseline that keeps its sums (606a332).
+
 ## A warm benchmark flatters
 
 Asked back to back, every scenario of Larkspur is within its budget. A check from outside asks once a second, with
@@ -141,6 +220,25 @@ Medians in ms; the machine's load average was over 100 on 32 cores throughout, a
 | `refund_listed_calls` | 100× | 5.4 | 10.7, **86×** | 10.2, **87×** |
 | `touch_every_term` | 20× | 42.3 | 47.2, 23× | 55.2, **19×** |
 | `invoices.bigger_bundles` | 50× | 8.2 | 10.3, 127× | 10.4, 136× |
+
+We have since seen a core run the same loop at two speeds, 1.6 apart, for seconds at a time, with the CPU time rising to
+match. The likely cause is another guest on the same physical core. It is why figures here are the least of many runs or
+come in ranges, and why a gain of less than a tenth could not be told from none.
+
+The same check later, with load averages of 60 to 130. The first run failed.
+
+| Scenario | Needs | Back to back (4075be5) | Checked (3158ebd) | Checked (4075be5) |
+|---|---|---|---|---|
+| `revenue.cut_prices` | 200× | 1.2 | 2.0, 440× | 1.9, 486× |
+| `revenue.everything` | 50× | 12.2 | 21.4, **47×** | 14.2, 65× |
+| `move_listed_customers` | 100× | 3.4 | 6.3, 139× | 6.4, 147× |
+| `win_back_and_move` | 100× | 4.2 | 7.5, 119× | 7.3, 122× |
+| `refund_listed_calls` | 100× | 3.8 | 8.0, 126× | 7.1, 197× |
+| `touch_every_term` | 20× | 26.1 | 27.7, 34× | 35.5, 26× |
+| `rated.raise_prices` | 20× | 1.1 | 2.6, 550× | 3.2, 555× |
+| `invoices.bigger_bundles` | 50× | 10.3 | 13.6, 86× | 12.7, 113× |
+
+Nothing that `everything` runs changed between the two. It passes at the core's higher speed and can fail at the lower.
 
 ## Two commits under each other's messages
 

@@ -30,6 +30,29 @@ Three consequences decided it.
 | A scoped table as the union of rows in and out of scope | It doubles the term queries for each scoped table. A flag in the variable, with the `BY` columns blanked outside the scope, folds nearly as well in one pass. |
 | Joining inserted rows in by linearity, `Q(T ∪ Δ) = Q(T) ∪ Q(Δ)` | It needs the other tables' unjoined rows anyway. A table with `INSERT` is instead joined at evaluation in the finest level, and coarser levels join it in advance. |
 
+## Terms that need not be stored
+
+Three rewrites came from asking why a slow scenario read so many terms, and not how to read them faster.
+
+| Rewrite | Scenario | Terms before | After | Back to back, ms |
+|---|---|---|---|---|
+| `DISTINCT` aggregates are folded apart from the others (3158ebd) | `rated.raise_prices` | 552,430 | 28,216 | 9.1 → 1.1 |
+| | `rated.new_family` | 902,446 | 101,214 | 12.0 → 2.0 |
+| | `rated.retire_plans` | 7,740 | 28,216 | 0.6 → 1.1 |
+| One side of a live join is confined to the other's keys (4457ed9) | TPC-H `q4.filters` | 6,058,216 | 286,904 | 53 → 2.8 |
+| | `q21.values` | 8,071,502 | 362,000 | 255 → 8.8 |
+| A side level keeps the parameters that add no terms (36f5474) | `lanes.fuel_and_no_overnight` | 6,006,232 | 18 | 211 → 0.7 |
+
+The first matters more than its milliseconds: those levels are now small enough to merge, so one node answers where all
+did. It is made from the finest level and not in its place, because two copies of the query would read the tables twice.
+`retire_plans` lost its own level, which is no longer four times smaller than the one that can serve.
+
+Confining is decided by estimates, which the fuzzer's small tables seldom move. So it was also run, for 2,500 cases, on a
+build that confines wherever it may. It found no difference.
+
+The first version of the third counted a class and its free parameter as a pair, and pairs are kept only if they can be
+merged. On a large cluster that would have cost the class its level. Its test caught that (dc806dd).
+
 ## What exactness cost
 
 - **Errors are part of the answer.** Computing `x / y` at capture for a row that a live condition hides would fail a

@@ -2,8 +2,8 @@
 //!
 //! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
 //! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`lanes`), and so
-//! are the counts that tell their NULLs and places (`shown`). Any other
-//! aggregate is computed by `exact`. The result is factored like the input: its keys are codes into the same dimensions.
+//! are the counts that tell their NULLs and places (`shown`). Any other aggregate is computed by `exact`. The result is
+//! factored like the input: its keys are codes into the same dimensions.
 
 mod groups;
 mod lanes;

@@ -1,9 +1,9 @@
 //! Cutting a plan into what can be computed now and what must wait for the scenario.
 //!
-//! Some classes are *live*. Whatever does not depend on them is *fixed*. The cut goes in two passes. The first moves
+//! Some classes are *live*. Whatever does not depend on them is *fixed*. The cut goes in three passes. The first moves
 //! live operators up past fixed ones (`region`), and folds the fixed rows under each aggregate into terms (`fold`).
-//! It ends by keeping out the rows that no live join can use (`confine`). The second puts every largest fixed subplan on
-//! the shelf, and leaves a scan in its place.
+//! The second keeps out the rows that a live join can never use (`confine`). The third puts every largest fixed subplan
+//! on the shelf, and leaves a scan in its place.
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
 //! on those. A cut that fails in this way is made again, *cautiously*: nothing that can fail overtakes anything live.
