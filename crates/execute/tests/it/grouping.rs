@@ -127,3 +127,30 @@ fn dropping_the_stream_frees_its_memory() {
     drop(batches);
     assert_eq!(executor.reserved_bytes(), 0);
 }
+
+proptest! {
+    /// Keys far apart are hashed, and those close together are places in an array.
+    #[test]
+    fn looking_up_gives_the_rows_of_a_hash_join(
+        keys in prop::collection::hash_set(prop::option::of(integer()), 1..200),
+        wanted in prop::collection::vec(prop::option::of(integer()), 0..200),
+        span in prop::sample::select(vec![50, i64::MAX]),
+        kind in prop::sample::select(vec![JoinKind::Inner, JoinKind::Left]),
+    ) {
+        let key = |key: &Option<i64>| key.map_or(Value::Null, |key| Value::Int(key % span));
+        let keys: std::collections::HashSet<Value> = keys.iter().map(key).collect();
+        let side: Rows = keys.iter().zip(0..).map(|(key, n)| vec![key.clone(), Value::Int(n)]).collect();
+        let rows: Rows = wanted.iter().map(key).chain(keys).map(|key| vec![key]).collect();
+        let mut fresh = Fresh::default();
+        let (left, inputs) = table(&[Type::Int8], &rows, 64, &mut fresh);
+        let (source, columns) = (Source::Named("side".into()), [(); 2].map(|()| fresh.column(Type::Int8)));
+        let on = Expr::call(Function::Equal, vec![left.columns()[0].into(), columns[0].into()])?;
+        let right = Plan::Scan { source: source.clone(), columns: columns.into_iter().enumerate().collect() };
+        let plan = left.join(kind, right, vec![on]);
+        let joined = |batch_rows| {
+            let side = (source.clone(), input(&side, &[Type::Int8; 2], batch_rows));
+            run(&executor(1 << 30).0, &plan, &inputs.clone().into_iter().chain([side]).collect(), 1).map(bag)
+        };
+        prop_assert_eq!(joined(usize::MAX)?, joined(1)?);
+    }
+}
