@@ -72,7 +72,7 @@ Shard-local stages were also tried through datafusion-distributed (`70a69fd`, re
 It adds about 20 ms of CPU a stage on 12 nodes, and has no tree, no hedging and no retries. So those stages stay on the gather.
 A shuffle connects every node to every other. How it fares under faults, and on 200 machines, is in [faults.md](faults.md).
 
-## A capture's memory: not solved
+## A capture's memory: what did not help
 
 The target is three times the plain query's resident memory, which is about 32 MiB. At 15 million calls `revenue` peaks at
 about 105 MiB and `revenue_fine` at 120 to 160, though a traced allocator showed only 42 and 54 MiB in use. The rest is freed
@@ -88,3 +88,4 @@ memory that mimalloc keeps. The guess was that large blocks, doubling, left the 
 Both allocators went in `9ee5dc4`. The last row meets the target for memory and then misses that for time, and its cost to
 scenarios was not measured, so it is not set. Giving up early on a dimension that is too large, and sizing a segment's buffer
 in advance, avoid allocations that were among the largest, but moved the resident peak by no more than the noise.
+`capture.md` has what did.

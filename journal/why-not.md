@@ -62,10 +62,9 @@ scenario the sample rows are those of the baseline, which `detail` says.
 | A question under a change of prices | 5 ms | 52 ms |
 | A question under `everything` | 161 ms | |
 
-The questions meet their 200 ms by far. **The capture misses its target**: `WHY NOT` should add at most twice the plain
-query's time, and adds five to six times. The relaxable query's finest level is a second capture, and a capture alone
-takes two to three times the query. Not built: storing only the terms that fail some operator, and taking the rest from
-the ordinary polynomials.
+The questions meet their 200 ms by far. The capture missed its target then: `WHY NOT` should add at most twice the plain
+query's time, and added five to six times, since the relaxable query's finest level was a second capture. The two now share
+their pass and their segments, and it adds 1.6 and 1.9 times (`capture.md`).
 
 `whatif-bench why-not --seed 0 --cases 2000`, on 018d05b before it was rebased, asked 24,069 questions, 17,298 of them under a
 scenario, and every set of explanations was that of brute force on PostgreSQL. Another 380 were not judged, because the
