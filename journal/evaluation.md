@@ -202,7 +202,6 @@ The same at 4075be5, as medians on a busy machine. The `CASE` of the third row i
 
 Where a dimension decides the places, they are now counted in lanes of their own beside the digits (1382a67), so the first
 row is packed. It is still not corrected. The second has places that differ from term to term, and digits beyond 64 bits.
-`refund_listed_calls` under `round` is corrected now, from a baseline that keeps its sums (606a332).
 
 ## A warm benchmark flatters
 
@@ -238,7 +237,7 @@ The same check later, with load averages of 60 to 130. The first run failed.
 | `rated.raise_prices` | 20× | 1.1 | 2.6, 550× | 3.2, 555× |
 | `invoices.bigger_bundles` | 50× | 10.3 | 13.6, 86× | 12.7, 113× |
 
-Nothing that `everything` runs changed between the two. It passes at the core's higher speed and can fail at the lower.
+The loops that `everything` runs are the same in both. It passes at the core's higher speed and can fail at the lower.
 
 ## Two commits under each other's messages
 
