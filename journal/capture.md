@@ -31,7 +31,8 @@ All three runs, as multiples of that run's plain query:
 | `rated` | 1.8, 1.4, 3.2 | 1.6, 1.4, 2.1 | 66, 66, 66 | 70, 70, 68 | 5.4, 4.1, 5.3 | 1.1, 0.9, 1.6 |
 | `invoices` | 1.8, 1.7, 2.6 | 1.6, 1.1, 1.6 | 56, 58, 56 | 46, 52, 45 | 3.3, 3.6, 6.0 | 1.1, 1.6, 2.9 |
 
-The plain query takes 30 to 36 MiB. `WHY NOT` meets its target in the median and not in every run, and a capture with it
+`revenue` has the least room: a later median of three on the busy machine was 3.1 times (3.33 s against 1.07), probably because
+it depends on the shared cache and the plain query does not. The plain query takes 30 to 36 MiB. `WHY NOT` meets its target in the median and not in every run, and a capture with it
 peaks at up to 110 MiB. `revenue` stores 1.5 bytes a call and `revenue_fine` 5.2 (it was 7.6).
 
 ## Why `revenue` took 29 times its query on twelve machines
