@@ -104,7 +104,7 @@ repeats its whole shuffle for a lost node. Only small rows were tried, sent down
 Nor was the failure on 200 machines fixed. Fewer receivers would make fewer connections in all, but each would still open 200 at
 once, and would hold an open segment for many more shards. `docs/operating.md` gives the limit.
 
-## 6. A retired node retired again when it came back empty
+## 6. A retired node retired again when it came back empty (fixed in 8627cce)
 
 **Seen** in the first run that retired nodes (seed 109). A node exited, as `cluster retire` says it will, and was started at once
 on an empty disk. It joined, served, and exited again, three times over. Nothing was wrong or lost.
@@ -137,10 +137,13 @@ neither them nor the code under test.
 | fe4ed79, tests reserve their ports | No assertion, limit or wait changed. |
 | d35cba9, the test of damage skips a file that has been collected | As strict, and now asserts that something was damaged. |
 | 60bca99, the test of writes gives up after 600 s | As strict: it fails where it hung. |
+| 9ce3cda, the load test's faults are timed from when the analysts begin | As strict: the same assertions, and the faults can no longer come before the load. |
 | 994cb7c, the planted voter also removes the margin of a fourth voter | **Proved less:** with two bugs planted, nothing shows that the check would catch the one. It is one bug again, and `two_of_four_forget` catches it with the margin in place, on seven nodes. |
 
 ## Mistakes of the check
 
+- On five nodes, with two gone for good, it waited for `under_replicated` to be 0 (seed 125). But three nodes cannot seat five voters,
+  and the view was right to say 2. Now it demands exactly that, with no copy missing.
 - A client's thread that crashed took its share of the load with it, and the run could still pass. Now the run fails.
 - It asked etcd for its leader with a certificate that etcd does not admit, found no voters, and blamed
   the cluster in five runs. Until 056153a no fault was really aimed at the leader.

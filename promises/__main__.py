@@ -120,7 +120,7 @@ def parse_arguments():
     for flags in (running, judging):
         flags.add_argument("--oracle", help="a PostgreSQL with the C locale [default: start one]")
     running.add_argument("--binary", type=Path, default="target/release/whatif")
-    running.add_argument("--nodes", type=int, default=7)
+    running.add_argument("--nodes", type=int, default=7, help="five or more")
     running.add_argument("--episodes", nargs="+", choices=episodes.BY_NAME, help="only these")
     running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
     for flags in (recording, recovering):

@@ -11,6 +11,7 @@ from .record import LOST, SILENT, UNSENT, now
 
 DEFAULT_TIMEOUT_S = 10
 PATIENCE_S = 60
+VOTERS = 5
 NUMBER_OIDS = {20, 21, 23, 1700}
 
 # A machine that lost power closes no connection, so TCP has to notice.
@@ -73,8 +74,12 @@ def ask(address, sql):
 
 
 def seems_whole_to(address, size):
-    """Whether the node serves, counts so many nodes as up, and says that nothing lacks."""
-    return ask(address, "SELECT under_replicated, nodes_up FROM whatif.health") == [(0, size)]
+    """Whether the node serves, counts so many nodes as up, and says that nothing lacks.
+
+    Fewer than five nodes cannot seat the catalog's voters, and have to own up to exactly that.
+    """
+    health = ask(address, "SELECT under_replicated, missing_copies, nodes_up FROM whatif.health")
+    return health == [(max(0, VOTERS - size), 0, size)]
 
 
 class Session:
