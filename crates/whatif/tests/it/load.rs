@@ -42,8 +42,9 @@ fn analysts_leave_a_dead_node_and_a_frozen_one() {
     let (target, options) = set_up(&service, Pattern::FlatOut { analysts: 5 });
     let faults = || {
         std::thread::sleep(options.duration / 2);
-        service.kill(1).unwrap();
+        // A kill waits for the process to be gone, which on a busy machine can outlast the load.
         service.pause(3).unwrap();
+        service.kill(1).unwrap();
     };
     let run = load::run_beside(&target, &options, faults).unwrap();
     assert!(run.samples.iter().all(|sample| sample.miss.is_none()));
