@@ -99,7 +99,7 @@ pub fn run_beside(target: &Target, options: &Options, meanwhile: impl FnOnce()) 
                 failovers,
             });
             match reply {
-                Ok(answer) => keep(&mut kept.lock(), options.checks_a_class, request, answer, wait, rng.random()),
+                Ok(answer) => keep(&kept, options.checks_a_class, request, answer, wait, rng.random()),
                 Err(failure) => eprintln!("{}: {failure}", request.class),
             }
         }
@@ -135,13 +135,15 @@ impl Run {
 
 /// The first place of a class goes to its slowest answer, the likeliest to have met a fault. The rest go by lot.
 fn keep(
-    kept: &mut BTreeMap<String, Vec<Kept>>,
+    kept: &Mutex<BTreeMap<String, Vec<Kept>>>,
     places: usize,
     request: Request,
     answer: Answer,
     wait: Duration,
     lot: u64,
 ) {
+    // Released before an answer that is not kept is freed, which takes long enough to hold up the other analysts.
+    let mut kept = kept.lock();
     let of_class = kept.entry(request.class.clone()).or_default();
     let rank_at = |place: usize| if place == 0 { wait.as_micros() as u64 } else { lot };
     let place = (0..places).find(|&place| of_class.get(place).is_none_or(|held| held.rank < rank_at(place)));
