@@ -239,6 +239,17 @@ The same check later, with load averages of 60 to 130. The first run failed.
 
 The loops that `everything` runs are the same in both. It passes at the core's higher speed and can fail at the lower.
 
+Three more runs were made at 58299c2, while the load average rose from 130 to 480. **Two of them failed.**
+
+| Scenario | Needs | First | Second | Third |
+|---|---|---|---|---|
+| `revenue.everything` | 50× | 30.3, **33×** | 22.1, **49.5×** | 17.9, 63× |
+| `touch_every_term` | 20× | 72.1, **16×** | 58.1, **19×** | 50.0, 23× |
+
+All other scenarios passed in each. Back to back under that load the two took 20 and 41 ms, by the same routes and with
+a profile of the same shape. DuckDB slowed by only a fifth. So these two have no margin on an overloaded machine, and we
+still have no run on a quiet one.
+
 ## Two commits under each other's messages
 
 By a mix-up of stashes, a0e83de holds the changes that 3ef0977 describes, and 3ef0977 those of a0e83de.
