@@ -115,6 +115,19 @@ We first made the episode wait until `whatif.nodes` had dropped the node, as the
 than the interface, which says that a node's command works on an empty disk. So the wait was taken out again, and a node now exits
 only once it is off the list. The same seed passes.
 
+## 7. A load that was read, and then forgotten (open)
+
+**Seen** once in 829 faults at f201bf8 (seed 303, seven nodes, `forgetful_voter_and_a_long_absence`). A load was under way when two
+voters died, 0.3 s apart, and then its coordinator, so its client heard nothing. Scans on two nodes showed it. Half a minute later
+two more voters went away for 45 s and the last came back on an old disk. The catalog resumed without the load, and 81 later
+checks missed it. Nothing that had been acknowledged was lost.
+
+**Cause**, from the logs and the code. The fix for bug 3 looks for a fourth voter before the swap and before the acknowledgement.
+One that dies between the first look and the swap leaves the swap in three logs. The writer then waits, but readers do not.
+
+**Not fixed.** Readers would have to wait for a fourth voter before they take a new version, and answer from the old one meanwhile.
+That changes the read leases, and there was no time left to check such a change. The check stays as strict, so it can fail this way.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written
@@ -138,6 +151,8 @@ neither them nor the code under test.
 | d35cba9, the test of damage skips a file that has been collected | As strict, and now asserts that something was damaged. |
 | 60bca99, the test of writes gives up after 600 s | As strict: it fails where it hung. |
 | 9ce3cda, the load test's faults are timed from when the analysts begin | As strict: the same assertions, and the faults can no longer come before the load. |
+| cd6324d, that test freezes one node before it kills the other | As strict: the same faults and assertions, and both now meet the load. |
+| 8d542bf, the check on five nodes with two gone (see below) | Stricter, and right by the interface. |
 | 994cb7c, the planted voter also removes the margin of a fourth voter | **Proved less:** with two bugs planted, nothing shows that the check would catch the one. It is one bug again, and `two_of_four_forget` catches it with the margin in place, on seven nodes. |
 
 ## Mistakes of the check
