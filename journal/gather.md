@@ -26,7 +26,7 @@ shapes behind a switch.)
 
 **First version: by silence, and by lag.** A node quiet for 50 ms was pinged, and passed over if that took 200 ms. An
 order was also repeated when it took three times its siblings' median plus 300 ms. That held on 12 machines. On 200,
-forty full scans at once took 8 s at the median and 18 s at worst (e409485), and in a later run 23 s and 34 s, at 21
+forty full scans at once took 8 s at the median and 18 s at worst, and in a later run 23 s and 34 s, at 21
 CPU-seconds a request where 8 do now. Our reading, from the code and that CPU figure and not from a trace:
 
 - A relay is as late as its latest node. Repeating a *relay's* order had a second relay run the whole cell again, which

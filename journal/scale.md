@@ -6,7 +6,7 @@ core and 4 GiB, and 15 million calls each. Most comparisons here are single runs
 
 ## 1. Merging a level on one node
 
-The first capture on 200 machines (cbadae9) ran out of memory: every cell's share of a level that was to be merged lay
+The first capture on 200 machines ran out of memory: every cell's share of a level that was to be merged lay
 on the coordinator at once. Its other way, a shuffle, failed with `WI002` while 200 nodes opened 199 connections each.
 Outputs are now combined as they arrive, and a level that is known to merge into few terms is never shuffled (73ea8f2).
 That made `revenue` possible, in 52 s.
@@ -41,7 +41,7 @@ After that (be44088), 1,000 processes on 11 machines, with each voter alone on o
 |---|---|
 | Founding | 85 s |
 | Open files: median; a coordinator of writes; a voter | 115; 314; 310 to 486 |
-| An idle node | 0.07% of a core |
+| An idle node, on average | 0.06% to 0.15% of a core |
 | A voter's machine, idle | 19% to 40% of its core |
 | A scenario on all 4,000 shards, with little data | 44 ms at the median |
 | Two voters destroyed, among 2,059 requests | none refused, the longest 84 ms, five voters again by the end |
@@ -68,6 +68,17 @@ A process that only sleeps and looks at the clock lost 20 to 47 ms about once a 
 `perf` found samples for an eighth of that time: the whole virtual machine stood still. Probably its host holds it to one
 core's worth, disk and network emulation included. An everyday scenario takes 2 to 5 ms, so its p99 is those stalls.
 Leaving a third of the core idle during a capture might avoid them, at a third of the capture's speed. It was not tried.
+
+## 7. The load driver
+
+Senders of different sizes stopped at about 7,500 requests a second while the nodes were nearly idle, and we
+blamed their network. The driver freed each answer while it held a lock. Two senders now reach 24,500.
+
+## The run on 1,000 machines did not happen
+
+We grew the 200 machines by 794 in one step, with the baseline's and the hot key's runs still under way on the first 200.
+The new machines did not come up in 28 minutes, and all were taken away, with those two results on them. Results should
+have been collected first, and the cluster grown by a few hundred at a time.
 
 ## What would break first at 10,000 nodes
 

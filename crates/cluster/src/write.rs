@@ -298,7 +298,8 @@ impl Node {
         Err(unknown(contended(key)))
     }
 
-    /// Comes before a swap, so that nothing is shown that could be forgotten, and again before it is acknowledged.
+    /// Comes before a swap, and again before it is acknowledged. Readers do not wait for the second, so a voter that dies
+    /// between the two leaves a change visible that further losses could undo (see docs/promises.md).
     pub async fn await_margin(&self, patience: Duration) -> Result<()> {
         let hopeless = async {
             let deadline = Instant::now() + patience;
