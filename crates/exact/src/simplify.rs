@@ -40,6 +40,7 @@ pub(crate) fn is_stable(function: &Function, args: &[Expr], ty: Type) -> bool {
     match function {
         Function::ToChar | Function::Concat | Function::ConcatWith => true,
         Function::Cast => ty == Type::Text && prints_a_time(),
+        Function::DateTrunc => ty == Type::Timestamptz,
         _ => false,
     }
 }
