@@ -17,9 +17,10 @@ cells. Long work has hubs from 13 cells on, since a level that is being merged i
 | Three levels | the same | median 2.00 s, longest 2.32 s |
 
 These are single short runs. The first two were taken half a minute after a restart, while nodes were still checking
-their disks, and the two-level run beside them was ruined by that; with warm nodes two levels take about 80 ms alone. So
+their disks, and the two-level run beside them was ruined by that (440 ms alone, the longest 6.7 s). So
 all that we know is that flat loses, and that a third level costs little. It is used where it saves links: at 1,000
-nodes a node keeps about 50 warm, and not 140. (Flat was 7408678 with `asks` fixed at `IfReady`; 015fb11 has the other
+nodes a node keeps about 50 warm, and would by our reckoning keep 140 without it. (Flat was never committed: it
+was 7408678 with `asks` fixed at `IfReady`. 015fb11 has the other
 shapes behind a switch.)
 
 ## Hedging

@@ -32,7 +32,7 @@ the catalog stayed unreachable for minutes. Three things grew with the square of
   took the segment for lost and asked everyone, directly if the relays were slow too. It now asks everyone only if a
   holder has *said* that it lacks the segment, or none is up.
 - Links were never closed. One that is unused for a minute or two now is.
-- A call to the catalog was sent again every 400 ms, so a slow catalog got a dozen times its load. That wait now grows
+- A call to the catalog was sent again every 400 ms, so by our reckoning a slow catalog got a dozen times its load. That wait now grows
   with the cluster, and there are half as many beats.
 
 After that (be44088), 1,000 processes on 11 machines, with each voter alone on one core:
