@@ -115,7 +115,7 @@ We first made the episode wait until `whatif.nodes` had dropped the node, as the
 than the interface, which says that a node's command works on an empty disk. So the wait was taken out again, and a node now exits
 only once it is off the list. The same seed passes.
 
-## 7. A load that was read, and then forgotten (open)
+## 7. A load that was read, and then forgotten (fixed)
 
 **Seen** once in 829 faults at f201bf8 (seed 303, seven nodes, `forgetful_voter_and_a_long_absence`). A load was under way when two
 voters died, 0.3 s apart, and then its coordinator, so its client heard nothing. Scans on two nodes showed it. Half a minute later
@@ -125,8 +125,24 @@ checks missed it. Nothing that had been acknowledged was lost.
 **Cause**, from the logs and the code. The fix for bug 3 looks for a fourth voter before the swap and before the acknowledgement.
 One that dies between the first look and the swap leaves the swap in three logs. The writer then waits, but readers do not.
 
-**Not fixed.** Readers would have to wait for a fourth voter before they take a new version, and answer from the old one meanwhile.
-That changes the read leases, and there was no time left to check such a change. The check stays as strict, so it can fail this way.
+**Options**, on paper:
+
+| Way | Why not, or why |
+|---|---|
+| Readers wait for a fourth voter before they take a new version | Five nodes with two down would refuse that name, which breaks a promise within two losses to mend one past them. |
+| They answer the old way until a mark says that four have it | Our first idea. But the *mark* can be in three logs, be read, and be forgotten. Any number of steps has a last one that flips the answer. |
+| The same, and readers ask the voters whether one has resumed | Sound, but the voters must remember when they resumed, and tell a quorum. |
+| The same, and readers go by their own clock | Chosen. The catalog forgets only after 20 s without a leader, and every node knows whether it has lived through such a gap. |
+
+So a change is proposed, and enacted once four voters have the proposal (`proposal.rs`). A proposal is never withdrawn, and only a
+node that finds one on starting, or after a gap, waits for it. A write costs one more transaction; a read costs nothing.
+
+Two more holes turned up while we read the code for this. "In touch" was a voter's own word, up to a second old, and now it is a
+linearizable read from each. And a notice was kept until the catalog's revision passed it, though a catalog that has forgotten
+gives revisions out again.
+
+`simulation/forgetting.rs` loses the two voters at 200 different moments of a swap. It fails without the margin before the
+enactment (seed 2), and without the readers' doubt (seed 20).
 
 ## Changes to tests, reviewed
 

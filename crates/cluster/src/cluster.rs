@@ -165,7 +165,7 @@ impl Cluster {
 
     /// Registers a write to a name. `note` is kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
-        self.timed(async { self.node.await_margin(self.node.unreachable_timeout()).await }).await?;
+        self.timed(self.node.await_margin()).await?;
         self.begin_scratch(name, note).await
     }
 

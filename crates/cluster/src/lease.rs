@@ -18,13 +18,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Result;
 use crate::catalog::record::{self, Beat};
-use crate::catalog::{Outcome, Read, Revision, Transaction};
+use crate::catalog::{FORGETS_AFTER, Outcome, Read, Revision, Transaction};
 use crate::message::{Reply, Request};
 use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
@@ -47,11 +47,21 @@ pub(crate) struct Lease {
 #[derive(Default)]
 struct Cache {
     view: View,
+    /// When the beat began that brought the view.
+    renewed: Option<Instant>,
     valid_until: Option<Instant>,
+    /// The catalog has forgotten nothing since this revision, so later proposals are not in doubt.
+    watched_from: Revision,
     /// Changes that are newer than the view.
-    notices: BTreeMap<String, (Revision, Option<Binding>)>,
+    notices: BTreeMap<String, Noticed>,
     steward: Option<StewardSeen>,
     has_joined: bool,
+}
+
+struct Noticed {
+    revision: Revision,
+    binding: Option<Binding>,
+    at: Instant,
 }
 
 #[derive(Clone)]
@@ -77,9 +87,18 @@ impl Cache {
 
     fn get(&self, key: &str) -> Option<Binding> {
         match self.notices.get(key) {
-            Some((_, noticed)) => noticed.clone(),
+            Some(noticed) => noticed.binding.clone(),
             None => self.view.state.bindings.get(key).cloned(),
         }
+    }
+
+    fn may_be_forgotten(&self) -> bool {
+        self.renewed.is_none_or(|renewed| renewed.elapsed() > FORGETS_AFTER.mul_f64(LEASE_USED))
+    }
+
+    /// The keys that others may have seen changed, though the view has the change as only proposed.
+    fn doubted(&self) -> impl Iterator<Item = &String> {
+        self.view.state.proposals.iter().filter(|(_, known)| known.stamp <= self.watched_from).map(|(key, _)| key)
     }
 }
 
@@ -95,28 +114,47 @@ impl Node {
 
     /// A key's value, with every change that was acknowledged before the call.
     pub async fn binding(&self, key: &str) -> Result<Option<Binding>> {
-        let cached = Some(self.lease.cache.lock()).filter(|cache| cache.is_valid()).map(|cache| cache.get(key));
-        match cached {
+        let binding = self.trusted(|other| other == key).await?.get(key);
+        match binding {
             // An unknown name goes to the catalog, so that what one node shows, all do, even if its writer died.
-            Some(binding) if binding.is_some() || !key.starts_with(record::NAMES) => Ok(binding),
-            _ => self.fresh_binding(key).await,
+            None if key.starts_with(record::NAMES) => self.fresh_binding(key).await,
+            binding => Ok(binding),
         }
     }
 
     /// A key's value, with every change that was made before the call.
     pub async fn fresh_binding(&self, key: &str) -> Result<Option<Binding>> {
         self.refresh().await?;
-        Ok(self.lease.cache.lock().get(key))
+        Ok(self.undoubted(|other| other == key).await?.get(key))
     }
 
     /// The keys that start with a prefix, without it.
     pub async fn bindings(&self, prefix: &str) -> Result<Vec<(String, Binding)>> {
-        if !self.lease.cache.lock().is_valid() {
-            self.refresh().await?;
-        }
-        let cache = self.lease.cache.lock();
+        let cache = self.trusted(|key| key.starts_with(prefix)).await?;
         let keys: BTreeSet<_> = cache.view.state.bindings.keys().chain(cache.notices.keys()).collect();
         Ok(keys.into_iter().filter_map(|key| Some((key.strip_prefix(prefix)?.to_owned(), cache.get(key)?))).collect())
+    }
+
+    /// The cache, once it has every acknowledged change to the keys that are wanted.
+    async fn trusted(&self, is_wanted: impl Fn(&str) -> bool) -> Result<MutexGuard<'_, Cache>> {
+        if !self.lease.cache.lock().is_valid() {
+            Box::pin(self.refresh()).await?;
+        }
+        self.undoubted(is_wanted).await
+    }
+
+    /// The cache, once no proposal for a key that is wanted is in doubt.
+    async fn undoubted(&self, is_wanted: impl Fn(&str) -> bool) -> Result<MutexGuard<'_, Cache>> {
+        loop {
+            let (key, state) = {
+                let cache = self.lease.cache.lock();
+                let doubted = cache.doubted().find(|key| is_wanted(key)).cloned();
+                let Some(key) = doubted else { return Ok(cache) };
+                (key, cache.view.state.clone())
+            };
+            Box::pin(self.enact(&key, &state.proposals[&key], Vec::new())).await?;
+            Box::pin(self.refresh()).await?;
+        }
     }
 
     pub async fn keep_lease(self: Arc<Self>) {
@@ -172,8 +210,9 @@ impl Node {
             }
             let outcome = self.catalog.transact(&std::mem::take(&mut transaction)).await?;
             let read = (with_state, with_map);
-            with_state |= outcome.stamp(record::STATE_STAMP) != old.state.stamp;
-            with_map |= outcome.stamp(record::MAP) != old.map_stamp;
+            let may_be_forgotten = self.lease.cache.lock().may_be_forgotten();
+            with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
+            with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
             if read == (with_state, with_map) {
                 break outcome;
             }
@@ -182,8 +221,8 @@ impl Node {
         if with_state {
             view.state = Arc::new(State::read(&outcome, &self.versions)?);
         }
-        if with_map {
-            view.map = Arc::new(outcome.get(record::MAP)?.unwrap_or_default());
+        if with_map && let Some(map) = outcome.get(record::MAP)? {
+            view.map = Arc::new(map);
             view.me = view.map.find(&self.settings.address);
             self.catalog.follow(&view.map);
         }
@@ -203,7 +242,12 @@ impl Node {
         }
         let first = cache.steward.as_ref().filter(|seen| seen.stamp == stamp).map_or(now, |seen| seen.first);
         cache.steward = Some(StewardSeen { address, stamp, first, last: now });
-        cache.notices.retain(|_, (revision, _)| *revision > view.revision);
+        // Revisions alone would not do, since a catalog that has forgotten gives them out again.
+        cache.notices.retain(|_, noticed| noticed.revision > view.revision && noticed.at >= began);
+        if cache.may_be_forgotten() {
+            cache.watched_from = view.revision;
+        }
+        cache.renewed = Some(began);
         cache.valid_until = view.is_up().then(|| began + view.map.lease().mul_f64(LEASE_USED));
         cache.has_joined |= view.me.is_some();
         cache.view = view;
@@ -212,9 +256,9 @@ impl Node {
 
     pub fn take_notice(&self, Notice { key, revision, value }: Notice) -> Result<()> {
         let mut cache = self.lease.cache.lock();
-        if revision > cache.notices.get(&key).map_or(cache.view.revision, |(known, _)| *known) {
+        if revision > cache.notices.get(&key).map_or(cache.view.revision, |known| known.revision) {
             let binding = value.map(|value| Binding::new(&key, revision, value, &self.versions)).transpose()?;
-            cache.notices.insert(key, (revision, binding));
+            cache.notices.insert(key, Noticed { revision, binding, at: Instant::now() });
             self.lease.changed.notify_one();
         }
         Ok(())

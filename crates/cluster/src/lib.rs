@@ -7,7 +7,7 @@
 //!
 //! | To learn how | Read |
 //! |---|---|
-//! | a write becomes visible all at once | `write`, then `copies` |
+//! | a write becomes visible all at once | `write`, then `copies` and `proposal` |
 //! | a node gets a segment that it lacks | `fetch` |
 //! | a node answers without asking the catalog | `lease` |
 //! | an answer is gathered, and known to be whole | `gather`, `receipt`, `peers` |
@@ -35,6 +35,7 @@ mod message;
 mod node;
 mod peers;
 mod placement;
+mod proposal;
 mod receipt;
 mod remote;
 mod repair;

@@ -27,7 +27,7 @@ use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::peers::Patience;
 use crate::placement::NodeId;
 use crate::snapshot::Manifest;
-use crate::view::View;
+use crate::view::{KnownWrite, View};
 use crate::{Place, Result, Segment, Shard, Snapshot};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
@@ -155,8 +155,8 @@ impl Node {
 
     /// Removes what nothing names, unless a manifest cannot be read.
     async fn collect(self: &Arc<Self>, view: &View, named: &BTreeSet<Segment>, here: &[Segment]) -> Result<bool> {
-        let running = view.state.writes.values().filter(|write| write.record.state == WriteState::Running);
-        let running: BTreeSet<_> = running.map(|write| write.id).collect();
+        let is_running = |write: &&KnownWrite| matches!(write.record.state, WriteState::Running | WriteState::Proposed);
+        let running: BTreeSet<_> = view.state.writes.values().filter(is_running).map(|write| write.id).collect();
         let is_open = |segment: &&Segment| segment.write().0 > view.revision || running.contains(&segment.write());
         let mut garbage: BTreeSet<_> = here.iter().filter(|segment| !is_open(segment)).copied().collect();
         garbage.retain(|segment| !named.contains(segment));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::catalog::record::{self, Superseded, WriteRecord};
+use crate::catalog::record::{self, Proposal, Superseded, WriteRecord};
 use crate::catalog::{Outcome, Revision};
 use crate::message::decode;
 use crate::placement::{Map, NodeId};
@@ -34,6 +34,8 @@ pub(crate) struct State {
     pub stamp: Revision,
     /// Names and values.
     pub bindings: BTreeMap<String, Binding>,
+    /// By the key that they would change.
+    pub proposals: BTreeMap<String, KnownProposal>,
     pub writes: BTreeMap<String, KnownWrite>,
     /// Oldest first.
     pub superseded: Vec<(Revision, String, Superseded)>,
@@ -55,6 +57,11 @@ impl Binding {
     }
 }
 
+pub(crate) struct KnownProposal {
+    pub stamp: Revision,
+    pub proposal: Proposal,
+}
+
 pub(crate) struct KnownWrite {
     pub id: WriteId,
     pub stamp: Revision,
@@ -69,6 +76,8 @@ impl State {
             if key.starts_with(record::NAMES) || key.starts_with(record::VALUES) {
                 let binding = Binding::new(&key, stamp, value.clone(), versions)?;
                 state.bindings.insert(key, binding);
+            } else if let Some(changed) = key.strip_prefix(record::PROPOSALS) {
+                state.proposals.insert(changed.into(), KnownProposal { stamp, proposal: decode(value)? });
             } else if key.starts_with(record::WRITES) {
                 state.writes.insert(key, KnownWrite { id: WriteId(stored.created), stamp, record: decode(value)? });
             } else if key.starts_with(record::SUPERSEDED) {

@@ -6,7 +6,7 @@
 //! secure     those copies are confirmed, and any that were lost meanwhile are made again
 //! manifest   the list of segments is staged like one of them
 //! swap       if the write still runs and the name is as it was: the name gets the manifest, and the
-//!            write is committed
+//!            write is committed; this takes two steps (`proposal`)
 //! announce   no node can answer the old way any more, and the record is removed
 //! ```
 //!
@@ -21,13 +21,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::catalog::record::{self, Beat, Superseded, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction};
 use crate::message::encode;
-use crate::node::{Node, RETRY_AFTER, UNREACHABLE_TIMEOUT};
-use crate::placement::voters_for_a_change;
+use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::snapshot::Manifest;
 use crate::{Error, Place, Result, Segment, Snapshot, Staged, WriteId};
 
@@ -39,8 +38,6 @@ const SMALL_BYTES_MAX: usize = 64 << 10;
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the steward would otherwise do.
 const TIDY_FOR: Duration = Duration::from_secs(2);
-/// What the voters' leader may take to give a voter up and let a learner catch up.
-const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
 const TURNS: usize = 16;
 
 /// The writes that this node coordinates.
@@ -131,6 +128,7 @@ impl Write {
                 let outcome = self.node.transact(&self.fence(&error.to_string())).await.map_err(unknown)?;
                 match self.state(&outcome).map_err(unknown)? {
                     WriteState::Committed => outcome,
+                    WriteState::Proposed => return Err(unknown(error)),
                     _ => return Err(error),
                 }
             }
@@ -142,7 +140,7 @@ impl Write {
         if timeout(self.timeout, self.node.catalog.at_strength()).await.is_err() {
             tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
         }
-        let margin = self.node.await_margin(self.timeout).await;
+        let margin = UNREACHABLE_TIMEOUT.scope(self.timeout, self.node.await_margin()).await;
         self.tidy(&Transaction::default().set(&self.key, None)).await;
         margin.map_err(unknown)
     }
@@ -163,7 +161,8 @@ impl Write {
         step("commit::staged");
         node.secure(&staged).await?;
         step("commit::secured");
-        node.await_margin(self.timeout).await?;
+        // Without it the outcome would be unknown, where now it is a refusal.
+        node.await_margin().await?;
         let _turn = node.writes.turn(&self.record.name).lock().await;
         for swaps in 0..SWAPS_MAX {
             let binding = node.fresh_binding(&name_key).await?;
@@ -184,10 +183,11 @@ impl Write {
             let swap = self.leave_running(WriteState::Committed).expect(&name_key, stamp);
             let swap = supersede(swap, &self.record.name, current.as_ref(), carried).put(&name_key, &manifest.segment);
             *swap_sent = true;
-            let outcome = node.transact(&swap).await?;
+            let outcome = node.swap(&name_key, swap, self.leave_running(WriteState::Proposed)).await?;
             match self.state(&outcome)? {
                 WriteState::Committed => return Ok(outcome),
                 WriteState::Failed(reason) => return Err(Error::Aborted(reason)),
+                WriteState::Proposed => return Err(Error::Unreachable("the catalog has gone back in time".into())),
                 // Writers that keep colliding fall out of step.
                 WriteState::Running => {
                     sleep(Duration::from_millis(outcome.revision % (5 * u64::from(swaps) + 1))).await
@@ -257,23 +257,25 @@ impl Node {
     ) -> Result<bool> {
         let key = format!("{}{name}", record::NAMES);
         let reading = Transaction::default().read(Read::Key, &key).read(Read::Stamp, record::MAP);
-        self.await_margin(self.unreachable_timeout()).await?;
+        self.await_margin().await?;
         for _ in 0..SWAPS_MAX {
             let binding = self.fresh_binding(&key).await?;
             let (existed, stamp) = (binding.is_some(), binding.as_ref().map_or(0, |binding| binding.stamp));
-            let mut swap = reading.clone().expect(&key, stamp);
-            if let Some(current) = self.snapshot_of(binding).await? {
-                allow(&current)?;
-                swap = supersede(swap, name, Some(&current), false).set(&key, None);
-            }
-            let outcome = self.transact(&swap).await.map_err(|error| if existed { unknown(error) } else { error })?;
+            let outcome = match self.snapshot_of(binding).await? {
+                Some(current) => {
+                    allow(&current)?;
+                    let swap = supersede(reading.clone().expect(&key, stamp), name, Some(&current), false);
+                    self.swap(&key, swap.set(&key, None), Transaction::default()).await.map_err(unknown)?
+                }
+                None => self.transact(&reading).await?,
+            };
             // A name that is gone or was made anew has been dropped, by this swap or by one beside it.
             let created = outcome.found.get(&key).map(|stored| stored.created);
             if created.is_none_or(|created| created > stamp) {
                 step("remove::swapped");
                 // Also if the name was gone already: whoever dropped it may have died before telling everyone.
                 self.announce(&key, &outcome).await;
-                return self.await_margin(self.unreachable_timeout()).await.map(|()| existed).map_err(unknown);
+                return self.await_margin().await.map(|()| existed).map_err(unknown);
             }
         }
         Err(contended(name))
@@ -282,49 +284,20 @@ impl Node {
     pub async fn set_value(self: &Arc<Self>, key: &str, value: Option<Bytes>) -> Result<()> {
         check_size(key, value.as_deref().unwrap_or_default())?;
         let full_key = format!("{}{key}", record::VALUES);
-        self.await_margin(self.unreachable_timeout()).await?;
+        self.await_margin().await?;
         let mut stamp = self.fresh_binding(&full_key).await?.map_or(0, |binding| binding.stamp);
         for _ in 0..SWAPS_MAX {
             // The condition keeps a delayed copy of this transaction from undoing a later one.
             let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
             let swap = swap.read(Read::Key, &full_key).read(Read::Stamp, record::MAP);
-            let outcome = self.transact(&swap).await.map_err(unknown)?;
+            let outcome = self.swap(&full_key, swap, Transaction::default()).await.map_err(unknown)?;
             if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
                 self.announce(&full_key, &outcome).await;
-                return self.await_margin(self.unreachable_timeout()).await.map_err(unknown);
+                return self.await_margin().await.map_err(unknown);
             }
             stamp = outcome.stamp(&full_key);
         }
         Err(unknown(contended(key)))
-    }
-
-    /// Comes before a swap, and again before it is acknowledged. Readers do not wait for the second, so a voter that dies
-    /// between the two leaves a change visible that further losses could undo (see docs/promises.md).
-    pub async fn await_margin(&self, patience: Duration) -> Result<()> {
-        let hopeless = async {
-            let deadline = Instant::now() + patience;
-            sleep(patience / 4).await;
-            let has_leader = matches!(timeout_at(deadline, self.refresh()).await, Ok(Ok(_)));
-            let replaced_by = Instant::now() + VOTER_REPLACED_WITHIN;
-            sleep_until(deadline).await;
-            // A leader replaces the lost voters, if there are nodes to take their seats.
-            loop {
-                let map = self.view().map;
-                let (up, needed) = (map.up().count(), voters_for_a_change(map.node_count()));
-                if up < needed {
-                    let remedy = "start or add one, or retire a lost one";
-                    return format!("a change needs {needed} nodes and {up} are up: {remedy}");
-                } else if !has_leader || Instant::now() >= replaced_by {
-                    return "too few of the catalog's voters are reachable to make a change".into();
-                }
-                sleep(RETRY_AFTER).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.catalog.with_margin() => Ok(()),
-            reason = hopeless => Err(Error::Unreachable(reason)),
-        }
     }
 
     /// Oldest first. A write counts as running until every node knows its result.
@@ -344,7 +317,10 @@ impl Node {
         let status = |key: &String, record: &WriteRecord| WriteStatus {
             name: record.name.clone(),
             note: record.note.clone(),
-            progress: if record.state == WriteState::Committed { 1.0 } else { *progress.get(key).unwrap_or(&0.0) },
+            progress: match record.state {
+                WriteState::Proposed | WriteState::Committed => 1.0,
+                WriteState::Running | WriteState::Failed(_) => *progress.get(key).unwrap_or(&0.0),
+            },
             failure: if let WriteState::Failed(reason) = &record.state { Some(reason.clone()) } else { None },
         };
         Ok(writes.into_iter().map(|(key, write)| status(key, &write.record)).collect())

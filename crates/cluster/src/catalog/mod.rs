@@ -1,6 +1,6 @@
 //! The catalog: a small, linearizable store of keys, with one operation.
 //!
-//! Safety rests on transactions alone. No watch, lease or plain read of etcd is used, and even a
+//! Safety rests on transactions alone. No watch, lease or plain read of etcd yields a value, and even a
 //! transaction that only reads goes through the voters' log.
 
 pub(crate) mod embedded;
@@ -9,6 +9,7 @@ pub(crate) mod record;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,6 +22,9 @@ use crate::placement::Map;
 
 /// Grows with every transaction. As the stamp of a key, 0 says that the key is absent.
 pub(crate) type Revision = u64;
+
+/// How long a catalog without a leader waits for silent voters. It then goes on without what only they knew.
+pub(crate) const FORGETS_AFTER: Duration = Duration::from_secs(20);
 
 #[async_trait]
 pub(crate) trait Catalog: Send + Sync {
@@ -37,7 +41,7 @@ pub(crate) trait Catalog: Send + Sync {
     /// Returns when the catalog has all its voters, or as many as the nodes that are up can give it.
     async fn at_strength(&self) {}
 
-    /// Returns when a change would reach more voters than a bare quorum.
+    /// Returns when more voters than a bare quorum have every transaction that ended before the call.
     async fn with_margin(&self) {}
 
     /// Tells the catalog which nodes could be voters.

@@ -22,6 +22,8 @@ pub const STATE: &str = "state/";
 /// For each name, its manifest's [`Segment`].
 pub const NAMES: &str = "state/names/";
 pub const VALUES: &str = "state/values/";
+/// A [`Proposal`] for each name or value, under its full key, that is about to change.
+pub const PROPOSALS: &str = "state/proposals/";
 /// A [`WriteRecord`] for each write that is running, being announced, or has lately failed.
 pub const WRITES: &str = "state/writes/";
 /// A [`Superseded`] for each manifest that a reader may still be using.
@@ -52,13 +54,19 @@ pub struct WriteRecord {
     pub state: WriteState,
 }
 
-/// A write leaves `Running` once, by a compare-and-swap, and never changes after that.
+/// A write leaves `Running` once, by a compare-and-swap, to fail or be proposed. What is proposed will be committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WriteState {
     Running,
     /// The record is removed once no node can answer as if it had not happened.
     Committed,
     Failed(String),
+    Proposed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub changes: Vec<(String, Option<Bytes>)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

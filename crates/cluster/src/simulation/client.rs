@@ -67,7 +67,7 @@ pub async fn read_everywhere(world: &Arc<World>) {
     }
 }
 
-async fn write(world: &Arc<World>, index: usize, name: &'static str) {
+pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
     let Some(node) = world.serving(index) else { return };
     let kind = match world.draw(0..4) {
         _ if name == NAMES[0] => Kind::Append,
@@ -105,7 +105,7 @@ async fn write(world: &Arc<World>, index: usize, name: &'static str) {
     world.history.lock().end(number, ending);
 }
 
-async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Duration) -> Option<Vec<u64>> {
+pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Duration) -> Option<Vec<u64>> {
     let node = world.serving(index)?;
     let harm = || {
         let machine = &world.machines.lock()[index];

@@ -107,6 +107,11 @@ impl Catalog for Port {
         world.reach_catalog(node).await;
         outcome
     }
+
+    async fn with_margin(&self) {
+        let world = self.world();
+        world.wait_while(|_| world.laggards.lock().is_some()).await;
+    }
 }
 
 impl Keys for BTreeMap<String, Stored> {

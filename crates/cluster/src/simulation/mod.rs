@@ -9,6 +9,7 @@
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
 mod client;
+mod forgetting;
 mod history;
 mod machines;
 mod toil;
@@ -30,11 +31,14 @@ const HEALS_WITHIN: Duration = Duration::from_secs(120);
 /// Longer than any reader holds a snapshot, so that each meets the faults of one round only.
 const CALM_BETWEEN_ROUNDS: Duration = Duration::from_secs(8);
 
+fn paused_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
 /// Returns a digest of all that happened, and when.
 fn simulate(seed: u64) -> u64 {
     println!("seed {seed}");
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    runtime.block_on(async {
+    paused_runtime().block_on(async {
         let world = World::found(seed).await;
         let clients = client::start(&world);
         for _ in 0..ROUNDS {

@@ -24,6 +24,8 @@ pub struct World {
     pub is_wild: bool,
     pub machines: Mutex<Vec<Machine>>,
     pub catalog: Mutex<BTreeMap<String, Stored>>,
+    /// While only a bare quorum of voters is in touch: what the others have.
+    pub laggards: Mutex<Option<BTreeMap<String, Stored>>>,
     /// Nothing gets from the first node to the second.
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     pub history: Mutex<History>,
@@ -66,6 +68,7 @@ impl World {
             is_wild,
             machines: Mutex::default(),
             catalog: Mutex::default(),
+            laggards: Mutex::default(),
             cuts: Mutex::default(),
             history: Mutex::default(),
             founders,

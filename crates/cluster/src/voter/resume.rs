@@ -9,16 +9,14 @@
 //! A voter that does not answer may be the one with the write. It is waited for, but not for ever: once
 //! it is given up, it counts as one of the two losses, along with any disk that is old or wiped. Two silent
 //! voters and an old disk are one loss more, and cannot be told from two silent voters and a good disk. That
-//! is why a change waits for a fourth voter (`has_margin`), and five nodes with two down take none.
+//! is why a change waits for a fourth voter (`proposal`), and five nodes with two down take none.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Member, Roster, Standing};
-
-/// How long the voters wait for one that is still booting.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(20);
+use crate::catalog::FORGETS_AFTER;
 
 /// `standings` has the nodes that answered, and `waited` is how long none of them has had a leader.
 pub(super) fn may_resume(
@@ -37,12 +35,12 @@ pub(super) fn may_resume(
         }
     }
     let quorum = roster.voters().count() / 2 + 1;
-    if running + resting.len() < quorum || (silent > 0 && waited < WAIT_FOR_ALL) {
+    if running + resting.len() < quorum || (silent > 0 && waited < FORGETS_AFTER) {
         return false;
     }
     resting.sort_unstable();
     // If the last change of seats is missing from the roster, its quorum is one too few, and elects no one.
-    let needed = if waited > 2 * WAIT_FOR_ALL { quorum + 1 } else { quorum };
+    let needed = if waited > 2 * FORGETS_AFTER { quorum + 1 } else { quorum };
     resting.iter().position(|(_, member)| *member == me).is_some_and(|rank| running + rank < needed)
 }
 
@@ -69,7 +67,7 @@ mod tests {
         let mut standings = resting([9, 1, 1, 8, 8]);
         standings.remove("voter-0");
         assert!(!(0..5).any(|me| may_resume(me, &roster(), &standings, Duration::ZERO)));
-        assert!(may_resume(3, &roster(), &standings, WAIT_FOR_ALL));
+        assert!(may_resume(3, &roster(), &standings, FORGETS_AFTER));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::log::LogEnd;
 use super::{REPORT_WITHIN, Voter};
 use crate::Result;
+use crate::catalog::record;
 use crate::disk::{blocking, replace_file};
 use crate::grpc::VOTER_METHOD;
 use crate::message::{decode, encode};
@@ -92,22 +93,20 @@ impl Voter {
     /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
     pub async fn is_at_strength(&self) -> bool {
         let map = self.known.lock().map.clone();
-        self.are_in_touch(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await
+        self.are_caught_up(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await
     }
 
-    /// Whether so many voters are in touch with a leader that a change may be made.
+    /// Whether more voters than a bare quorum have all that the catalog has now.
     pub async fn has_margin(&self) -> bool {
         let nodes = self.known.lock().map.as_ref().map_or(0, |map| map.node_count());
-        self.are_in_touch(voters_for_a_change(nodes)).await
+        self.are_caught_up(voters_for_a_change(nodes)).await
     }
 
-    async fn are_in_touch(&self, wanted: usize) -> bool {
-        let roster = self.known.lock().roster.clone();
-        let votes = roster.voters().map(async |seat| {
-            let question = Question::Report { from: self.peering.address.clone(), is_new: false };
-            self.ask(&seat.address, question).await.is_some_and(|report| seat.is_filled_by(report.standing))
-        });
-
+    /// etcd answers a plain read only once that member has applied all that its leader had committed.
+    async fn are_caught_up(&self, wanted: usize) -> bool {
+        let read = async |url: &str| self.clients.get(url).await?.get(record::TICK, None).await;
+        let votes = self.catalog_urls().into_iter();
+        let votes = votes.map(async |url| matches!(timeout(REPORT_WITHIN, read(&url)).await, Ok(Ok(_))));
         let mut votes: FuturesUnordered<_> = votes.collect();
         let mut missing = wanted;
         while missing > 0

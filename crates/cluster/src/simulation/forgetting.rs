@@ -1,0 +1,67 @@
+//! A catalog that loses two voters in the middle of a write, and then forgets all that only the other three knew.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tokio::time::sleep;
+
+use super::client::{NAMES, read, write};
+use super::world::World;
+use crate::catalog::{FORGETS_AFTER, record};
+
+const TABLE: &str = NAMES[0];
+const WRITER: usize = 0;
+
+/// What each node answers, if it does.
+async fn answers(world: &Arc<World>) -> Vec<Option<Vec<u64>>> {
+    futures::future::join_all(world.nodes().into_iter().map(|node| read(world, node, TABLE, Duration::ZERO))).await
+}
+
+/// Returns some milliseconds after the write's segments are all staged, which is when its swap begins.
+async fn near_the_swap(world: &World) {
+    let has_manifest = |node| world.segments_on(node).iter().any(|segment| segment.place() == crate::Place::Whole);
+    while !world.nodes().into_iter().any(has_manifest) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    world.pass_time(0..50).await;
+}
+
+/// Tells whether the write had been seen, and whether the catalog forgot that it was enacted.
+async fn forget(seed: u64) -> (bool, bool) {
+    let world = World::found_with(SeedableRng::seed_from_u64(seed), 5, true).await;
+    let lose_voters = async {
+        near_the_swap(&world).await;
+        *world.laggards.lock() = Some(world.catalog.lock().clone());
+        world.pass_time(0..2000).await;
+        world.kill(WRITER);
+    };
+    tokio::join!(write(&world, WRITER, TABLE), lose_voters);
+    sleep(Duration::from_secs(5)).await;
+    let before: Vec<_> = answers(&world).await.into_iter().flatten().collect();
+    assert!(!before.is_empty(), "a bare quorum of voters must do for reading");
+    let was_seen = before.iter().any(|numbers| !numbers.is_empty());
+
+    world.cut_from_catalog(&world.nodes());
+    sleep(FORGETS_AFTER).await;
+    let remembered = world.laggards.lock().clone().unwrap();
+    let is_undone = was_seen && !remembered.keys().any(|key| key.starts_with(record::NAMES));
+    *world.catalog.lock() = remembered;
+    world.mend();
+    let keeps_it = |answer: &Vec<u64>| !was_seen || !answer.is_empty();
+    assert!(answers(&world).await.iter().flatten().all(keeps_it), "seed {seed}: what was read is gone");
+
+    *world.laggards.lock() = None;
+    super::healthy(&world).await;
+    let after = answers(&world).await;
+    assert!(after.iter().all(|answer| answer.as_ref().is_some_and(keeps_it)), "seed {seed}: {after:?} in the end");
+    (was_seen, is_undone)
+}
+
+#[test]
+fn what_was_read_outlives_a_catalog_that_forgets() {
+    let outcomes: Vec<_> = (0..200).map(|seed| super::paused_runtime().block_on(forget(seed))).collect();
+    for case in [(false, false), (true, false), (true, true)] {
+        assert!(outcomes.contains(&case), "no seed led to {case:?}");
+    }
+}
