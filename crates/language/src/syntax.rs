@@ -18,7 +18,14 @@ pub struct Name {
 }
 
 #[derive(Clone, Debug)]
-pub struct Select(pub(crate) Arc<ast::Query>);
+pub struct Select(pub(crate) Form);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Form {
+    /// `SELECT * FROM name`, with which most scenarios end. It needs no tree.
+    Bare(Name),
+    Tree(Arc<ast::Query>),
+}
 
 /// A predicate over a capture's output columns.
 #[derive(Clone, Debug)]
@@ -148,10 +155,17 @@ pub(crate) fn start(span: Span) -> u32 {
 }
 
 impl Select {
+    pub(crate) fn of(tree: impl Into<Arc<ast::Query>>) -> Select {
+        Select(Form::Tree(tree.into()))
+    }
+
     /// See [`crate::Statement::relations`].
     pub fn relations(&self) -> BTreeSet<String> {
         let mut mentions = Mentions::default();
-        let ControlFlow::Continue(()) = self.0.as_ref().visit(&mut mentions);
+        match &self.0 {
+            Form::Bare(name) => _ = mentions.names.insert(name.text.clone()),
+            Form::Tree(tree) => _ = tree.as_ref().visit(&mut mentions),
+        }
         mentions.names
     }
 }

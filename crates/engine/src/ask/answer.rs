@@ -60,7 +60,15 @@ impl Question<'_> {
     }
 
     /// The plan with each capture's route in the place of its name, and with the terms of all numbered apart.
-    pub(super) fn compose(&self, routes: Vec<Route>) -> (Plan, Inputs) {
+    pub(super) fn compose(&self, mut routes: Vec<Route>) -> (Plan, Inputs) {
+        if let ([asked], Plan::Scan { source, columns }) = (&self.asked[..], self.plan)
+            && *source == asked.source
+            && columns.iter().map(|(position, _)| *position).eq(0..routes[0].plan.columns().len())
+        {
+            let plan = routes.swap_remove(0).plan;
+            let inputs = asked.polynomials.inputs(asked.found, plan.sources());
+            return (plan, inputs);
+        }
         let (mut plan, mut inputs) = (self.plan.clone(), self.tables.clone());
         let mut fresh = Fresh::after([&plan]);
         let mut drops_columns = false;

@@ -10,8 +10,8 @@ mod fault;
 
 use algebra::{Plan, Source};
 use exact::{Code, Error, Result, Type, Value};
-use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, TryStreamExt};
 use language::{Binder, Condition, Field, Name, Scenario, Select, WhatIf};
 use provenance::{Admission, Valuation, Variables};
 
@@ -65,7 +65,7 @@ pub(crate) async fn select(
     let admissions = admissions.collect::<Result<Vec<_>>>()?;
     let tables = scope.inputs();
     let plan = if is_bare(&query.plan) { query.plan } else { algebra::optimize(query.plan, &facts(&tables))? };
-    let question = |valuations: Vec<_>| {
+    let question_of = |valuations: Vec<_>| {
         let asked = scope.captures().zip(valuations).map(|((name, found, capture), valuation)| Asked {
             source: Source::Named(name.clone()),
             found,
@@ -75,18 +75,19 @@ pub(crate) async fn select(
         Question { plan: &plan, tables: &tables, asked: asked.collect() }
     };
 
-    // The trials nearly always pass, so the answer is worked out beside them.
-    let hoped: Vec<Valuation> = admissions.iter().map(|admission| admission.hoped().clone()).collect();
-    let admitting =
-        try_join_all(scope.captures().zip(&admissions).map(|((_, found, _), admission)| admit(call, found, admission)));
-    let hoping = question(hoped.clone());
-    let (admitted, flow) = futures::try_join!(admitting, async { Ok(hoping.answer(call).await) })?;
-    let (question, flow) = if admitted == hoped {
-        (hoping, flow?)
+    let mut question = question_of(admissions.iter().map(|admission| admission.hoped().clone()).collect());
+    let flow = if admissions.iter().all(|admission| admission.trials().next().is_none()) {
+        question.answer(call).await?
     } else {
-        let question = question(admitted);
-        let flow = question.answer(call).await?;
-        (question, flow)
+        // The trials nearly always pass, so the answer is worked out beside them.
+        let trying = scope.captures().zip(&admissions).map(|((_, found, _), admission)| admit(call, found, admission));
+        let (admitted, flow) = try_join(try_join_all(trying), question.answer(call).map(Ok)).boxed().await?;
+        if admitted.iter().eq(admissions.iter().map(Admission::hoped)) {
+            flow?
+        } else {
+            question = question_of(admitted);
+            question.answer(call).await?
+        }
     };
     if explain {
         return explain::lines(call, &question, flow).await.map(Rows::explanation);

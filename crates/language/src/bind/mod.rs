@@ -32,7 +32,7 @@ mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{Fresh, Plan};
+use algebra::{Fresh, Plan, Source};
 use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 
 pub(crate) use self::change::{column_default, free_constant};
@@ -42,6 +42,7 @@ use self::scope::{Clause, Frame, Scope};
 use self::subquery::Subquery;
 pub(crate) use self::types::stored_column;
 use crate::limits::{MAX_COPIED_PARTS, too_complex};
+use crate::syntax::Form;
 use crate::{Condition, Coordinate, Field, Name, Parameter, Query, Select, Table};
 
 /// Where the binder finds tables, captures and views, by the names that [`crate::Statement::relations`] gives.
@@ -144,13 +145,24 @@ impl<'a> Binder<'a> {
 
     pub fn query(&mut self, select: &Select) -> Result<Query> {
         self.spent = Spent::default();
+        let tree = match &select.0 {
+            Form::Bare(name) => return self.whole_relation(name),
+            Form::Tree(tree) => tree,
+        };
         // A capture is asked many times, and must pick the same rows each time.
-        let Rows { mut plan, outputs } = self.rows(&select.0, self.parameters.is_some())?;
+        let Rows { mut plan, outputs } = self.rows(tree, self.parameters.is_some())?;
         if !self.describing {
             plan = pull_up::behind_guards(plan.rewrite(&mut simplify_operator)?, &self.pullable)?;
         }
         let fields = outputs.into_iter().map(|output| Field { name: output.name, ty: output.column.ty }).collect();
         Ok(Query { plan, fields })
+    }
+
+    fn whole_relation(&mut self, name: &Name) -> Result<Query> {
+        let table = self.table(name)?;
+        let fields = table.columns.iter().map(|column| Field { name: column.name.clone(), ty: column.ty }).collect();
+        let columns = table.columns.iter().map(|column| self.fresh.column(column.ty)).enumerate().collect();
+        Ok(Query { plan: Plan::Scan { source: Source::Named(name.text.clone()), columns }, fields })
     }
 
     /// A predicate over the rows of `relation`, in which a field's column is numbered by its position.

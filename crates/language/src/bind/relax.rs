@@ -66,8 +66,8 @@ impl Label {
 
 impl Binder<'_> {
     pub(super) fn relaxable(&mut self, text: &str, pins: &[Name]) -> Result<Relaxable> {
-        let select = Select(parse::query(text)?.into());
-        if !parse::is_shallow(select.0.as_ref()) {
+        let tree = parse::query(text)?;
+        if !parse::is_shallow(&tree) {
             return Err(too_complex("operators inside one another", MAX_PARSER_DEPTH));
         }
         let arguments = self.arguments.iter().map(|argument| match argument {
@@ -82,7 +82,7 @@ impl Binder<'_> {
             wording: Wording { text: text.to_owned(), arguments: arguments.collect(), ..Wording::default() },
         });
         // Its positions count from the start of the query, not of the statement.
-        let plan = self.query(&select).map_err(|error| Error { position: None, ..error })?.plan;
+        let plan = self.query(&Select::of(tree)).map_err(|error| Error { position: None, ..error })?.plan;
         let Relaxing { pins, found, wording, .. } = self.relaxing.take().expect("it was set above");
 
         let spellings = || found.iter().flat_map(|(_, label)| label.spellings()).collect::<Vec<_>>().join("; ");

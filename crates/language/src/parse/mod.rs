@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use sqlparser::ast::{self, Visit, Visitor};
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
@@ -22,7 +23,7 @@ use self::dialect::Ours;
 use self::tokens::{is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
-use crate::syntax::{Step, start};
+use crate::syntax::{Form, Step, start};
 use crate::{Command, Condition, Name, Select, Statement, WhatIf};
 
 /// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
@@ -32,7 +33,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 
 /// A capture's query, from its own text.
 pub(crate) fn query(text: &str) -> Result<ast::Query> {
-    with_reader(text, |reader| Ok(Arc::into_inner(reader.select()?.0).expect("it has just been made")))
+    with_reader(text, |reader| reader.tree().map(|tree| *tree))
 }
 
 /// A named scenario's statements, from its own text.
@@ -163,10 +164,25 @@ impl<'a> Reader<'a> {
     }
 
     fn select(&mut self) -> Result<Select> {
+        let [select, star, from, name, end] = self.parser.peek_tokens_ref().map(|next| &next.token);
+        // A keyword in the place of the name may begin something else.
+        let is_bare = is_word(select, "select")
+            && *star == Token::Mul
+            && is_word(from, "from")
+            && matches!(name, Token::Word(name) if name.keyword == Keyword::NoKeyword)
+            && matches!(end, Token::SemiColon | Token::EOF);
+        if !is_bare {
+            return self.tree().map(Select::of);
+        }
+        (0..3).for_each(|_| self.parser.advance_token());
+        self.name().map(|name| Select(Form::Bare(name)))
+    }
+
+    fn tree(&mut self) -> Result<Box<ast::Query>> {
         if self.word("table") {
             return Ok(table::select_from(&self.read(|parser| parser.parse_object_name(false))?, &[]));
         }
-        Ok(Select(self.read(Parser::parse_query)?.into()))
+        self.read(Parser::parse_query)
     }
 
     fn expr(&mut self) -> Result<ast::Expr> {

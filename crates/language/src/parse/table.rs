@@ -1,7 +1,5 @@
 //! `CREATE TABLE` and `COPY`.
 
-use std::sync::Arc;
-
 use exact::{Code, Error, Result};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
@@ -94,7 +92,7 @@ impl Reader<'_> {
         let table = self.read(|parser| parser.parse_object_name(false))?;
         let columns = if *self.peek() == Token::LParen { self.enclosed(Self::name)? } else { Vec::new() };
         if !self.word("from") {
-            return self.copy_to(None, select_from(&table, &columns));
+            return self.copy_to(None, Select::of(select_from(&table, &columns)));
         }
         if self.at_word("program") {
             return Err(Error::unsupported("COPY FROM PROGRAM").at(self.position()));
@@ -213,7 +211,7 @@ struct GivenOptions {
 }
 
 /// The query for these columns of a relation, or for all.
-pub(super) fn select_from(relation: &ast::ObjectName, columns: &[Name]) -> Select {
+pub(super) fn select_from(relation: &ast::ObjectName, columns: &[Name]) -> Box<ast::Query> {
     let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT * FROM t").and_then(|mut p| p.parse_query());
     let mut query = template.expect("the template is valid");
     let ast::SetExpr::Select(select) = query.body.as_mut() else { unreachable!("the template is a SELECT") };
@@ -228,7 +226,7 @@ pub(super) fn select_from(relation: &ast::ObjectName, columns: &[Name]) -> Selec
         };
         select.projection = columns.iter().map(item).collect();
     }
-    Select(Arc::from(query))
+    query
 }
 
 /// `SELECT value`.
@@ -237,5 +235,5 @@ pub(super) fn select_value(value: ast::Expr) -> Select {
     let mut query = template.expect("the template is valid");
     let ast::SetExpr::Select(select) = query.body.as_mut() else { unreachable!("the template is a SELECT") };
     select.projection = vec![ast::SelectItem::UnnamedExpr(value)];
-    Select(query.into())
+    Select::of(query)
 }

@@ -6,6 +6,20 @@ use language::{Action, Argument, Binder, Command, Domain, Format, parse};
 use crate::{capture, check, tables};
 
 #[test]
+fn a_bare_select_is_only_a_scan_of_what_any_other_would_give() {
+    let bind = |text: &str| {
+        let Command::Select { select, .. } = parse(text)?.remove(0).command else { panic!("{text} is no query") };
+        Binder::new(&tables(), &[]).query(&select).map(|query| (select.relations(), query.fields, query.plan))
+    };
+    for name in ["a", "B", "\"a\"", "\"A\"", "nope", "public.a"] {
+        let (bare, other) = (format!("select * from {name};"), format!("select * from {name} offset null"));
+        let outline = |text| bind(text).map(|(relations, fields, plan)| (relations, fields, plan.sources()));
+        assert_eq!(outline(&bare), outline(&other));
+    }
+    assert!(bind("SELECT * FROM a").unwrap().2.inputs().is_empty());
+}
+
+#[test]
 fn an_error_has_its_code_and_points_at_its_cause() {
     // The caret stands before the character at fault.
     for (code, marked) in [
