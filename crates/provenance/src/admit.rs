@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{Fresh, Plan};
+use algebra::{ColumnFacts, Fresh, Plan};
 use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Value};
 use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
@@ -44,6 +44,9 @@ impl<'a> Admission<'a> {
             changes.iter().map(|change| candidates(change, declaration)).collect::<Result<_>>()?;
         hoped.edits = candidates.iter().zip(changes).map(|(classes, change)| (classes[0], &change.edit)).collect();
         let mut admission = Admission { changes, candidates, hoped, trials: vec![] };
+        if (0..changes.len()).all(|index| admission.is_plainly_sound(index, variables)) {
+            return Ok(admission);
+        }
         for table in changes.iter().map(|change| &change.table).collect::<BTreeSet<_>>() {
             admission.plan_trials(&declaration.tables[table], variables)?;
         }
@@ -79,6 +82,34 @@ impl<'a> Admission<'a> {
         Ok(valuation)
     }
 
+    /// Whether a change can neither leave its class nor fail, as most show without a plan. It errs towards no.
+    fn is_plainly_sound(&self, index: usize, variables: &Variables) -> bool {
+        let Change { table, edit, .. } = &self.changes[index];
+        let (set, condition) = match edit {
+            Edit::Update { set, condition } => (&set[..], condition),
+            Edit::Delete { condition } => (&[][..], condition),
+            Edit::Insert { .. } => return true,
+        };
+        let class = &self.hoped.declaration.classes[self.candidates[index][0]];
+        let has_domain = match &class.action {
+            Action::Update(domains) => domains.iter().any(|(_, domain)| !matches!(domain, Domain::Any)),
+            _ => false,
+        };
+        let is_as_captured = |position| {
+            let mut earlier = self.changes[..index].iter().filter(|earlier| earlier.table == *table);
+            earlier.all(|earlier| match &earlier.edit {
+                Edit::Insert { .. } => false,
+                edit => !assigned(edit).contains(&position),
+            })
+        };
+        let bounds = |column: Column| match variables.facts(table, column.id as usize) {
+            Some(facts) if is_as_captured(column.id as usize) => bounds_of(facts),
+            _ => Bounds::ANY,
+        };
+        let can_fail = |expr: &Expr| expr.can_fail() && expr.bounds(&bounds).can_fail;
+        class.scope.is_none() && !has_domain && !can_fail(condition) && !set.iter().any(|(_, value)| can_fail(value))
+    }
+
     /// One trial for the captured rows, and one for the rows of each `INSERT`.
     fn plan_trials(&mut self, table: &Table, variables: &Variables) -> Result<()> {
         let own = (0..self.changes.len()).filter(|index| self.changes[*index].table == table.name);
@@ -89,10 +120,7 @@ impl<'a> Admission<'a> {
             let scanned =
                 variables.scan(table, &edits.iter().flat_map(|index| self.needs(*index)).collect(), &mut fresh);
             let (facts, places) = scanned.facts;
-            let bounds = places.into_iter().map(|(column, place)| {
-                let facts = &facts.columns[place];
-                (column, Bounds { range: facts.range.clone(), nullable: facts.nullable, can_fail: false })
-            });
+            let bounds = places.into_iter().map(|(column, place)| (column, bounds_of(&facts.columns[place])));
             let rows = Edited { plan: scanned.plan, row: scanned.row };
             self.plan_trial(rows, &edits, &scanned.scopes, bounds.collect(), &mut fresh)?;
         }
@@ -173,6 +201,10 @@ impl<'a> Admission<'a> {
         self.trials.push(Trial { plan: algebra::prune(rows.plan.aggregate(vec![], aggregates)), fits });
         Ok(())
     }
+}
+
+fn bounds_of(facts: &ColumnFacts) -> Bounds {
+    Bounds { range: facts.range.clone(), nullable: facts.nullable, can_fail: false }
 }
 
 /// Finds the columns whose computation might fail, going by the `bounds` of those that they are computed from.

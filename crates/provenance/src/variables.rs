@@ -168,6 +168,15 @@ impl Variables {
         }
     }
 
+    /// What is known of a column's captured values, if some class reads it.
+    pub(crate) fn facts(&self, table: &str, position: usize) -> Option<&ColumnFacts> {
+        let mut own = self.tables.iter().zip(0..).filter(|((name, _), _)| name == table);
+        own.find_map(|((_, holds), id)| {
+            let place = holds.iter().position(|holds| *holds == Holds::Value(position))?;
+            Some(&self.shelf.facts(id).columns[place])
+        })
+    }
+
     /// For a column that some class reads: a plan for its distinct values, how many rows that reads, and its facts.
     pub fn values(&self, table: &language::Table, position: usize) -> (Plan, u64, &ColumnFacts) {
         let scanned = self.scan(table, &BTreeSet::from([Holds::Value(position)]), &mut Fresh::default());
