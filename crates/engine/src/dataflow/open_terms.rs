@@ -53,6 +53,14 @@ impl OpenTerms {
         Ok(terms)
     }
 
+    /// A segment that is open from a verified copy in memory, and so cannot be harmed by what happens to its file.
+    pub fn in_memory(&self, segment: &Segment) -> Option<Terms> {
+        let mut state = self.state.lock();
+        let open = state.open.get_mut(segment).filter(|_| !segment.is_mapped())?;
+        open.used = Instant::now();
+        Some(open.terms.clone())
+    }
+
     /// For a segment that nobody has asked for yet, and which must not push out one that somebody has.
     pub fn get_if_room(&self, segment: Segment, content: Bytes) -> Result<Option<Terms>> {
         let has_room = self.state.lock().bytes < self.roomy_bytes();

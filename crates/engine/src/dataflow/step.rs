@@ -228,7 +228,14 @@ impl Step {
             stored => stored.relation().expect("it is stored"),
         };
         let Engine { cluster, node, .. } = &self.engine;
-        let segments = stream::iter(relation.segments_for(shards));
+        let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
+        let segments = relation.segments_for(shards);
+        if let Some(parts) = segments.iter().map(|segment| node.open_terms.in_memory(segment).map(part)).collect()
+            && relation.format == Format::Terms
+        {
+            return Ok(Opened::Parts(parts));
+        }
+        let segments = stream::iter(segments);
         Ok(match relation.format {
             Format::Parquet => {
                 let paths = segments.map(|segment| async move { seals.path(cluster, &segment).await });
@@ -240,7 +247,7 @@ impl Step {
                     // A running capture would otherwise hold the dictionaries of all its levels at once.
                     let is_kept = matches!(input, Input::Committed(..));
                     let terms = if is_kept { node.open_terms.get(segment, content) } else { Terms::open(content) };
-                    terms.map(|terms| Part::Terms(terms.select(relation.positions.clone())))
+                    terms.map(part)
                 });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }
