@@ -31,6 +31,8 @@ pub struct Trace {
     pub crossed: u64,
     /// Joins made on a dimension's rows.
     pub dimension_joins: u64,
+    /// Rows of a product's small side that were taken as constants.
+    pub constant_partners: u64,
     /// Sums and counts that were proved to fit machine words, and added without checks.
     pub packed_sums: u64,
     /// Aggregates whose argument was computed row by row.
@@ -47,6 +49,7 @@ impl fmt::Display for Trace {
             (self.hoisted, "expressions hoisted"),
             (self.crossed, "dimensions crossed"),
             (self.dimension_joins, "joins on dimensions"),
+            (self.constant_partners, "partners as constants"),
             (self.packed_sums, "packed sums"),
             (self.general_aggregates, "general aggregates"),
             (self.rows_materialised, "rows materialised"),

@@ -18,6 +18,8 @@ use crate::{Batch, Terms};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
 const FEW_ROWS: usize = 2048;
+/// A product with more rows than this lists its pairs, since each row takes a frame through the rest of the plan.
+const CONSTANT_ROWS_MAX: usize = 8;
 
 /// A piece of a source.
 #[derive(Clone, Debug)]
@@ -190,6 +192,9 @@ impl Run<'_> {
         let with = |exprs: &[Expr]| needed.iter().copied().chain(exprs.iter().flat_map(Expr::columns)).collect();
         let (read, kept): (Columns, Columns) = (with(on), with(&rest));
         let table = self.table(right, &within(&read, right))?;
+        if kind == JoinKind::Inner && on.is_empty() && (1..=CONSTANT_ROWS_MAX).contains(&table.rows) {
+            return self.product(left, &table, needed, sink);
+        }
         let join = Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?;
         let mut apply = |frame, context: &mut Context| sink(join.apply(frame, context)?, context);
         match kind {
@@ -197,6 +202,26 @@ impl Run<'_> {
             JoinKind::Full => apply(self.table(left, &within(&read, left))?.into(), &mut self.context),
             _ => self.frames(left, &within(&read, left), &mut apply),
         }
+    }
+
+    /// Pairs all rows with each of a few, whose values are then constants. So no pairs are listed.
+    fn product(&mut self, many: &Plan, few: &Table, needed: &Columns, sink: Sink) -> Result<()> {
+        let own = within(needed, many);
+        let others: Vec<_> = needed.difference(&own).map(|column| (*column, few.vector(*column))).collect();
+        let mut pair = |mut frame: Frame, row: usize, context: &mut Context| {
+            for (column, values) in &others {
+                frame.extend(*column, &Expr::Literal(values.value(row), column.ty), context);
+            }
+            context.trace.constant_partners += 1;
+            sink(frame, context)
+        };
+        self.frames(many, &own, &mut |frame, context| {
+            if few.rows == 1 {
+                return pair(frame, 0, context);
+            }
+            let table = frame.settle(&own, context)?;
+            (0..few.rows).try_for_each(|row| pair(table.clone().into(), row, context))
+        })
     }
 
     fn union(&mut self, inputs: &[Plan], columns: &[Column], needed: &Columns, sink: Sink) -> Result<()> {

@@ -11,6 +11,8 @@ use exact::{Column, Expr, Result, Value, Vector, lanes};
 
 use crate::numbering::{Keys, Numbered};
 
+const WIDE_COLUMNS: usize = 4;
+
 pub type Columns = BTreeSet<Column>;
 
 /// Cheap to clone.
@@ -72,6 +74,11 @@ impl Table {
 
     pub fn flat(rows: usize, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
         Table { rows, columns: columns.into_iter().collect(), dimensions: vec![], distinct: false }
+    }
+
+    /// What copying a row has to move.
+    fn width(&self) -> usize {
+        self.columns.len() + self.dimensions.len()
     }
 
     pub fn is_bare(&self) -> bool {
@@ -159,9 +166,11 @@ impl Table {
     }
 
     /// Gives each row the columns of `other`'s row at its code. Unless that table is much the smaller they are copied,
-    /// so work on a dimension never costs more than the same work on the rows that use it.
+    /// so work on a dimension never costs more than the same work on the rows that use it. Only a wide one may be
+    /// somewhat the larger, since most of its columns will just be passed on, and perhaps for few of the rows.
     pub fn attach(&mut self, codes: ScalarBuffer<u32>, other: Table) {
-        if other.rows * 2 > self.rows {
+        let rows_max = if other.width() >= WIDE_COLUMNS { self.rows * 2 } else { self.rows / 2 };
+        if other.rows > rows_max {
             self.merge(other.take(&codes));
         } else if !other.is_bare() {
             self.dimensions.push(Dimension { codes, table: other });

@@ -106,6 +106,20 @@ fn a_join_on_a_range_is_made_once_for_each_value() {
 }
 
 #[test]
+fn a_product_with_a_few_rows_lists_no_pairs() {
+    let mut shop = Shop::new();
+    let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
+    let prices = Plan::Scan { source: Source::Terms(1), columns: vec![(0, product), (1, price)] };
+    for (rows, as_constants) in [(0, 0), (1, 2), (3, 6), (10, 0)] {
+        let few = prices.clone().filter(vec![call(Function::Less, [product.into(), Expr::integer(rows)])]);
+        let smaller = call(Function::Less, [product.into(), shop.size.into()]);
+        let pairs = shop.orders().join(JoinKind::Inner, few, vec![]).filter(vec![smaller]);
+        let plan = shop.sum_by_shop(pairs, call(Function::Multiply, [shop.amount.into(), price.into()]));
+        assert_eq!(shop.check(&plan).unwrap().constant_partners, as_constants);
+    }
+}
+
+#[test]
 fn a_case_over_a_dimension_and_an_id_is_tabulated() {
     let mut shop = Shop::new();
     let small = call(Function::Less, [shop.size.into(), Expr::integer(2)]);
