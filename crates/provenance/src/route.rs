@@ -10,6 +10,8 @@ use crate::valuation::Valuation;
 
 /// By how much a shard's terms must shrink for a detour through the next level to pay.
 const DESCENT_GAIN: u64 = 2;
+/// How many times as many terms the detour may read. A level that is confined to some keys computes those twice.
+const DESCENT_READS_MAX: f64 = 1.25;
 
 /// How far a route may stray from reading a level with its own residual.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,12 +68,14 @@ impl Polynomials {
         {
             return Ok(route(Way::Corrected, plan));
         }
+        let terms_expanded = |level: usize| self.shelf.terms_expanded(&self.levels[level].residual, &touched) as f64;
         let mut last = level;
         while boldest >= Way::Factorised
             && is_long(last)
             && let Some(next) = self.next_on_spine(last, &touched)
             && !self.levels[next].live.is_empty()
             && self.terms_a_shard(last, terrain.shards) >= DESCENT_GAIN * self.terms_a_shard(next, terrain.shards)
+            && terms_expanded(next) <= terms_expanded(last) * DESCENT_READS_MAX
         {
             last = next;
         }

@@ -233,6 +233,17 @@ impl Shelf {
         Grouping { outer: outer.into_values().collect(), inner }
     }
 
+    /// How many terms the plan reads once it is [expanded](Shelf::expand). Those that it scans twice count twice.
+    pub fn terms_expanded(&self, plan: &Plan, touched: &Classes) -> u64 {
+        match plan {
+            Plan::Scan { source: Source::Terms(id), .. } if self.get(*id).depends.is_disjoint(touched) => {
+                self.facts(*id).rows
+            }
+            Plan::Scan { source: Source::Terms(id), .. } => self.terms_expanded(&self.get(*id).definition, touched),
+            _ => plan.inputs().into_iter().map(|input| self.terms_expanded(input, touched)).sum(),
+        }
+    }
+
     /// Replaces each scan of terms that the `touched` classes would change by the plan that computes them.
     pub fn expand(&self, plan: Plan, touched: &Classes, fresh: &mut Fresh) -> Result<Plan> {
         match plan {

@@ -42,7 +42,8 @@ impl Splitter<'_> {
         }
         for JoinKey { left: ours, right: theirs, nulls_equal } in join_keys(on, &left.columns()).0 {
             let (Some(ours), Some(theirs), false) = (Side::of(ours), Side::of(theirs), nulls_equal) else { continue };
-            if !self.confine_side((right, &theirs), (left, &ours))? && *kind == JoinKind::Inner {
+            let drops_unmatched = matches!(kind, JoinKind::Inner | JoinKind::Semi);
+            if !self.confine_side((right, &theirs), (left, &ours))? && drops_unmatched {
                 self.confine_side((left, &ours), (right, &theirs))?;
             }
         }

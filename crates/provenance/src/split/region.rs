@@ -14,6 +14,7 @@ use exact::{Column, Expr, Function, Result, Value};
 use super::Splitter;
 use crate::build::{is_null, is_true, name, not};
 use crate::classes::Line;
+use crate::levels::is_aggregate;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Nature {
@@ -101,6 +102,12 @@ impl Action {
     }
 }
 
+impl Part {
+    fn has_fixed_groups(&self) -> bool {
+        self.nature == Nature::Fixed && self.plan.contains(&is_aggregate)
+    }
+}
+
 impl Region {
     /// Whether the plan's top operator belongs in a region.
     pub fn spans(plan: &Plan) -> bool {
@@ -116,6 +123,9 @@ impl Region {
         region.flatten(plan, splitter);
         if splitter.is_finest {
             region.open_null_tests();
+        }
+        // A finer level has pruned its rows already, but could not prune the groups whose sums were live there.
+        if splitter.is_finest || region.parts.iter().any(Part::has_fixed_groups) {
             region.add_pruning(splitter.cut.declaration);
         }
         while region.run_fixed_steps(splitter) {}

@@ -220,6 +220,33 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
 }
 
 #[test]
+fn groups_that_no_value_of_a_parameter_lets_through_are_not_read() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    let totals = "SELECT sum(seconds) FROM calls GROUP BY customer_id ORDER BY 1 DESC LIMIT 1 OFFSET";
+    let mut total_after = |customers: u32| {
+        let total = larkspur.client.execute(&format!("{totals} {customers}"))?;
+        anyhow::Ok(total.scalar().context("too few customers")?.to_owned())
+    };
+    let (low, high) = (total_after(20)?, total_after(5)?);
+    let query = "SELECT customer_id, max(started_at), sum(seconds) FROM calls
+        WHERE customer_id IN (SELECT customer_id FROM calls GROUP BY 1 HAVING sum(seconds) > $least)
+        GROUP BY 1 ORDER BY 1";
+    let allow =
+        format!("UPDATE calls SET seconds BY (kind); SET $least bigint DEFAULT {high} BETWEEN {low} AND {high}");
+    larkspur.client.execute(&format!("CREATE CAPTURE c AS {query} ALLOW ({allow})"))?;
+    let scenario = format!("WHAT IF (SET $least = {low}) SELECT * FROM c");
+    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+    assert!(explained.contains(", 40 terms"), "{explained}");
+    larkspur.client.execute("SET long_scan_terms = 1")?;
+    for (statement, seconds) in [("", "seconds"), ("UPDATE calls SET seconds = seconds * 2;", "seconds * 2")] {
+        let rerun = query.replace("$least", &low).replace("seconds", seconds);
+        let scenario = format!("WHAT IF ({statement} SET $least = {low}) SELECT * FROM c");
+        assert!(larkspur.client.execute(&scenario)?.equals(&larkspur.client.execute(&rerun)?, true), "{statement}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_few_rows_are_corrected_for_even_if_only_their_table_has_classes() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let query = "SELECT kind, sum(seconds * discount) FROM calls GROUP BY 1 ORDER BY 1";
