@@ -13,10 +13,23 @@ use crate::users;
 const TARGET: &str = "audit";
 const LOGGED_BYTES_MAX: usize = 4096;
 
-/// A statement that is running. If it is dropped before it ends, its client has left.
-pub struct Entry {
+/// An id for one of a client's statements, and the span that names it in the log.
+pub struct Label {
     id: StatementId,
     span: Span,
+}
+
+impl Label {
+    pub fn new(user: &str, client: SocketAddr) -> Label {
+        let id = StatementId(rand::random());
+        // The highest level, so that whatever is logged on the statement's behalf carries its id.
+        Label { id, span: tracing::error_span!("statement", %id, user, %client) }
+    }
+}
+
+/// A statement that is running. If it is dropped before it ends, its client has left.
+pub struct Entry {
+    label: Label,
     kind: &'static str,
     text: String,
     started: Instant,
@@ -25,36 +38,33 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn begin(user: &str, client: SocketAddr, statement: &Statement) -> Entry {
-        Entry::new(user, client, kind(&statement.command), loggable(statement))
+    pub fn begin(label: Label, statement: &Statement) -> Entry {
+        Entry::new(label, kind(&statement.command), loggable(statement))
     }
 
     /// Text that did not parse is never logged: nobody can tell which part of it is a password.
-    pub fn unparsed(user: &str, client: SocketAddr, error: &Error) {
-        Entry::new(user, client, "invalid", String::new()).outcome = error.code;
+    pub fn unparsed(label: Label, error: &Error) {
+        Entry::new(label, "invalid", String::new()).outcome = error.code;
     }
 
-    fn new(user: &str, client: SocketAddr, kind: &'static str, text: String) -> Entry {
-        let id = StatementId(rand::random());
-        // The highest level, so that whatever is logged on the statement's behalf carries its id.
-        let span = tracing::error_span!("statement", %id, user, %client);
+    fn new(label: Label, kind: &'static str, text: String) -> Entry {
         metrics::gauge!("whatif_statements_running").increment(1);
-        Entry { id, span, kind, text, started: Instant::now(), rows: 0, outcome: Code::new(b"08006") }
+        Entry { label, kind, text, started: Instant::now(), rows: 0, outcome: Code::new(b"08006") }
     }
 
     /// The work, with the statement's id on all that it logs, on any node.
     pub fn cover<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
-        StatementId::attach(Some(self.id), self.span.clone(), work)
+        StatementId::attach(Some(self.label.id), self.label.span.clone(), work)
     }
 
-    /// Takes the count of rows that were sent or loaded, or the error.
-    pub fn end(mut self, outcome: Result<u64, &Error>) {
+    /// Takes the count of rows that were sent or loaded, or the error. It is logged when it is dropped.
+    pub fn end(&mut self, outcome: Result<u64, &Error>) {
         match outcome {
             Ok(rows) => (self.rows, self.outcome) = (rows, Code::new(b"00000")),
             Err(error) => {
                 self.outcome = error.code;
                 if error.code == Code::INTERNAL {
-                    tracing::error!(parent: &self.span, error = error.message, "internal error");
+                    tracing::error!(parent: &self.label.span, error = error.message, "internal error");
                 }
             }
         }
@@ -64,11 +74,11 @@ impl Entry {
 impl Drop for Entry {
     fn drop(&mut self) {
         let (kind, sqlstate, elapsed) = (self.kind, self.outcome.as_str(), self.started.elapsed());
+        let (rows, elapsed_us) = (self.rows, elapsed.as_micros() as u64);
+        tracing::info!(target: TARGET, parent: &self.label.span, kind, sqlstate, rows, elapsed_us, sql = self.text);
         metrics::gauge!("whatif_statements_running").decrement(1);
         metrics::counter!("whatif_statements_total", "kind" => kind, "sqlstate" => sqlstate.to_owned()).increment(1);
         metrics::histogram!("whatif_statement_seconds", "kind" => kind).record(elapsed);
-        let (rows, elapsed_us) = (self.rows, elapsed.as_micros() as u64);
-        tracing::info!(target: TARGET, parent: &self.span, kind, sqlstate, rows, elapsed_us, sql = self.text);
     }
 }
 

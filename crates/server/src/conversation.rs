@@ -9,7 +9,7 @@ use exact::{Result, Type, Value};
 use language::{Argument, Command, Statement};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::audit::Entry;
+use crate::audit::{Entry, Label};
 use crate::pg_catalog::{self, Contents, Mention};
 use crate::ration::Room;
 use crate::{Server, users};
@@ -18,6 +18,7 @@ pub struct Conversation {
     pub session: Session,
     server: Arc<Server>,
     client: SocketAddr,
+    next_label: Option<Label>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -32,7 +33,7 @@ impl Conversation {
         let place = server.admit_client()?;
         metrics::gauge!("whatif_connections").increment(1);
         let session = server.engine.session(user);
-        Ok(Conversation { session, server: server.clone(), client, _place: place })
+        Ok(Conversation { session, server: server.clone(), client, next_label: None, _place: place })
     }
 
     pub async fn parse(&self, text: &str) -> Result<Parsed> {
@@ -41,12 +42,21 @@ impl Conversation {
             let statements = if room.is_free() { parse() } else { tokio::task::block_in_place(parse) }?;
             Ok(Parsed { statements, room })
         });
-        parsed.inspect_err(|error| Entry::unparsed(&self.session.user().name, self.client, error))
+        parsed.inspect_err(|error| Entry::unparsed(self.label(), error))
     }
 
     /// The protocol ends the entry, since a statement lasts until its last row is sent.
-    pub fn record(&self, statement: &Statement) -> Entry {
-        Entry::begin(&self.session.user().name, self.client, statement)
+    pub fn record(&mut self, statement: &Statement) -> Entry {
+        Entry::begin(self.next_label.take().unwrap_or_else(|| self.label()), statement)
+    }
+
+    /// Does for the next statement what can be done while nobody waits.
+    pub fn expect_statement(&mut self) {
+        self.next_label = self.next_label.take().or_else(|| Some(self.label()));
+    }
+
+    fn label(&self) -> Label {
+        Label::new(&self.session.user().name, self.client)
     }
 
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {

@@ -73,7 +73,7 @@ pub async fn run(
     let (mut results, mut bytes) = (vec![], 0);
     let parsed = conversation.parse(&request.sql).await?;
     for statement in &parsed.statements {
-        let entry = conversation.record(statement);
+        let mut entry = conversation.record(statement);
         let answering = answer(&mut conversation, statement, &arguments, &notices, &mut bytes);
         let answer = entry.cover(answering).await;
         entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));

@@ -47,6 +47,8 @@ pub struct Connection {
     is_report_due: bool,
     /// After an error in the extended protocol, messages are ignored until `Sync`.
     is_skipping: bool,
+    /// Of the last query, if its rows are all written. It is logged once they are sent, so that they do not wait.
+    answered: Option<Entry>,
     _registration: Registration,
 }
 
@@ -78,6 +80,7 @@ impl Connection {
             reported: Default::default(),
             is_report_due: true,
             is_skipping: false,
+            answered: None,
             _registration: registration,
         }
     }
@@ -92,6 +95,7 @@ impl Connection {
         let mut is_idle = true;
         loop {
             if is_idle {
+                self.conversation.expect_statement();
                 let readable = self.server.draining.run_until_cancelled(self.socket.readable()).await;
                 readable.ok_or_else(|| Stop::Fatal(shutting_down()))??;
             }
@@ -118,6 +122,9 @@ impl Connection {
                 self.ready().await?;
             } else if self.socket.is_full() {
                 self.socket.flush().await?;
+            }
+            if self.socket.output.is_empty() {
+                self.answered = None;
             }
         }
     }
@@ -195,7 +202,8 @@ impl Connection {
         formats: &Formats,
         preface: Preface,
     ) -> Result<Option<Running>> {
-        let entry = self.conversation.record(statement);
+        self.answered = None;
+        let mut entry = self.conversation.record(statement);
         let started = async {
             let outcome = self.socket.attend(self.conversation.execute(statement, arguments, &self.notices)).await??;
             if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
@@ -230,10 +238,11 @@ impl Connection {
 
     /// Sends at most `limit` rows, and gives the statement back if it may have more.
     pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
-        let Running { mut cursor, entry } = running;
+        let Running { mut cursor, mut entry } = running;
         match entry.cover(cursor.send(&mut self.socket, formats, limit)).await {
             Ok(Some(tag)) => {
                 entry.end(Ok(cursor.sent));
+                self.answered = Some(entry);
                 self.socket.send(CommandComplete::new(tag));
                 Ok(None)
             }
@@ -302,7 +311,7 @@ impl Started {
     }
 }
 
-fn stopped(entry: Entry, stop: Stop) -> Stop {
+fn stopped(mut entry: Entry, stop: Stop) -> Stop {
     if let Stop::Failed(error) | Stop::Fatal(error) = &stop {
         entry.end(Err(error));
     }

@@ -90,6 +90,8 @@ fn other_nodes_log_a_statement_under_the_same_id() {
     let (mut connection, sql) = (service.connect(0).unwrap(), "SELECT sum(i) FROM n");
     prepare_endless(&mut connection);
     connection.execute(sql).unwrap();
+    // A query is logged just after its rows are sent, and before the next begins.
+    connection.execute("SELECT 1").unwrap();
     let lines: Vec<Value> = service.log().lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
     let id = &lines.iter().find(|line| line["sql"] == sql).unwrap()["span"]["id"];
     assert!(lines.iter().any(|line| line["message"] == "ran an order" && line["span"]["id"] == *id));
