@@ -3,6 +3,7 @@
 mod capture;
 mod dialect;
 mod explore;
+mod plain;
 mod session;
 mod table;
 mod tokens;
@@ -186,7 +187,7 @@ impl<'a> Reader<'a> {
     }
 
     fn expr(&mut self) -> Result<ast::Expr> {
-        self.read(Parser::parse_expr)
+        plain::expr(&mut self.parser).map_or_else(|| self.read(Parser::parse_expr), Ok)
     }
 
     fn condition(&mut self) -> Result<Option<ast::Expr>> {
@@ -194,17 +195,19 @@ impl<'a> Reader<'a> {
     }
 
     fn name(&mut self) -> Result<Name> {
-        if !matches!(self.peek(), Token::Word(_)) {
-            return Err(self.unexpected("a name"));
-        }
-        self.read(Parser::parse_identifier).map(|ident| Name { text: ident.value, position: start(ident.span) })
+        let Token::Word(word) = self.peek() else { return Err(self.unexpected("a name")) };
+        let name = Name { text: word.value.clone(), position: self.position() };
+        self.parser.advance_token();
+        Ok(name)
     }
 
     fn relation(&mut self) -> Result<Name> {
-        if !matches!(self.peek(), Token::Word(_)) {
-            return Err(self.unexpected("a name"));
+        match self.parser.peek_tokens_ref().map(|next| &next.token) {
+            [Token::Word(_), Token::Period] => {
+                self.read(|parser| parser.parse_object_name(false)).map(|name| Name::of_relation(&name))
+            }
+            _ => self.name(),
         }
-        self.read(|parser| parser.parse_object_name(false)).map(|name| Name::of_relation(&name))
     }
 
     fn string(&mut self) -> Result<String> {
