@@ -14,10 +14,12 @@ use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
 use crate::placement::{COPIES, Liveness, NodeId, voters_wanted};
 use crate::view::View;
-use crate::{Error, Result};
+use crate::{Error, Result, Segment};
 
 /// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
 const AUDIT_FOR: Duration = Duration::from_secs(2);
+/// A node that lacks no more than this may just have been passed over by some writes, so its copies are looked for.
+const LACKING_MAX: usize = 256;
 /// A lease, and a change of steward, with much to spare.
 const REMOVED_WITHIN: Duration = Duration::from_secs(60);
 /// The share of each disk that is left for spills, repair and the catalog.
@@ -30,6 +32,8 @@ pub(crate) struct Audit {
     free_bytes: u64,
     votes: bool,
     missing_copies: u64,
+    /// The first of those.
+    lacking: Vec<Segment>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,24 +62,28 @@ pub struct Health {
 }
 
 impl Node {
-    pub async fn audit(self: &Arc<Self>, state: Revision, map: Revision) -> Result<Audit> {
-        let mut view = self.view();
-        if view.state.stamp < state || view.map_stamp < map {
-            view = self.refresh().await?;
-        }
+    /// The names come from the lease, which has all that was acknowledged, so that the nodes need not all ask the catalog.
+    pub async fn audit(self: &Arc<Self>, map: Revision) -> Result<Audit> {
+        let view = if self.view().map_stamp < map { self.refresh().await? } else { self.view() };
         let mut audit = Audit {
             stored_bytes: self.disk.list().await?.iter().map(|segment| segment.bytes()).sum(),
             free_bytes: self.disk.free_bytes().await?,
             votes: self.catalog.voting().is_some_and(|voting| voting.votes_here),
             missing_copies: 1,
+            lacking: Vec::new(),
         };
         let count = async {
-            let named = self.named(&view).await;
+            let names = self.bindings(record::NAMES).await?;
+            let named = self.named(names.into_iter().filter_map(|(_, binding)| binding.version).collect()).await;
             let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
             let owed: Vec<_> = named.segments().filter(is_owed).collect();
             audit.missing_copies = owed.len() as u64 + named.unread;
             for segment in owed {
-                audit.missing_copies -= u64::from(self.disk.holds(segment).await?);
+                if self.disk.holds(segment).await? {
+                    audit.missing_copies -= 1;
+                } else if audit.lacking.len() < LACKING_MAX {
+                    audit.lacking.push(segment);
+                }
             }
             Ok::<_, Error>(())
         };
@@ -91,10 +99,31 @@ impl Node {
         self.survey(view, requests, Patience::Ordinary.duration()).await
     }
 
+    /// The audits of the nodes that answer. A copy that a substitute keeps for its holder is not missing.
+    async fn audits(self: &Arc<Self>, view: &View) -> BTreeMap<NodeId, Audit> {
+        let replies = self.ask_all(view, Request::Audit { map: view.map_stamp }).await.into_iter();
+        let audit = |(node, reply)| if let Reply::Audit(audit) = reply { Some((node, audit)) } else { None };
+        let mut audits: BTreeMap<_, _> = replies.filter_map(audit).collect();
+        let listed = audits.values().filter(|audit| audit.lacking.len() as u64 == audit.missing_copies);
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        for &segment in listed.flat_map(|audit| &audit.lacking) {
+            let keepers = view.map.keepers(&segment).into_iter().filter(|keeper| audits.contains_key(keeper));
+            keepers.for_each(|keeper| asked.entry(keeper).or_default().push(segment));
+        }
+        let found = self.who_holds(view, asked, None, Patience::Ordinary.duration()).await;
+        let has_all = |segment: &&Segment| found.get(segment).is_some_and(|nodes| nodes.len() >= view.map.copies());
+        for audit in audits.values_mut() {
+            audit.missing_copies -= audit.lacking.iter().filter(has_all).count() as u64;
+        }
+        audits
+    }
+
     pub async fn node_statuses(self: &Arc<Self>) -> Result<Vec<NodeStatus>> {
-        let view = self.refresh().await?;
-        let audits = self.ask_all(&view, Request::Audit { state: view.state.stamp, map: view.map_stamp });
-        let (mut audits, named) = tokio::join!(biased; audits, timeout(AUDIT_FOR, self.named(&view)));
+        let known = self.view();
+        let named = timeout(AUDIT_FOR, self.named(known.state.versions()));
+        let (view, audits, named) = tokio::join!(biased; self.refresh(), self.audits(&known), named);
+        let view = view?;
+        let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for node in named.iter().flat_map(|named| named.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
             *owed.entry(*node).or_default() += 1;
@@ -104,8 +133,8 @@ impl Node {
         }
         let statuses = view.map.members.iter().map(|(&id, member)| {
             let (audit, state) = match (audits.remove(&id), member.liveness) {
-                (Some(Reply::Audit(audit)), _) => (audit, if member.retiring { "draining" } else { "up" }),
-                (_, liveness) => {
+                (Some(audit), _) => (audit, if member.retiring { "draining" } else { "up" }),
+                (None, liveness) => {
                     let missing_copies = owed.get(&id).copied().unwrap_or(named.is_err().into());
                     let state = if liveness == Liveness::Lost { "lost" } else { "down" };
                     (Audit { missing_copies, ..Audit::default() }, state)

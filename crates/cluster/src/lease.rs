@@ -192,6 +192,7 @@ impl Node {
             label: self.settings.label.clone(),
             joining: !self.lease.cache.lock().has_joined,
             votes: self.catalog.voting().is_some_and(|voting| voting.votes_here),
+            busy_for: (self.settings.busy_for)(),
             seen: old.revision,
             pinned: superseded.filter(|manifest| self.versions.is_pinned(manifest)).collect(),
             writes: self.writes.running(),

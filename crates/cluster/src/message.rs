@@ -53,9 +53,8 @@ pub(crate) enum Request {
         segments: Vec<Segment>,
         map: Option<Revision>,
     },
-    /// Count the missing copies, by a cache with at least these stamps.
+    /// Count the missing copies, by a map with at least this stamp.
     Audit {
-        state: Revision,
         map: Revision,
     },
     FreeBytes,

@@ -41,6 +41,8 @@ pub(crate) struct Settings {
     pub founders: usize,
     pub shard_count: u32,
     pub unreachable_timeout: Duration,
+    /// The processor time that the node has used so far, for each of its cores.
+    pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
 }
 
 pub(crate) struct Node {
@@ -142,7 +144,7 @@ impl Node {
             Request::Keep { segment, sources, content } => {
                 self.keep(segment, sources, content).await.map(|()| Reply::Done)?
             }
-            Request::Audit { state, map } => Reply::Audit(self.audit(state, map).await?),
+            Request::Audit { map } => Reply::Audit(self.audit(map).await?),
             Request::Health => Reply::Health(self.health().await?),
             Request::Retire(address) => self.retire(&address).await.map(|()| Reply::Done)?,
         })

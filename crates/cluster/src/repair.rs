@@ -26,7 +26,7 @@ use crate::message::decode;
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::peers::Patience;
 use crate::placement::NodeId;
-use crate::snapshot::Manifest;
+use crate::snapshot::{Manifest, Version};
 use crate::view::{KnownWrite, View};
 use crate::{Place, Result, Segment, Shard, Snapshot};
 
@@ -103,7 +103,7 @@ impl Node {
             self.repair.drained.cancel();
             return Ok(true);
         };
-        let (named, here) = (self.named(view).await, self.disk.list().await?);
+        let (named, here) = (self.named(view.state.versions()).await, self.disk.list().await?);
         let (unread, named) = (named.unread, concerning(view, me, &named, &here));
         let owed = named.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
         let owed: Vec<_> = owed.copied().collect();
@@ -130,13 +130,9 @@ impl Node {
         Ok(finished && !retiring)
     }
 
-    pub async fn named(self: &Arc<Self>, view: &View) -> Named {
-        let mut named = Named {
-            manifests: view.state.versions().map(|version| version.id).collect(),
-            snapshots: Vec::new(),
-            unread: 0,
-        };
-        let versions: Vec<_> = view.state.versions().cloned().collect();
+    pub async fn named(self: &Arc<Self>, versions: Vec<Arc<Version>>) -> Named {
+        let manifests = versions.iter().map(|version| version.id).collect();
+        let mut named = Named { manifests, snapshots: Vec::new(), unread: 0 };
         for snapshot in join_all(versions.into_iter().map(|version| self.load(version))).await {
             match snapshot {
                 Ok(snapshot) => named.snapshots.push(snapshot),

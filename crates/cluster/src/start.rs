@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use store::Store;
 use tokio::time::timeout;
@@ -129,9 +130,15 @@ fn settings(config: &Config) -> Result<Settings> {
         label: config.label.clone(),
         incarnation: RandomState::new().hash_one(std::process::id()),
         unreachable_timeout: config.unreachable_timeout,
+        busy_for: Arc::new(busy_for),
         founders,
         shard_count,
     })
+}
+
+fn busy_for() -> Duration {
+    let cores = tokio::runtime::Handle::current().metrics().num_workers();
+    ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from) / cores as u32
 }
 
 fn tls(peering: &Peering) -> Result<Option<Tls>> {

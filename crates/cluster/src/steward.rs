@@ -1,9 +1,9 @@
 //! The steward: the one node that reads everyone's beats and draws the consequences.
 //!
-//! It admits nodes, marks them down, lost and up again, places shards, fails or finishes the writes of dead
-//! coordinators, and releases manifests that no reader holds. No statement waits for it. Any node takes
-//! the role when the steward's stamp stops changing. Everything that it does is a compare-and-swap on what
-//! it has read, so two nodes that both think they are steward do no harm.
+//! It admits nodes, marks them down, lost and up again, places shards and levels their work, fails or
+//! finishes the writes of dead coordinators, and releases manifests that no reader holds. No statement waits
+//! for it. Any node takes the role when the steward's stamp stops changing. Everything that it does is a
+//! compare-and-swap on what it has read, so two nodes that both think they are steward do no harm.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::catalog::record::{self, Beat, WriteRecord, WriteState};
 use crate::catalog::{Read, Revision, Transaction};
 use crate::message::decode;
 use crate::node::{Node, RETRY_AFTER};
-use crate::placement::{Liveness, Map, voters_spared, voters_wanted};
+use crate::placement::{Liveness, Map, NodeId, voters_spared, voters_wanted};
 use crate::view::View;
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +27,8 @@ const ABSENT_AFTER: Duration = Duration::from_secs(4);
 const LOST_AFTER: Duration = Duration::from_secs(15);
 /// The same when many are down, which is more likely an outage than a loss.
 const LOST_IN_OUTAGE_AFTER: Duration = Duration::from_secs(600);
+/// Work is levelled when the median node has been busy for so many beats, since each tells its time only at a beat.
+const LEVEL_AFTER_BEATS: u32 = 8;
 const FAILURES_KEPT: usize = 64;
 /// Keeps a transaction under etcd's limit of 128 operations.
 const BATCH_MAX: usize = 100;
@@ -48,6 +50,8 @@ struct Heard {
     fresh: bool,
     /// Whether the steward has seen an earlier beat in which this node asked to join.
     has_asked_before: bool,
+    /// Its `busy_for` when work was last levelled.
+    was_busy_for: Duration,
 }
 
 impl Node {
@@ -99,10 +103,10 @@ impl Steward<'_> {
             let has_asked_before =
                 before.get(address).is_some_and(|it| it.beat.joining && (it.has_asked_before || unchanged.is_none()));
             let fresh = unchanged.is_none() && !before.is_empty();
-            self.beats.insert(
-                address.into(),
-                Heard { beat: decode(&stored.value)?, stamp: stored.stamp, since, fresh, has_asked_before },
-            );
+            let beat: Beat = decode(&stored.value)?;
+            let was_busy_for = before.get(address).map_or(beat.busy_for, |heard| heard.was_busy_for.min(beat.busy_for));
+            let heard = Heard { beat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for };
+            self.beats.insert(address.into(), heard);
         }
         let mut view = self.node.view();
         if view.map_stamp != outcome.stamp(record::MAP) {
@@ -118,7 +122,7 @@ impl Steward<'_> {
         Ok(true)
     }
 
-    async fn redraw_map(&self, view: &View) -> Result<()> {
+    async fn redraw_map(&mut self, view: &View) -> Result<()> {
         let settings = &self.node.settings;
         let mut map = Map::clone(&view.map);
         if view.map_stamp == 0 {
@@ -172,6 +176,8 @@ impl Steward<'_> {
         }
         if moves_shards {
             map.balance();
+        } else if let Some(used) = self.take_usage(&map) {
+            map.level_work(&used);
         }
         let gone =
             map.members.iter().find(|(id, member)| member.retiring && !member.is_up() && !map.holds_shards(**id));
@@ -185,6 +191,17 @@ impl Steward<'_> {
             self.node.refresh().await?;
         }
         Ok(())
+    }
+
+    /// How busy each node that is up has been since this last gave an answer, if that is long enough to tell.
+    fn take_usage(&mut self, map: &Map) -> Option<BTreeMap<NodeId, f64>> {
+        let heard = map.up().filter_map(|node| Some((node, self.beats.get(map.address(node))?)));
+        let used: BTreeMap<_, _> = heard.map(|(node, it)| (node, it.beat.busy_for - it.was_busy_for)).collect();
+        if used.values().filter(|used| **used > map.beat() * LEVEL_AFTER_BEATS).count() <= used.len() / 2 {
+            return None;
+        }
+        self.beats.values_mut().for_each(|heard| heard.was_busy_for = heard.beat.busy_for);
+        Some(used.into_iter().map(|(node, used)| (node, used.as_secs_f64())).collect())
     }
 
     /// The last beats of the nodes that may hold a lease, and of those that are back but not yet marked up.

@@ -90,7 +90,7 @@ impl State {
         Ok(state)
     }
 
-    pub fn versions(&self) -> impl Iterator<Item = &Arc<Version>> {
-        self.bindings.values().filter_map(|binding| binding.version.as_ref())
+    pub fn versions(&self) -> Vec<Arc<Version>> {
+        self.bindings.values().filter_map(|binding| binding.version.clone()).collect()
     }
 }

@@ -1,5 +1,7 @@
 //! What the catalog holds.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,8 @@ pub struct Beat {
     /// Whether it asks to be let in, which a process that has been a member never does again.
     pub joining: bool,
     pub votes: bool,
+    /// See [`crate::node::Settings::busy_for`].
+    pub busy_for: Duration,
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,
     /// The superseded manifests that its readers hold.

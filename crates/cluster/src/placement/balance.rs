@@ -33,6 +33,17 @@ impl Map {
         if self.members.values().filter(|member| member.takes_shards()).count() < self.copies().max(1) {
             return;
         }
+        let handed_over: Vec<_> = self.handed_over.iter().map(|&shard| (shard, self.holders(shard).to_vec())).collect();
+        handed_over.iter().for_each(|(shard, _)| self.hand_over(*shard));
+        self.place_shards();
+        for (shard, before) in handed_over {
+            if self.holders(shard).starts_with(&[before[1], before[0]]) {
+                self.hand_over(shard);
+            }
+        }
+    }
+
+    fn place_shards(&mut self) {
         self.shape_cells();
         let cells = self.cells();
         for (cell, shards) in self.share_shards(&cells) {
@@ -149,21 +160,21 @@ fn scatter(shard: usize, node: NodeId) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::collections::BTreeSet;
 
     use proptest::prelude::*;
 
     use super::*;
 
-    fn founded(nodes: usize) -> Map {
+    pub fn founded(nodes: usize) -> Map {
         let mut map = Map::found(1, nodes as u32 * 4, nodes);
         (0..nodes).for_each(|node| map.admit(format!("node{node}"), String::new()));
         map.balance();
         map
     }
 
-    fn copies(map: &Map) -> BTreeSet<(usize, NodeId)> {
+    pub fn copies(map: &Map) -> BTreeSet<(usize, NodeId)> {
         map.holders.iter().enumerate().flat_map(|(shard, nodes)| nodes.iter().map(move |&node| (shard, node))).collect()
     }
 

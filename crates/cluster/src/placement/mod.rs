@@ -1,8 +1,9 @@
 //! The map: which nodes there are, and which of them hold each shard.
 
 mod balance;
+mod work;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,8 @@ pub(crate) struct Map {
     pub members: BTreeMap<NodeId, Member>,
     /// For each shard its holders, all in one cell. Work goes to the first.
     holders: Vec<Vec<NodeId>>,
+    /// The shards whose first two holders have traded ranks (see `work`).
+    handed_over: BTreeSet<Shard>,
     next_id: NodeId,
     beat_ms: u64,
 }

@@ -109,7 +109,7 @@ async fn tidy(world: &World) {
         sleep(Duration::from_secs(2)).await;
         let Some(node) = world.serving(world.any_node()) else { continue };
         let Ok(view) = node.refresh().await else { continue };
-        let named: BTreeSet<_> = node.named(&view).await.segments().collect();
+        let named: BTreeSet<_> = node.named(view.state.versions()).await.segments().collect();
         let is_tidy = |index: usize| {
             let Some(id) = view.map.find(&world::address(index)) else { return false };
             let owed = named.iter().filter(|segment| view.map.holders_of(segment).contains(&id));

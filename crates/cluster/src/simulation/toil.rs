@@ -1,4 +1,4 @@
-//! What a long gather costs when nodes die or its caller leaves, in a cluster of two cells.
+//! Particular troubles in a cluster of two cells: mostly what a long gather costs when nodes die or its caller leaves.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -138,4 +138,20 @@ async fn a_holder_that_declined_is_asked_again_when_the_others_are_silent() {
     assert!(!node.repair.has_all_of(&[shard]));
     world.nodes().into_iter().skip(1).for_each(|other| world.pause(other));
     assert!(node.gather(work.clone(), &[shard], Pace::Interactive).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_a_substitute_keeps_is_not_missing() {
+    let (world, work) = start().await;
+    let (node, map) = (&work.node, work.node.view().map);
+    let shard = all_shards(node).into_iter().find(|&shard| map.address(map.holders(shard)[0]) == "0").unwrap();
+    world.fill_disk(map.address(map.holders(shard)[1]).parse().unwrap());
+    let write = node.begin("name", Bytes::new()).await.unwrap();
+    let staged = node.stage_bytes(write.id(), Place::Shard(shard), "content".into()).await.unwrap();
+    let substitute = staged.copies.iter().find(|node| !map.holders(shard).contains(node)).unwrap();
+    let substitute: usize = map.address(*substitute).parse().unwrap();
+    write.commit(vec![staged], |_| Ok(Change::Replace(Bytes::new()))).await.unwrap();
+    assert_eq!(node.health().await.unwrap().missing_copies, 0);
+    world.machines.lock()[substitute].disk.clear();
+    assert!(node.health().await.unwrap().missing_copies > 0);
 }

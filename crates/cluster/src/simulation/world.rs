@@ -145,6 +145,8 @@ impl World {
     }
 
     fn start(self: &Arc<Self>, index: usize) {
+        // Some nodes are much busier than others, so that shards are handed over in the midst of faults.
+        let (started, slowness) = (Instant::now(), 1 + index as u32 % 3);
         let settings = Settings {
             address: address(index),
             label: String::new(),
@@ -152,6 +154,7 @@ impl World {
             founders: self.founders,
             shard_count: if self.founders > 8 { 16 } else { 6 },
             unreachable_timeout: Duration::from_secs(10),
+            busy_for: Arc::new(move || started.elapsed() * slowness / 2),
         };
         let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
         let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
