@@ -105,7 +105,7 @@ impl Node {
         self.fetch(segment, sources, self.unreachable_timeout().saturating_sub(began.elapsed())).await
     }
 
-    /// Gets a synced copy from `hints`, the holders or anyone. Asks everyone once, and again for `wait`.
+    /// Gets a synced copy from `hints`, the holders or anyone. Searches twice, and then again and again for `wait`.
     pub async fn fetch(self: &Arc<Self>, segment: Segment, hints: Vec<String>, wait: Duration) -> Result<()> {
         let deadline = Instant::now() + wait;
         let _fetching = self.fetches.lock(segment).await;

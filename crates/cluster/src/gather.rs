@@ -107,6 +107,8 @@ struct Gather<'a> {
     pace: Pace,
     /// The role of those that it asks, where they are to be had and there are shards enough.
     asks: Role,
+    /// Only the coordinator needs them.
+    districts: Vec<Vec<Cell>>,
     lingers: Option<GatherId>,
 }
 
@@ -125,6 +127,9 @@ struct History {
     spare: bool,
 }
 
+/// Held while an order runs. Only spare orders wait for one.
+type Turn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
+
 enum Miss {
     /// Another copy may do better.
     Here(Error),
@@ -139,14 +144,15 @@ impl Node {
         pace: Pace,
     ) -> Result<Complete<T::Output>> {
         let view = self.view();
-        let asks = match &districts(&view.map, pace)[..] {
+        let districts = districts(&view.map, pace);
+        let asks = match &districts[..] {
             [only] if only.len() == 1 => Role::IfReady,
             [_] => Role::Relay,
             _ => Role::Hub,
         };
         let leash = asks.gathers().then(|| self.leash(pace));
         let lingers = leash.as_ref().map(|leash| leash.id);
-        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, asks, lingers };
+        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, asks, districts, lingers };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
@@ -168,10 +174,8 @@ impl Node {
 
     async fn obey(self: &Arc<Self>, order: Order) -> Result<Reply> {
         let Order { role, pace, .. } = order;
-        let Some(handler) = self.handler.get().filter(|_| self.is_ready(role, &order.shards)) else {
-            return Ok(Reply::Declined);
-        };
-        let _turn = self.turn(role).await;
+        let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
+        let Some(_turn) = self.accept(role, &order.shards).await else { return Ok(Reply::Declined) };
         let lingers = order.lingers.filter(|_| !role.gathers()).map(|id| (id, order.shards.clone()));
         let work = UNREACHABLE_TIMEOUT.scope(order.timeout, self.clone().carry_out(handler.clone(), order));
         Ok(Reply::Ran(match lingers {
@@ -180,18 +184,19 @@ impl Node {
         }))
     }
 
-    fn is_ready(&self, role: Role, shards: &[Shard]) -> bool {
-        !matches!(role, Role::IfReady | Role::Spare) || self.repair.has_all_of(shards)
-    }
-
-    async fn turn(&self, role: Role) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        OptionFuture::from((role == Role::Spare).then(|| self.spare_turn.lock())).await
+    /// `None` if the order is declined.
+    async fn accept(&self, role: Role, shards: &[Shard]) -> Option<Turn<'_>> {
+        if matches!(role, Role::IfReady | Role::Spare) && !self.repair.has_all_of(shards) {
+            return None;
+        }
+        Some(OptionFuture::from((role == Role::Spare).then(|| self.spare_turn.lock())).await)
     }
 
     async fn carry_out(self: Arc<Self>, handler: Arc<dyn Handler>, order: Order) -> Result<Ran> {
         let Order { task, shards, pace, role, lingers, .. } = order;
         let (encoded, task) = (OnceLock::from(Ok(task.clone())), handler.decode(task).await?);
-        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, asks: role.next(), lingers };
+        let (asks, districts) = (role.next(), Vec::new());
+        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, asks, districts, lingers };
         let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
@@ -259,9 +264,9 @@ impl Gather<'_> {
         let likely =
             |nodes: Vec<NodeId>| nodes.into_iter().find(untried).filter(|&node| self.node.doubt(map, node) == 0);
         if self.asks == Role::Hub {
-            for district in districts(map, self.pace) {
+            for district in &self.districts {
                 let is_spanned = district.iter().filter(|cell| cells.contains_key(cell)).count() > DIRECT_NODES_MAX;
-                if let Some(hub) = is_spanned.then(|| likely(self.node.hubs(&self.view, &district))).flatten() {
+                if let Some(hub) = is_spanned.then(|| likely(self.node.hubs(&self.view, district))).flatten() {
                     let shards = district.iter().filter_map(|cell| cells.remove(cell)).flatten();
                     orders.insert((hub, Role::Hub), shards.collect());
                 }
@@ -309,14 +314,11 @@ impl Gather<'_> {
         history: History,
         lagging: &CancellationToken,
     ) -> Result<Part> {
-        let patience = if self.pace == Pace::Interactive { Patience::Short } else { Patience::Long };
-        let silence = |patience: Patience| self.node.silence(self.view.map.address(node), patience.duration());
         let mut order = pin!(self.send(node, role, &shards));
-        let tried = [&history.tried[..], &[node]].concat();
         let spare = async {
             lagging.cancelled().await;
-            let spare =
-                History { tried: tried.clone(), deadline: Some(Instant::now()), spare: true, ..History::default() };
+            let tried = [&history.tried[..], &[node]].concat();
+            let spare = History { tried, deadline: Some(Instant::now()), spare: true, ..History::default() };
             self.cover(&shards, spare).await
         };
         let miss = tokio::select! {
@@ -325,59 +327,80 @@ impl Gather<'_> {
                 Ok(part) => return Ok(part),
                 Err(miss) => Some(miss),
             },
-            () = silence(patience) => None,
+            () = self.silence(node) => None,
             Ok(part) = spare => return Ok(part),
         };
-        let is_first = history.deadline.is_none();
-        let deadline = history.deadline.or(Some(Instant::now() + self.node.unreachable_timeout()));
-        let mut others = History { tried, deadline, ..history.clone() };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
-            Some(Miss::Here(error)) => {
-                // A node whose disk has failed is not asked again, and its error says more than that no other was left.
-                let is_broken = !matches!(error, Error::Unreachable(_));
-                let again = if is_broken { others.clone() } else { History { deadline, ..history } };
-                others.passed_over.extend((!is_broken).then_some(node));
-                match self.cover(&shards, others).await {
-                    Err(Error::Unreachable(_)) if is_broken => {
-                        match self.cover(&shards, History { desperate: true, ..again }).await {
-                            Err(Error::Unreachable(_)) => Err(error),
-                            outcome => outcome,
-                        }
-                    }
-                    // Only the first attempt at these shards begins again, with every copy.
-                    Err(error) if is_first => self.insist(&shards, again, error).await,
+            Some(Miss::Here(error)) => self.replace(node, &shards, history, error).await,
+            None => self.race(node, order, &shards, self.without(node, &history)).await,
+        }
+    }
+
+    async fn silence(&self, node: NodeId) {
+        let patience = if self.pace == Pace::Interactive { Patience::Short } else { Patience::Long };
+        self.node.silence(self.view.map.address(node), patience.duration()).await;
+    }
+
+    fn without(&self, node: NodeId, history: &History) -> History {
+        let deadline = history.deadline.or(Some(Instant::now() + self.node.unreachable_timeout()));
+        History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() }
+    }
+
+    /// Covers the shards of a node that has failed them.
+    async fn replace(&self, node: NodeId, shards: &[Shard], history: History, error: Error) -> Result<Part> {
+        let (is_first, mut others) = (history.deadline.is_none(), self.without(node, &history));
+        // A node whose disk has failed is not asked again, and its error says more than that no other was left.
+        let is_broken = !matches!(error, Error::Unreachable(_));
+        let again = if is_broken { others.clone() } else { History { deadline: others.deadline, ..history } };
+        others.passed_over.extend((!is_broken).then_some(node));
+        match self.cover(shards, others).await {
+            Err(Error::Unreachable(_)) if is_broken => {
+                match self.cover(shards, History { desperate: true, ..again }).await {
+                    Err(Error::Unreachable(_)) => Err(error),
                     outcome => outcome,
                 }
             }
-            None => {
-                let mut hedge = pin!(async {
-                    match self.cover(&shards, others.clone()).await {
-                        Err(error) => self.insist(&shards, others, error).await,
-                        covered => covered,
-                    }
-                });
-                tokio::select! {
-                    biased;
-                    answer = &mut order => match answer {
-                        Ok(part) => Ok(part),
-                        Err(Miss::Anywhere(error @ Error::Task { .. })) => Err(error),
-                        Err(_) => hedge.await,
-                    },
-                    hedged = &mut hedge => match hedged {
-                        Ok(_) | Err(Error::Task { .. }) => hedged,
-                        // No other copy will do, so this one is waited for while it lives.
-                        Err(error) => tokio::select! {
-                            biased;
-                            answer = order => answer.map_err(|miss| match miss {
-                                Miss::Here(_) => error,
-                                Miss::Anywhere(error) => error,
-                            }),
-                            () = silence(patience) => Err(error),
-                        },
-                    },
-                }
+            // Only the first attempt at these shards begins again, with every copy.
+            Err(error) if is_first => self.insist(shards, again, error).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Covers the shards of a silent node, while its order stays out.
+    async fn race(
+        &self,
+        node: NodeId,
+        mut order: impl Future<Output = Result<Part, Miss>> + Unpin,
+        shards: &[Shard],
+        others: History,
+    ) -> Result<Part> {
+        let mut hedge = pin!(async {
+            match self.cover(shards, others.clone()).await {
+                Err(error) => self.insist(shards, others, error).await,
+                covered => covered,
             }
+        });
+        let error = tokio::select! {
+            biased;
+            answer = &mut order => return match answer {
+                Ok(part) => Ok(part),
+                Err(Miss::Anywhere(error @ Error::Task { .. })) => Err(error),
+                Err(_) => hedge.await,
+            },
+            hedged = &mut hedge => match hedged {
+                Ok(_) | Err(Error::Task { .. }) => return hedged,
+                Err(error) => error,
+            },
+        };
+        // No other copy will do, so this one is waited for while it lives.
+        tokio::select! {
+            biased;
+            answer = order => answer.map_err(|miss| match miss {
+                Miss::Here(_) => error,
+                Miss::Anywhere(error) => error,
+            }),
+            () = self.silence(node) => Err(error),
         }
     }
 
@@ -403,10 +426,8 @@ impl Gather<'_> {
             _ => Miss::Anywhere(error),
         };
         if Some(node) == self.view.me && self.lingers.is_none() {
-            if !self.node.is_ready(role, shards) {
-                return Err(Miss::Here(Reply::Declined.into_error(address)));
-            }
-            let _turn = self.node.turn(role).await;
+            let declined = || Miss::Here(Reply::Declined.into_error(address));
+            let _turn = self.node.accept(role, shards).await.ok_or_else(declined)?;
             return self.run_here(shards).await.map_err(blame);
         }
         let task = self.encoded.get_or_init(|| self.task.encode_any()).clone().map_err(Miss::Anywhere)?;
