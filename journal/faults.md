@@ -137,6 +137,11 @@ One that dies between the first look and the swap leaves the swap in three logs.
 So a change is proposed, and enacted once four voters have the proposal (`proposal.rs`). A proposal is never withdrawn, and only a
 node that finds one on starting, or after a gap, waits for it. A write costs one more transaction; a read costs nothing.
 
+**That was too strict at first.** The check's author attacked it with five nodes, two lost during a commit, and a third restarted
+6 s later (seed 403). The restart is a gap for everyone, so all refused that name until a fourth node came. A proposal that
+waits a second for voters is now *suspended* by a node that can vouch for it, and a suspended one is never doubted. If the third
+loss comes before that, the name is still refused. By the table's second row, nothing could safely answer there.
+
 Two more holes turned up while we read the code for this. "In touch" was a voter's own word, up to a second old, and now it is a
 linearizable read from each. And a notice was kept until the catalog's revision passed it, though a catalog that has forgotten
 gives revisions out again.

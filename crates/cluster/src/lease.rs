@@ -22,14 +22,14 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Result;
 use crate::catalog::record::{self, Beat};
 use crate::catalog::{FORGETS_AFTER, Outcome, Read, Revision, Transaction};
 use crate::message::{Reply, Request};
 use crate::node::{Node, RETRY_AFTER};
 use crate::peers::Patience;
 use crate::placement::turn_of_all;
-use crate::view::{Binding, State, View};
+use crate::view::{Binding, KnownProposal, State, View};
+use crate::{Error, Result};
 
 /// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
 const LEASE_USED: f64 = 0.95;
@@ -96,9 +96,10 @@ impl Cache {
         self.renewed.is_none_or(|renewed| renewed.elapsed() > FORGETS_AFTER.mul_f64(LEASE_USED))
     }
 
-    /// The keys that others may have seen changed, though the view has the change as only proposed.
-    fn doubted(&self) -> impl Iterator<Item = &String> {
-        self.view.state.proposals.iter().filter(|(_, known)| known.stamp <= self.watched_from).map(|(key, _)| key)
+    /// The proposals whose enactment others may have seen, though the catalog does not show it.
+    fn doubted(&self) -> impl Iterator<Item = (&String, &KnownProposal)> {
+        let proposals = self.view.state.proposals.iter();
+        proposals.filter(|(_, known)| !known.proposal.is_suspended && known.stamp <= self.watched_from)
     }
 }
 
@@ -110,6 +111,12 @@ impl Node {
 
     pub fn steward_seen(&self) -> Option<StewardSeen> {
         self.lease.cache.lock().steward.clone()
+    }
+
+    /// Whether this node can vouch that the catalog has forgotten nothing since it made this revision.
+    pub fn has_watched_since(&self, revision: Revision) -> bool {
+        let cache = self.lease.cache.lock();
+        revision > cache.watched_from && !cache.may_be_forgotten()
     }
 
     /// A key's value, with every change that was acknowledged before the call.
@@ -146,13 +153,18 @@ impl Node {
     /// The cache, once no proposal for a key that is wanted is in doubt.
     async fn undoubted(&self, is_wanted: impl Fn(&str) -> bool) -> Result<MutexGuard<'_, Cache>> {
         loop {
-            let (key, state) = {
+            let (key, known) = {
                 let cache = self.lease.cache.lock();
-                let doubted = cache.doubted().find(|key| is_wanted(key)).cloned();
-                let Some(key) = doubted else { return Ok(cache) };
-                (key, cache.view.state.clone())
+                let doubted = cache.doubted().find(|(key, _)| is_wanted(key));
+                let Some((key, known)) = doubted.map(|(key, known)| (key.clone(), known.clone())) else {
+                    return Ok(cache);
+                };
+                (key, known)
             };
-            Box::pin(self.enact(&key, &state.proposals[&key], Vec::new())).await?;
+            let name = key.strip_prefix(record::NAMES).or(key.strip_prefix(record::VALUES)).unwrap_or(&key);
+            let waits =
+                |cause| Error::Unreachable(format!("\"{name}\" was being changed when nodes were lost: {cause}"));
+            Box::pin(self.enact(&key, known, Vec::new())).await.map_err(waits)?;
             Box::pin(self.refresh()).await?;
         }
     }

@@ -98,6 +98,7 @@ impl Node {
             sleep(RETRY_AFTER / 10).await;
         }
         claim(self.view().map.cluster)?;
+        self.spawn(self.clone().tend_proposals());
         self.spawn(self.clone().keep_links_warm());
         self.spawn(self.clone().keep_copies());
         self.spawn(self.clone().keep_scrubbing());

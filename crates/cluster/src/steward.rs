@@ -1,16 +1,15 @@
 //! The steward: the one node that reads everyone's beats and draws the consequences.
 //!
-//! It admits nodes, marks them down, lost and up again, places shards and levels their work, fails or
-//! finishes the writes of dead coordinators, and releases manifests that no reader holds. No statement waits
-//! for it. Any node takes the role when the steward's stamp stops changing. Everything that it does is a
-//! compare-and-swap on what it has read, so two nodes that both think they are steward do no harm.
+//! It admits nodes, marks them down, lost and up again, places shards and levels their work, fails the
+//! writes of dead coordinators, and releases manifests that no reader holds. No statement waits for it. Any
+//! node takes the role when the steward's stamp stops changing. Everything that it does is a compare-and-swap
+//! on what it has read, so two nodes that both think they are steward do no harm.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::Result;
 use crate::catalog::record::{self, Beat, WriteRecord, WriteState};
@@ -117,7 +116,6 @@ impl Steward<'_> {
             self.settle_writes(&view).await?;
             self.release_manifests(&view).await?;
             self.redraw_map(&view).await?;
-            self.enact_proposals(&view).await?;
         }
         Ok(true)
     }
@@ -242,12 +240,6 @@ impl Steward<'_> {
         failures.sort_unstable();
         forgotten.extend(failures.iter().rev().skip(FAILURES_KEPT).map(|(_, key)| key));
         self.forget(&forgotten).await
-    }
-
-    /// Their writers may have died. If voters are lacking, a later round will do.
-    async fn enact_proposals(&self, view: &View) -> Result<()> {
-        let enactments = view.state.proposals.iter().map(|(key, known)| self.node.enact(key, known, Vec::new()));
-        timeout(ROUND_EVERY, try_join_all(enactments)).await.map_or(Ok(()), |enacted| enacted.map(drop))
     }
 
     /// The manifests of one name go in order, since a later one may list segments on an earlier one's behalf.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::catalog::record::{self, Proposal, Superseded, WriteRecord};
-use crate::catalog::{Outcome, Revision};
+use crate::catalog::{Outcome, Revision, Stored};
 use crate::message::decode;
 use crate::placement::{Map, NodeId};
 use crate::snapshot::{Version, Versions};
@@ -57,9 +57,17 @@ impl Binding {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct KnownProposal {
+    pub created: Revision,
     pub stamp: Revision,
     pub proposal: Proposal,
+}
+
+impl KnownProposal {
+    pub fn read(stored: &Stored) -> Result<KnownProposal> {
+        Ok(KnownProposal { created: stored.created, stamp: stored.stamp, proposal: decode(&stored.value)? })
+    }
 }
 
 pub(crate) struct KnownWrite {
@@ -77,7 +85,7 @@ impl State {
                 let binding = Binding::new(&key, stamp, value.clone(), versions)?;
                 state.bindings.insert(key, binding);
             } else if let Some(changed) = key.strip_prefix(record::PROPOSALS) {
-                state.proposals.insert(changed.into(), KnownProposal { stamp, proposal: decode(value)? });
+                state.proposals.insert(changed.into(), KnownProposal::read(stored)?);
             } else if key.starts_with(record::WRITES) {
                 state.writes.insert(key, KnownWrite { id: WriteId(stored.created), stamp, record: decode(value)? });
             } else if key.starts_with(record::SUPERSEDED) {

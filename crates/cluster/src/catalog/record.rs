@@ -71,6 +71,7 @@ pub enum WriteState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     pub changes: Vec<(String, Option<Bytes>)>,
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

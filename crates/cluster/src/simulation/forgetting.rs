@@ -27,9 +27,9 @@ async fn near_the_swap(world: &World) {
     world.pass_time(0..50).await;
 }
 
-/// Tells whether the write had been seen, and whether the catalog forgot that it was enacted.
-async fn forget(seed: u64) -> (bool, bool) {
-    let world = World::found_with(SeedableRng::seed_from_u64(seed), 5, true).await;
+/// Five nodes, of which the writer has died, some seconds after two voters were lost during its write.
+async fn interrupted_write(seed: u64, is_wild: bool) -> Arc<World> {
+    let world = World::found_with(SeedableRng::seed_from_u64(seed), 5, is_wild).await;
     let lose_voters = async {
         near_the_swap(&world).await;
         *world.laggards.lock() = Some(world.catalog.lock().clone());
@@ -38,6 +38,12 @@ async fn forget(seed: u64) -> (bool, bool) {
     };
     tokio::join!(write(&world, WRITER, TABLE), lose_voters);
     sleep(Duration::from_secs(5)).await;
+    world
+}
+
+/// Tells whether the write had been seen, and whether the catalog forgot that it was enacted.
+async fn forget(seed: u64) -> (bool, bool) {
+    let world = interrupted_write(seed, true).await;
     let before: Vec<_> = answers(&world).await.into_iter().flatten().collect();
     assert!(!before.is_empty(), "a bare quorum of voters must do for reading");
     let was_seen = before.iter().any(|numbers| !numbers.is_empty());
@@ -63,5 +69,19 @@ fn what_was_read_outlives_a_catalog_that_forgets() {
     let outcomes: Vec<_> = (0..200).map(|seed| super::paused_runtime().block_on(forget(seed))).collect();
     for case in [(false, false), (true, false), (true, true)] {
         assert!(outcomes.contains(&case), "no seed led to {case:?}");
+    }
+}
+
+#[test]
+fn a_bare_quorum_goes_on_answering_after_a_later_outage() {
+    for seed in 0..100 {
+        super::paused_runtime().block_on(async {
+            let world = interrupted_write(seed, false).await;
+            world.cut_from_catalog(&world.nodes());
+            sleep(FORGETS_AFTER).await;
+            world.mend();
+            sleep(Duration::from_secs(5)).await;
+            assert!(answers(&world).await.iter().all(Option::is_some), "seed {seed}");
+        });
     }
 }
