@@ -114,7 +114,7 @@ fn list_led_by_subquery(parser: &mut Parser, left: &Expr) -> Result<Option<Expr>
 }
 
 /// Whether a word that starts an operand names a column or a table, rather than a function, a type or a construct.
-pub fn is_name(word: &Word, next: &Token) -> bool {
+fn is_name(word: &Word, next: &Token) -> bool {
     let continues_type =
         |next: &Word| matches!(next.keyword, Keyword::WITH | Keyword::WITHOUT | Keyword::PRECISION | Keyword::VARYING);
     match next {

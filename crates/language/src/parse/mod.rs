@@ -3,7 +3,6 @@
 mod capture;
 mod dialect;
 mod explore;
-mod plain;
 mod session;
 mod table;
 mod tokens;
@@ -187,7 +186,7 @@ impl<'a> Reader<'a> {
     }
 
     fn expr(&mut self) -> Result<ast::Expr> {
-        plain::expr(&mut self.parser).map_or_else(|| self.read(Parser::parse_expr), Ok)
+        self.read(Parser::parse_expr)
     }
 
     fn condition(&mut self) -> Result<Option<ast::Expr>> {
@@ -195,19 +194,17 @@ impl<'a> Reader<'a> {
     }
 
     fn name(&mut self) -> Result<Name> {
-        let Token::Word(word) = self.peek() else { return Err(self.unexpected("a name")) };
-        let name = Name { text: word.value.clone(), position: self.position() };
-        self.parser.advance_token();
-        Ok(name)
+        if !matches!(self.peek(), Token::Word(_)) {
+            return Err(self.unexpected("a name"));
+        }
+        self.read(Parser::parse_identifier).map(|ident| Name { text: ident.value, position: start(ident.span) })
     }
 
     fn relation(&mut self) -> Result<Name> {
-        match self.parser.peek_tokens_ref().map(|next| &next.token) {
-            [Token::Word(_), Token::Period] => {
-                self.read(|parser| parser.parse_object_name(false)).map(|name| Name::of_relation(&name))
-            }
-            _ => self.name(),
+        if !matches!(self.peek(), Token::Word(_)) {
+            return Err(self.unexpected("a name"));
         }
+        self.read(|parser| parser.parse_object_name(false)).map(|name| Name::of_relation(&name))
     }
 
     fn string(&mut self) -> Result<String> {

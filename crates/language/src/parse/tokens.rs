@@ -12,23 +12,6 @@ use crate::syntax::{is_reserved, start};
 pub const ALLOW: Token = Token::Char('A');
 
 pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let mut tokens = super::plain::tokens(text).map_or_else(|| any_tokens(text), Ok)?;
-    for token in &mut tokens {
-        if let Token::Word(word @ Word { quote_style: None, .. }) = &mut token.token {
-            word.value.make_ascii_lowercase();
-            if is_foreign(word) {
-                word.keyword = Keyword::NoKeyword;
-            }
-        }
-    }
-    mark_allow(&mut tokens);
-    respell(&mut tokens)?;
-    check_depth(&tokens)?;
-    Ok(tokens)
-}
-
-/// The tokens without white space, each with its positions for columns.
-pub fn any_tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut line_starts = vec![0];
     if text.contains('\n') {
         line_starts.extend(text.chars().zip(1..).filter(|(c, _)| *c == '\n').map(|(_, after)| after));
@@ -42,8 +25,21 @@ pub fn any_tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     })?;
     tokens.retain_mut(|token| {
         (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
-        !matches!(token.token, Token::Whitespace(_))
+        match &mut token.token {
+            Token::Whitespace(_) => return false,
+            Token::Word(word) if word.quote_style.is_none() => {
+                word.value.make_ascii_lowercase();
+                if is_foreign(word) {
+                    word.keyword = Keyword::NoKeyword;
+                }
+            }
+            _ => {}
+        }
+        true
     });
+    mark_allow(&mut tokens);
+    respell(&mut tokens)?;
+    check_depth(&tokens)?;
     Ok(tokens)
 }
 
