@@ -31,6 +31,8 @@ pub struct Trace {
     pub crossed: u64,
     /// Joins made on a dimension's rows.
     pub dimension_joins: u64,
+    /// Joins whose rows were first tested against a sparse set of keys.
+    pub sifted_joins: u64,
     /// Rows of a product's small side that were taken as constants.
     pub constant_partners: u64,
     /// Sums and counts that were proved to fit machine words, and added without checks.
@@ -49,6 +51,7 @@ impl fmt::Display for Trace {
             (self.hoisted, "expressions hoisted"),
             (self.crossed, "dimensions crossed"),
             (self.dimension_joins, "joins on dimensions"),
+            (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
             (self.packed_sums, "packed sums"),
             (self.general_aggregates, "general aggregates"),

@@ -1,6 +1,6 @@
 //! Finds the rows of a join's right side that have a key.
 
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Vector, lanes};
 
 use crate::integers::{self, Integers};
@@ -60,6 +60,20 @@ impl Index {
         let numbers =
             each.zip(&self.pairs).fold(first, |before, ((own, count), ranks)| ranks.of(&pair(&before, &own, count)));
         lanes::take(&self.firsts, &numbers, ABSENT)
+    }
+
+    /// Whether most keys are likely to be told absent by their first column alone.
+    pub fn can_sift(&self) -> bool {
+        matches!(self.columns.first(), Some(KeyColumn { values: Values::Integers { ranks, .. }, null: ABSENT, .. })
+            if ranks.is_sparse())
+    }
+
+    /// The keys that may be present, going by their first column.
+    pub fn sift(&self, column: &Vector) -> BooleanBuffer {
+        match (&self.columns[0].values, Integers::of(column)) {
+            (Values::Integers { min, ranks }, Some(Integers { values, .. })) => ranks.has(&values, *min),
+            _ => BooleanBuffer::new_set(column.len),
+        }
     }
 
     /// The next row with the same key, or [`ABSENT`].

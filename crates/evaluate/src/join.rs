@@ -51,10 +51,14 @@ impl<'a> Join<'a> {
     }
 
     pub fn apply(&self, mut left: Frame, context: &mut Context) -> Result<Frame> {
-        let keys = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
+        let keys: Vec<_> = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
+        let drops_unmatched = matches!(self.kind, JoinKind::Inner | JoinKind::Semi);
+        if drops_unmatched {
+            left.sift(&self.index, &keys, context);
+        }
         let partner = left.look_up(&self.index, keys, context);
         let mut matched = is_found(partner)?;
-        if let JoinKind::Inner | JoinKind::Semi = self.kind {
+        if drops_unmatched {
             left.filter(&std::mem::replace(&mut matched, true.into()), context);
         }
         let needed = &self.left_columns | &Columns::from([partner]);

@@ -3,7 +3,7 @@
 //! Ids are mostly sparse, but not very. A bit for each possible key, and a count of the set bits before each word, then
 //! take less room than a hash table, and a key that is absent costs one look at them.
 
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::lanes;
 use hashbrown::HashMap;
 
@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 pub const ABSENT: u32 = u32::MAX;
 
 const BITS_PER_KEY_MAX: u64 = 512;
+const SPARSE_BITS_PER_KEY: usize = 16;
 const BITS_MAX: u64 = 1 << 28;
 
 pub struct Ranks {
@@ -50,6 +51,22 @@ impl Ranks {
             (*ones, count) = (count, count + *ones);
         }
         Ranks { count: count as usize, keys: Set::Bits { words, before } }
+    }
+
+    /// Whether so few of the keys in its range are in the set that it pays to ask that first.
+    pub fn is_sparse(&self) -> bool {
+        matches!(&self.keys, Set::Bits { words, .. } if self.count * SPARSE_BITS_PER_KEY <= (words.len() - 2) * 64)
+    }
+
+    /// Which values have their distance from `min` in a sparse set.
+    pub fn has(&self, values: &[i64], min: i64) -> BooleanBuffer {
+        let Set::Bits { words, .. } = &self.keys else { unreachable!("a sparse set is made of bits") };
+        let (words, last) = (&words[..], words.len() - 1);
+        let bits = lanes::map(values, move |value| {
+            let key = value.wrapping_sub(min) as u64;
+            words[last.min((key / 64) as usize)] >> (key % 64)
+        });
+        lanes::test(&bits, |bits| bits & 1 == 1)
     }
 
     /// Each key's number, which is below `count`, or [`ABSENT`].

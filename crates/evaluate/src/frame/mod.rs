@@ -50,6 +50,8 @@ pub enum ByRow<'a> {
 enum Step {
     Extend(Column, Expr),
     Filter(Expr),
+    /// Drops rows that the index plainly lacks, going by the first of their keys.
+    Sift(Arc<Index>, Column),
     /// A column with the first row that the index has for these keys.
     LookUp(Column, Arc<Index>, Vec<Column>),
 }
@@ -191,6 +193,14 @@ impl Frame {
         let column = context.fresh.column(value.ty());
         self.extend(column, value, context);
         column
+    }
+
+    /// Drops most of the rows that have no partner in the index, if that is much cheaper than looking them up.
+    pub fn sift(&mut self, index: &Arc<Index>, keys: &[Column], context: &mut Context) {
+        if index.can_sift() && self.dimension_of(keys[0]).is_none() {
+            self.steps.push(Step::Sift(index.clone(), keys[0]));
+            context.trace.sifted_joins += 1;
+        }
     }
 
     /// A column with each row's first partner in the index.

@@ -76,6 +76,7 @@ impl Scan {
             match step {
                 Step::Filter(condition) => chunk.keep(&chunk.evaluate(condition)?.truths()),
                 Step::Extend(column, value) => chunk.define(*column, chunk.evaluate(value)?),
+                Step::Sift(index, key) => chunk.keep(&index.sift(&chunk.vector(*key))),
                 Step::LookUp(column, index, keys) => {
                     chunk.define(*column, first_rows(index, chunk.rows(), keys, |key| chunk.vector(key)));
                 }

@@ -106,6 +106,21 @@ fn a_join_on_a_range_is_made_once_for_each_value() {
 }
 
 #[test]
+fn a_join_with_sparse_keys_sifts_the_rows_that_it_may_drop() {
+    let mut shop = Shop::new();
+    let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
+    let prices = Plan::Scan { source: Source::Terms(1), columns: vec![(0, product), (1, price)] };
+    for (kind, spacing, sifted) in
+        [(JoinKind::Inner, 101, 2), (JoinKind::Semi, -64, 2), (JoinKind::Inner, 3, 0), (JoinKind::Anti, 101, 0)]
+    {
+        let key = call(Function::Multiply, [product.into(), Expr::integer(spacing)]);
+        let joined = shop.orders().join(kind, prices.clone(), vec![call(Function::Equal, [shop.amount.into(), key])]);
+        let plan = shop.sum_by_shop(joined, shop.size.into());
+        assert_eq!(shop.check(&plan).unwrap().sifted_joins, sifted);
+    }
+}
+
+#[test]
 fn a_product_with_a_few_rows_lists_no_pairs() {
     let mut shop = Shop::new();
     let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
