@@ -37,6 +37,8 @@ pub struct Trace {
     pub constant_partners: u64,
     /// Sums and counts that were proved to fit machine words, and added without checks.
     pub packed_sums: u64,
+    /// Terms that were added up a vector at a time.
+    pub terms_combed: u64,
     /// Aggregates whose argument was computed row by row.
     pub general_aggregates: u64,
     /// Rows that had to be written to memory between operators.
@@ -54,6 +56,7 @@ impl fmt::Display for Trace {
             (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
             (self.packed_sums, "packed sums"),
+            (self.terms_combed, "terms added in vectors"),
             (self.general_aggregates, "general aggregates"),
             (self.rows_materialised, "rows materialised"),
         ];

@@ -57,14 +57,23 @@ pub fn compose(codes: &[u32], rows: &[u32]) -> ScalarBuffer<u32> {
 /// The places of the set bits.
 pub fn set_rows(truths: &BooleanBuffer) -> ScalarBuffer<u32> {
     let mut rows = Vec::with_capacity(truths.count_set_bits());
-    for (mut word, start) in truths.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-        rows.extend((0..word.count_ones()).map(|_| {
-            let bit = word.trailing_zeros();
-            word &= word - 1;
-            start + bit
-        }));
+    for (word, start) in truths.bit_chunks().iter_padded().zip((0..).step_by(64)) {
+        push_set_rows(&mut rows, word, start);
     }
     rows.into()
+}
+
+/// Those of one word, whose first bit has the place `start`.
+#[inline]
+pub fn push_set_rows(rows: &mut Vec<u32>, mut word: u64, start: u32) {
+    if word == u64::MAX {
+        return rows.extend(start..start + u64::BITS);
+    }
+    rows.extend((0..word.count_ones()).map(|_| {
+        let bit = word.trailing_zeros();
+        word &= word - 1;
+        start + bit
+    }));
 }
 
 impl Table {

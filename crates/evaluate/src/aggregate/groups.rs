@@ -102,9 +102,14 @@ impl Groups {
         self.digits.iter().map(|digit| digit.dimension)
     }
 
+    /// The dimension whose codes are the slots, if there is one.
+    pub fn by_code(&self) -> Option<usize> {
+        if let [Digit { dimension, offsets: None, .. }] = self.digits[..] { Some(dimension) } else { None }
+    }
+
     /// Each is below [`Groups::slots`].
     pub fn slots_of<'a>(&self, block: &'a Block, slots: &'a mut Vec<u32>) -> &'a [u32] {
-        if let [Digit { dimension, offsets: None, .. }] = self.digits[..] {
+        if let Some(dimension) = self.by_code() {
             return block.codes(dimension);
         }
         slots.clear();

@@ -1,17 +1,15 @@
-//! Adds up linear sums, several to a machine word.
-//!
-//! Each sum gets a *lane* of as many bits as its bound needs, and lanes are packed into words. Packing is itself linear,
-//! so it is done once, to the factors: a count in bits 0–21 and a sum of `1 - discount` from bit 22 become the single
-//! factor `1 + ((1 - discount) << 22)`. A negative lane borrows from the next, and gives it back when they are unpacked.
+//! Adds up linear sums (`words`) by slots that come in any order.
 //!
 //! Words are added in pairs, which cost one cache miss and one vector addition. Where a dimension decides both factors
 //! of a pair, all the work for a term is `sums[slot] += coefficients * table[code]`, in one loop (`scatter`).
 
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Vector, lanes};
+use arrow::buffer::BooleanBuffer;
+use exact::{Column, lanes};
 
-use super::linear::{Linear, Monomial};
-use super::scatter::{Scatter, Words, plus};
+use super::Added;
+use super::linear::Linear;
+use super::scatter::{Pair, Scatter, plus};
+use super::words::{Lane, Product, Word, Words};
 use crate::frame::Block;
 use crate::integers::Integers;
 use crate::segment::Ahead;
@@ -25,7 +23,7 @@ const UNPACKED_TOGETHER: usize = 512;
 pub struct Lanes {
     lanes: Vec<Lane>,
     /// For each pair of words, what a row adds, and the sums by slot.
-    pairs: Vec<(Addend, Vec<Words>)>,
+    pairs: Vec<(Addend, Vec<Pair>)>,
     /// A lane that is zero only in slots that no row reached.
     witness: usize,
     slots: usize,
@@ -36,54 +34,20 @@ pub struct Lanes {
     words: [Vec<i64>; 2],
 }
 
-#[derive(Clone, Copy)]
-struct Lane {
-    /// None for a count that is kept only as the witness.
-    column: Option<Column>,
-    word: usize,
-    shift: u32,
-    bits: u32,
-}
-
 enum Addend {
     Tabulated {
         coefficients: [Option<Column>; 2],
         dimension: usize,
-        table: Vec<Words>,
+        table: Vec<Pair>,
     },
     /// Each word is first computed for a whole block.
     Computed([Word; 2]),
 }
 
-/// What a row adds to a word is the sum of some products.
-#[derive(Default)]
-struct Word {
-    products: Vec<Product>,
-}
-
-/// `coefficient × (constant + factor)`. A missing coefficient is 1, and a missing factor 0.
-#[derive(Default)]
-struct Product {
-    coefficient: Option<Column>,
-    factor: Option<(usize, Vec<i64>)>,
-    constant: i64,
-}
-
 impl Lanes {
-    pub fn new(sums: Vec<(Column, Linear)>, rows: usize) -> Lanes {
-        let mut sums: Vec<_> = sums.into_iter().map(|(column, linear)| (Some(column), linear)).collect();
-        let witness = sums.iter().position(|(_, linear)| linear.is_positive()).unwrap_or_else(|| {
-            sums.push((None, Linear::count(rows)));
-            sums.len() - 1
-        });
-        // Words with one coefficient each are the quickest to compute, unless they take a further pair.
-        let ((apart, more_words), (mixed, words)) = (Lanes::pack(&sums, true), Lanes::pack(&sums, false));
-        let lanes = if more_words.div_ceil(2) <= words.div_ceil(2) { apart } else { mixed };
-        let mut words: Vec<Word> =
-            (0..=lanes.iter().map(|lane| lane.word).max().unwrap_or(0)).map(|_| Word::default()).collect();
-        for (lane, (_, linear)) in lanes.iter().zip(&sums) {
-            linear.monomials.iter().for_each(|monomial| words[lane.word].include(monomial, lane.shift));
-        }
+    pub fn new(sums: &[(Column, Linear)], rows: usize) -> Lanes {
+        let takes_no_more_pairs = |apart: usize, mixed: usize| apart.div_ceil(2) <= mixed.div_ceil(2);
+        let Words { words, lanes, witness } = Words::new(sums, rows, Linear::total, takes_no_more_pairs);
         let (mut words, mut pairs) = (words.into_iter(), vec![]);
         while let Some(low) = words.next() {
             pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![]));
@@ -95,23 +59,6 @@ impl Lanes {
     pub fn clear(&mut self, slots: usize) {
         (self.slots, self.copies) = (slots, if slots <= FEW_SLOTS { COPIES } else { 1 });
         self.pairs.iter_mut().for_each(|(_, sums)| *sums = vec![[0; 2]; slots * self.copies]);
-    }
-
-    /// Puts each sum in the first word with room, and tells how many words that takes.
-    fn pack(sums: &[(Option<Column>, Linear)], coefficients_apart: bool) -> (Vec<Lane>, usize) {
-        let mut words: Vec<(u32, Option<Column>)> = vec![];
-        let lane = |(column, linear): &(Option<Column>, Linear)| {
-            let bits = 1 + u128::BITS - linear.total().leading_zeros();
-            let coefficient = linear.monomials[0].coefficient.filter(|_| coefficients_apart);
-            let fits = |(used, other): &(u32, _)| used + bits <= i64::BITS && *other == coefficient;
-            let word = words.iter().position(fits).unwrap_or_else(|| {
-                words.push((0, coefficient));
-                words.len() - 1
-            });
-            words[word].0 += bits;
-            Lane { column: *column, word, shift: words[word].0 - bits, bits }
-        };
-        (sums.iter().map(lane).collect(), words.len())
     }
 
     pub fn is_tabulated_over(&self, over: usize) -> bool {
@@ -126,24 +73,14 @@ impl Lanes {
         }
     }
 
-    fn products(&self) -> impl Iterator<Item = (Option<Column>, Option<usize>)> {
+    /// What [`Lanes::add`] reads of a block.
+    pub fn products(&self) -> impl Iterator<Item = (Option<Column>, Option<usize>)> {
         self.pairs.iter().flat_map(|(addend, _)| match addend {
             Addend::Tabulated { coefficients, dimension, .. } => {
                 coefficients.iter().map(|coefficient| (*coefficient, Some(*dimension))).collect::<Vec<_>>()
             }
-            Addend::Computed(words) => (words.iter().flat_map(|word| &word.products))
-                .map(|product| (product.coefficient, product.factor.as_ref().map(|(dimension, _)| *dimension)))
-                .collect(),
+            Addend::Computed(words) => words.iter().flat_map(Word::reads).collect(),
         })
-    }
-
-    /// What [`Lanes::add`] reads of a block.
-    pub fn coefficients(&self) -> impl Iterator<Item = Column> {
-        self.products().filter_map(|(coefficient, _)| coefficient)
-    }
-
-    pub fn dimensions(&self) -> impl Iterator<Item = usize> {
-        self.products().filter_map(|(_, dimension)| dimension)
     }
 
     /// Without `slots`, all rows are added to the first.
@@ -169,8 +106,8 @@ impl Lanes {
         }
     }
 
-    /// Those of the first `count` slots that some row reached, and their sums.
-    pub fn finish(mut self, count: usize) -> (ScalarBuffer<u32>, Vec<(Column, Vector)>) {
+    /// Of the first `count` slots.
+    pub fn finish(mut self, count: usize) -> Added {
         for (_, sums) in &mut self.pairs {
             (self.slots..sums.len())
                 .for_each(|copy| sums[copy % self.slots] = plus(sums[copy % self.slots], sums[copy]));
@@ -219,15 +156,12 @@ vectorised! {
 
 vectorised! {
     /// Appends a lane's values, and returns the least and the greatest.
-    fn unpack(sums: &[Words], lane: Lane, values: &mut Vec<i64>) -> (i64, i64) {
-        let Lane { word, shift, bits, .. } = lane;
-        // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
-        let (half, is_high) = (((1_u64 << shift) >> 1) as i64, -((word % 2) as i64));
+    fn unpack(sums: &[Pair], lane: Lane, values: &mut Vec<i64>) -> (i64, i64) {
+        let is_high = -((lane.word % 2) as i64);
         let (start, mut min, mut max) = (values.len(), i64::MAX, i64::MIN);
         values.resize(start + sums.len(), 0);
         for (value, [low, high]) in values[start..].iter_mut().zip(sums) {
-            let word = low & !is_high | high & is_high;
-            *value = word.wrapping_add(half) << (i64::BITS - shift - bits) >> (i64::BITS - bits);
+            *value = lane.of(low & !is_high | high & is_high);
             (min, max) = (min.min(*value), max.max(*value));
         }
         (min, max)
@@ -249,74 +183,5 @@ impl Addend {
             table.iter_mut().zip(values).for_each(|(words, value)| words[word] = words[word].wrapping_add(*value));
         }
         Addend::Tabulated { coefficients: products.map(|product| product.coefficient), dimension: *dimension, table }
-    }
-}
-
-impl Word {
-    fn include(&mut self, monomial: &Monomial, shift: u32) {
-        let shares = |product: &Product| {
-            product.coefficient == monomial.coefficient
-                && product.factor.as_ref().zip(monomial.factor.as_ref()).is_none_or(|(a, b)| a.0 == b.0)
-        };
-        let index = self.products.iter().position(shares).unwrap_or_else(|| {
-            self.products.push(Product { coefficient: monomial.coefficient, ..Product::default() });
-            self.products.len() - 1
-        });
-        let (product, multiplier) = (&mut self.products[index], monomial.multiplier << shift);
-        let Some((dimension, values)) = &monomial.factor else {
-            product.constant = product.constant.wrapping_add(multiplier);
-            return;
-        };
-        let (_, factors) = product.factor.get_or_insert_with(|| (*dimension, vec![0; values.len()]));
-        add_multiples(factors, values, multiplier);
-    }
-
-    /// What each row adds.
-    fn values<'a>(&self, block: &'a Block, values: &'a mut Vec<i64>) -> &'a [i64] {
-        if let [Product { coefficient: Some(column), factor: None, constant: 1 }] = self.products[..] {
-            return block.integers(column);
-        }
-        values.clear();
-        let constants = self.products.iter().filter(|product| product.coefficient.is_none());
-        values.resize(block.rows, constants.fold(0, |sum, product| product.constant.wrapping_add(sum)));
-        for Product { coefficient, factor, constant } in &self.products {
-            match (coefficient.map(|column| block.integers(column)), factor) {
-                (Some(coefficients), Some((dimension, factors))) => {
-                    add_products(values, coefficients, block.codes(*dimension), factors, *constant)
-                }
-                (Some(coefficients), None) => add_multiples(values, coefficients, *constant),
-                (None, Some((dimension, factors))) => add_factors(values, block.codes(*dimension), factors),
-                (None, None) => {}
-            }
-        }
-        values
-    }
-}
-
-vectorised! {
-    fn add_factors(sums: &mut [i64], codes: &[u32], factors: &[i64]) {
-        let Some(last) = factors.len().checked_sub(1) else { return };
-        for (sum, &code) in sums.iter_mut().zip(codes) {
-            *sum = sum.wrapping_add(factors[last.min(code as usize)]);
-        }
-    }
-}
-
-vectorised! {
-    fn add_multiples(sums: &mut [i64], values: &[i64], multiplier: i64) {
-        for (sum, value) in sums.iter_mut().zip(values) {
-            *sum = sum.wrapping_add(value.wrapping_mul(multiplier));
-        }
-    }
-}
-
-vectorised! {
-    fn add_products(sums: &mut [i64], coefficients: &[i64], codes: &[u32], factors: &[i64], constant: i64) {
-        // Clamping, unlike checking, lets the loop be vectorised.
-        let Some(last) = factors.len().checked_sub(1) else { return };
-        for ((sum, coefficient), &code) in sums.iter_mut().zip(coefficients).zip(codes) {
-            let factor = factors[last.min(code as usize)].wrapping_add(constant);
-            *sum = sum.wrapping_add(coefficient.wrapping_mul(factor));
-        }
     }
 }

@@ -106,6 +106,11 @@ impl Linear {
         self.monomials.iter().map(|monomial| monomial.total).fold(0, u128::saturating_add)
     }
 
+    /// A bound on the magnitude in one row.
+    pub fn peak(&self) -> u128 {
+        self.monomials.iter().map(|monomial| monomial.peak).fold(0, u128::saturating_add)
+    }
+
     /// Whether a sum of zero means that there were no rows.
     pub fn is_positive(&self) -> bool {
         self.monomials.iter().all(|monomial| monomial.positive)
@@ -188,9 +193,7 @@ impl Number {
             Expr::Parameter(..) => return None,
         };
         let number = number.of_type(expr.ty(), rows)?;
-        let monomials = &number.digits.monomials;
-        let peak = monomials.iter().map(|monomial| monomial.peak).fold(0, u128::saturating_add);
-        (peak <= limit && monomials.len() <= MONOMIALS_MAX).then_some(number)
+        (number.digits.peak() <= limit && number.digits.monomials.len() <= MONOMIALS_MAX).then_some(number)
     }
 
     fn literal(value: &Value, rows: usize) -> Option<Number> {

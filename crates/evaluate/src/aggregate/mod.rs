@@ -1,29 +1,35 @@
 //! Aggregation, where nearly all of a scenario's time goes.
 //!
 //! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
-//! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`lanes`), and so
-//! are the counts that tell their NULLs and places (`shown`). Any other aggregate is computed by `exact`. The result is
-//! factored like the input: its keys are codes into the same dimensions.
+//! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`words`), and so
+//! are the counts that tell their NULLs and places (`shown`). That is done a row at a time (`lanes`), or in vectors if the
+//! rows' order allows (`combs`). Any other aggregate is computed by `exact`. The result is factored like the input: its
+//! keys are codes into the same dimensions.
 
+mod combs;
 mod groups;
 mod lanes;
 mod linear;
 mod scatter;
 mod shown;
+mod words;
 
 use algebra::Fresh;
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
 use crate::frame::{Block, Frame, Reads, Scan};
 use crate::segment::Ahead;
 use crate::table::{Columns, Table};
+use combs::Combs;
 use groups::Groups;
 use lanes::Lanes;
-use linear::Packing;
+use linear::{Linear, Packing};
 
 type Aggregates = [(Column, Aggregate)];
+/// The slots that some row reached, and their packed sums.
+type Added = (ScalarBuffer<u32>, Vec<(Column, Vector)>);
 
 /// An aggregate in two halves: one for each frame, and one for all of their parts.
 ///
@@ -109,7 +115,7 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     };
     let hoisted: Vec<_> = aggregates.iter().map(hoist).collect();
     let read = hoisted.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).collect();
-    let (mut frame, mut groups) = Groups::new(frame, keys, &read, context)?;
+    let (frame, mut groups) = Groups::new(frame, keys, &read, context)?;
 
     let (mut packed, mut in_parts, mut general, mut constants) = (vec![], vec![], vec![], vec![]);
     for (column, aggregate) in hoisted {
@@ -126,21 +132,7 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
         }
     }
     context.trace.general_aggregates += general.len() as u64;
-    let mut lanes = Lanes::new(packed, frame.rows);
-    for (dimension, passing) in frame.take_filters(&general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>())
-    {
-        if general.is_empty() && lanes.is_tabulated_over(dimension) {
-            lanes.filter(&passing);
-        } else {
-            groups.filter(dimension, &passing);
-        }
-    }
-    context.claim(groups.slots(), 1 + general.len())?;
-    lanes.clear(groups.slots());
-
-    add_rows(&Scan::new(frame), &groups, &mut lanes, &mut general, context)?;
-
-    let (used, sums) = lanes.finish(groups.count());
+    let (used, sums) = add_up(frame, &mut groups, &packed, &mut general, context)?;
     if used.is_empty() && keys.is_empty() {
         return Ok(of_no_rows(aggregates));
     }
@@ -165,6 +157,36 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
 }
 
 /// The one pass over a frame.
+fn add_up(
+    mut frame: Frame,
+    groups: &mut Groups,
+    packed: &[(Column, Linear)],
+    general: &mut [(Column, Accumulator, Expr)],
+    context: &mut Context,
+) -> Result<Added> {
+    let filters = frame.take_filters(&general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>());
+    context.claim(groups.slots(), 1 + general.len())?;
+    if general.is_empty()
+        && let Some(dimension) = groups.by_code()
+        && let Some(mut combs) = Combs::new(&frame, dimension, packed, &filters)
+    {
+        context.trace.terms_combed += frame.rows as u64;
+        combs.add_all(context)?;
+        return Ok(combs.finish());
+    }
+    let mut lanes = Lanes::new(packed, frame.rows);
+    for (dimension, passing) in filters {
+        if general.is_empty() && lanes.is_tabulated_over(dimension) {
+            lanes.filter(&passing);
+        } else {
+            groups.filter(dimension, &passing);
+        }
+    }
+    lanes.clear(groups.slots());
+    add_rows(&Scan::new(frame), groups, &mut lanes, general, context)?;
+    Ok(lanes.finish(groups.count()))
+}
+
 fn add_rows(
     scan: &Scan,
     groups: &Groups,
@@ -172,8 +194,8 @@ fn add_rows(
     general: &mut [(Column, Accumulator, Expr)],
     context: &Context,
 ) -> Result<()> {
-    let dimensions = groups.dimensions().chain(lanes.dimensions()).collect();
-    let (reads, mut buffer) = (Reads { dimensions, columns: lanes.coefficients().collect() }, vec![]);
+    let (mut reads, mut buffer): (Reads, _) = (lanes.products().collect(), vec![]);
+    reads.dimensions.extend(groups.dimensions());
     if general.is_empty() && !scan.frame().has_steps() {
         let (mut block, mut ahead) = (Block::of_frame(scan.frame(), &reads), Ahead::default());
         while block.advance() {

@@ -8,15 +8,15 @@ use crate::segment::Ahead;
 /// The rows added between two requests for bits that will be read later.
 const STRIP_ROWS: usize = 64;
 
-pub type Words = [i64; 2];
+pub type Pair = [i64; 2];
 
 #[inline(always)]
-pub fn plus([a, b]: Words, [x, y]: Words) -> Words {
+pub fn plus([a, b]: Pair, [x, y]: Pair) -> Pair {
     [a.wrapping_add(x), b.wrapping_add(y)]
 }
 
 pub struct Scatter<'a, 'b> {
-    pub sums: &'a mut [Words],
+    pub sums: &'a mut [Pair],
     /// Without them, all rows are added to the first.
     pub slots: Option<&'a [u32]>,
     pub rows: usize,
@@ -26,7 +26,7 @@ pub struct Scatter<'a, 'b> {
 
 impl Scatter<'_, '_> {
     /// Adds `coefficients × table[code]`, word by word. A missing coefficient is 1.
-    pub fn add_tabulated(self, table: &[Words], codes: &[u32], coefficients: [Option<&[i64]>; 2]) {
+    pub fn add_tabulated(self, table: &[Pair], codes: &[u32], coefficients: [Option<&[i64]>; 2]) {
         assert!(all_below(codes, table.len()), "a code is past the end");
         assert!(codes.len() == self.rows && coefficients.iter().flatten().all(|values| values.len() == self.rows));
         // SAFETY: `add` asks only for its rows, and all codes were just checked.
@@ -50,7 +50,7 @@ impl Scatter<'_, '_> {
 
     /// Calls `addend` with each number below `rows`, and no other.
     #[inline(never)]
-    fn add(self, addend: impl Fn(usize) -> Words) {
+    fn add(self, addend: impl Fn(usize) -> Pair) {
         let Scatter { sums, slots, rows, ahead } = self;
         let Some(slots) = slots else {
             sums[0] = (0..rows).map(addend).fold(sums[0], plus);

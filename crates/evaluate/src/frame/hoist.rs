@@ -86,7 +86,7 @@ impl Frame {
         let sizes = dimensions.iter().map(|index| self.dimensions[*index].1.rows);
         let rows = sizes.chain(digits.iter().map(|(_, values)| values.len())).fold(1, usize::saturating_mul);
         let worth_it = match (&dimensions[..], &digits[..]) {
-            ([_], []) | ([], [(Digit::Test(_) | Digit::Runs(_), _)]) => true,
+            ([_], []) | ([], [(Digit::Test(_), _)]) => true,
             ([], _) => false,
             _ => rows <= CROSS_ROWS_MAX.min(self.rows / CROSS_SAVING),
         };
@@ -134,7 +134,7 @@ impl Frame {
     /// A condition on plain columns as a digit, and the value that each digit stands for.
     fn digit(&self, condition: &Expr) -> (Digit, &'static [Value]) {
         match RangeTest::new(condition, self) {
-            Some(test) => (test.into_digit(), &[Value::Bool(false), Value::Bool(true)]),
+            Some(test) => (Digit::Test(test.by_row()), &[Value::Bool(false), Value::Bool(true)]),
             None => (Digit::Truth(condition.clone()), &[Value::Bool(false), Value::Bool(true), Value::Null]),
         }
     }

@@ -10,7 +10,6 @@ mod pick;
 mod ranges;
 mod scan;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
@@ -20,7 +19,7 @@ use crate::context::Context;
 use crate::index::Index;
 use crate::segment::{Arrived, Packed, StoredColumn};
 use crate::table::{Columns, Table};
-pub use block::{Block, Reads};
+pub use block::{Block, CodeBits, Reads};
 use ranges::RangeTest;
 pub use scan::{Chunk, Scan};
 
@@ -64,10 +63,19 @@ enum Digit {
     Memory(ScalarBuffer<u32>),
     /// 1 where the test holds, and otherwise 0.
     Test(RangeTest),
-    /// 1 in these rows, which are in order, and otherwise 0.
-    Runs(Vec<Range<u32>>),
     /// A condition on plain columns: 0 for false, 1 for true and 2 for NULL.
     Truth(Expr),
+}
+
+impl Digit {
+    /// The bits that are read for it, if they are known.
+    fn packed(&self) -> Option<&Packed> {
+        match self {
+            Digit::Stored(codes) => Some(codes),
+            Digit::Test(test) => Some(test.values()),
+            Digit::Memory(_) | Digit::Truth(_) => None,
+        }
+    }
 }
 
 impl From<Packed> for Codes {
@@ -162,6 +170,11 @@ impl Frame {
                 .iter()
                 .any(|(_, table)| table.source(column).is_some_and(|vector| vector.validity().is_none())),
         }
+    }
+
+    /// A dimension's codes, if they are just as a segment has them.
+    pub fn stored_codes(&self, dimension: usize) -> Option<&Packed> {
+        if let [(Digit::Stored(codes), _)] = &self.dimensions[dimension].0.0[..] { Some(codes) } else { None }
     }
 
     pub fn has_steps(&self) -> bool {

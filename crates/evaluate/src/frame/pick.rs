@@ -1,17 +1,16 @@
 //! Filters that few rows pass, applied at once so that all that follows costs in proportion to those rows.
 
+use arrow::util::bit_chunk_iterator::BitChunks;
 use exact::{Column, Expr, Vector, lanes};
 
 use super::ranges::RangeTest;
 use super::{Codes, Digit, Frame, Plain};
 use crate::context::Context;
-use crate::segment::Packed;
-use crate::table::{Table, compose, set_rows};
+use crate::segment::{BLOCK_ROWS, COMB_ROWS, Packed};
+use crate::table::{Table, compose, push_set_rows, set_rows};
 
 /// A filter is selective if it keeps at most one row in this many.
 const SELECTIVE: usize = 32;
-/// Codes are sifted this many at a time.
-const SIFT_ROWS: usize = 4 * crate::segment::BLOCK_ROWS;
 
 impl Frame {
     /// The rows that pass a condition on a stored column, if they are few.
@@ -21,8 +20,8 @@ impl Frame {
 
     /// The rows in which a column of a dimension is true, if they are few.
     pub(super) fn few_with(&self, column: Column) -> Option<Vec<u32>> {
-        let (Codes(digits), table) = &self.dimensions[self.dimension_of(column)?];
-        let [(Digit::Stored(codes), _)] = &digits[..] else { return None };
+        let dimension = self.dimension_of(column)?;
+        let (codes, table) = (self.stored_codes(dimension)?, &self.dimensions[dimension].1);
         let at_home = self.can_pick().then(|| table.source(column))??.truths();
         (at_home.count_set_bits() <= at_home.len() / SELECTIVE).then_some(())?;
         sift(codes, &table.vector(column), self.rows / SELECTIVE)
@@ -63,9 +62,18 @@ impl Frame {
 /// The rows whose code passes, unless they are more than `limit`.
 fn sift(codes: &Packed, passing: &Vector, limit: usize) -> Option<Vec<u32>> {
     let (passing, mut rows) = (passing.truths(), vec![]);
-    for start in (0..codes.len()).step_by(SIFT_ROWS) {
-        let codes = codes.read_codes(start, SIFT_ROWS.min(codes.len() - start));
-        rows.extend(set_rows(&lanes::take_bits(&passing, &codes)).iter().map(|row| start as u32 + row));
+    for start in (0..codes.len()).step_by(BLOCK_ROWS) {
+        if let Some(firsts) = codes.combs(start / BLOCK_ROWS) {
+            let mut combs = (start as u32..).step_by(COMB_ROWS);
+            for like in firsts.chunk_by(u32::eq) {
+                let offset = passing.offset() + like[0] as usize;
+                let teeth = BitChunks::new(passing.values(), offset, COMB_ROWS).remainder_bits();
+                combs.by_ref().take(like.len()).for_each(|comb| push_set_rows(&mut rows, teeth, comb));
+            }
+        } else {
+            let codes = codes.read_codes(start, BLOCK_ROWS.min(codes.len() - start));
+            rows.extend(set_rows(&lanes::take_bits(&passing, &codes)).iter().map(|row| start as u32 + row));
+        }
         (rows.len() <= limit).then_some(())?;
     }
     Some(rows)

@@ -1,14 +1,14 @@
 //! Conditions that ask whether one stored column lies in some ranges, which zone maps can mostly answer.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 use std::sync::Arc;
 
 use exact::{Column, Expr, Function, Value};
 
-use super::{Digit, Frame, Plain};
+use super::{Frame, Plain};
 use crate::integers;
-use crate::segment::{Arrived, BLOCK_ROWS, Packed, prefetch};
+use crate::segment::{Arrived, BLOCK_ROWS, Between, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
@@ -29,6 +29,8 @@ pub struct RangeTest {
     outside: bool,
     /// By a value's low bits, whether it could be in some range.
     sieve: OnceCell<Vec<bool>>,
+    /// The first range that reached into the last block that was looked at, or would have.
+    guess: Cell<usize>,
 }
 
 impl RangeTest {
@@ -43,28 +45,46 @@ impl RangeTest {
         let ranges = ranges(condition, column).filter(|_| stored.valid.is_none())?;
         let outside = matches!(ranges[..], [(i64::MIN, _), .., (_, i64::MAX)]);
         let ranges = if outside { complement(&ranges) } else { ranges };
-        Some(RangeTest { values: stored.values.clone(), arrived, ranges, outside, sieve: OnceCell::new() })
+        Some(RangeTest {
+            values: stored.values.clone(),
+            arrived,
+            ranges,
+            outside,
+            sieve: OnceCell::new(),
+            guess: 0.into(),
+        })
+    }
+
+    pub fn values(&self) -> &Packed {
+        &self.values
     }
 
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
-        Some(self.runs(limit, limit)?.into_iter().flatten().collect())
+        let runs = self.runs(limit, limit)?;
+        Some(match &self.arrived {
+            Some(arrived) => arrived.rows_ranked(&arrived.ranks_of(&runs)),
+            None => runs.into_iter().flatten().collect(),
+        })
     }
 
-    pub(super) fn into_digit(self) -> Digit {
-        let Some(arrived) = &self.arrived else { return Digit::Test(self) };
-        match self.runs(usize::MAX, self.values.blocks().len()) {
-            Some(runs) => Digit::Runs(runs),
-            None => Digit::Test(RangeTest { values: arrived.by_row().values.clone(), arrived: None, ..self }),
-        }
+    /// The same test, on values that are in the order of the rows.
+    pub fn by_row(self) -> RangeTest {
+        let Some(arrived) = self.arrived.clone() else { return self };
+        let (outside, inside) = (self.outside, RangeTest { outside: false, arrived: None, ..self });
+        let Some(places) = inside.runs(usize::MAX, inside.values.blocks().len()) else {
+            return RangeTest { values: arrived.by_row().values.clone(), outside, ..inside };
+        };
+        let ranges = arrived.ranks_of(&places).into_iter().map(|run| (run.start.into(), i64::from(run.end) - 1));
+        let (values, ranges) = (arrived.order.ranks.clone(), union(ranges.collect()));
+        RangeTest { values, ranges, outside, arrived: None, sieve: OnceCell::new(), guess: 0.into() }
     }
 
-    /// The runs of rows that pass, unless the values make too many of either.
+    /// The runs of `values` that pass, unless they are too many or too long.
     fn runs(&self, rows_max: usize, runs_max: usize) -> Option<Vec<Range<u32>>> {
-        let mut near = 0..0;
         let zone = |index| {
-            near = self.near(index, near.end);
-            (self.outside || !near.is_empty()).then(|| (index, near.clone()))
+            let near = self.near(index);
+            (self.outside || !near.is_empty()).then_some((index, near))
         };
         let blocks: Vec<_> = (0..self.values.blocks().len()).filter_map(zone).collect();
         let (mut runs, mut count) = (Vec::<Range<u32>>::new(), 0);
@@ -86,38 +106,62 @@ impl RangeTest {
             });
             (count <= rows_max && runs.len() <= runs_max).then_some(())?;
         }
-        Some(if let Some(arrived) = &self.arrived { arrived.rows_of(&runs) } else { runs })
+        Some(runs)
     }
 
     /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
     pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
-        let mut buffer = vec![];
+        let (base, step) = self.steps(radix);
         for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
-            let near = self.near(index, 0);
-            if self.is_scattered(index, near.clone()) {
-                let values = self.values.read_block(index, &mut buffer);
+            let near = self.near(index);
+            if let Ok(codes) = <&mut [u32; BLOCK_ROWS]>::try_from(&mut *codes)
+                && self.is_scattered(index, near.clone())
+            {
                 if self.outside {
-                    add(codes, radix);
+                    add(codes, base);
                 }
-                let step = if self.outside { radix.wrapping_neg() } else { radix };
-                self.ranges[near].iter().for_each(|range| add_within(codes, values, *range, step));
+                for range in &self.ranges[near] {
+                    add_between(codes, self.values.between(index, *range).expect("it has bits"), step);
+                }
             } else {
                 self.passing(index, near, &mut |run| add(&mut codes[run], radix));
             }
         }
     }
 
-    /// Whether a block's rows are in and out of a few ranges in no order, so that there are no runs to speak of.
-    fn is_scattered(&self, index: usize, near: Range<usize>) -> bool {
-        let block = &self.values.blocks()[index];
-        let covers = |(low, high): &(i64, i64)| *low <= block.min && block.max <= *high;
-        !block.ascending && (1..=RANGES_TRIED_MAX).contains(&near.len()) && !self.ranges[near].iter().any(covers)
+    /// What it adds to all of a block's codes, and what more to those that pass a test of its bits, if that is all.
+    pub fn in_place(&self, index: usize, radix: u32) -> Option<(u32, Option<(Between<'_>, u32)>)> {
+        let (base, step) = self.steps(radix);
+        match self.ranges[self.near(index)] {
+            [] => Some((base, None)),
+            [range] if self.covers(range, index) => Some((base.wrapping_add(step), None)),
+            [range] => Some((base, Some((self.values.between(index, range)?, step)))),
+            _ => None,
+        }
     }
 
-    /// The ranges that reach into a block's zone. In a column that ascends, they begin where the last block's ended.
-    fn near(&self, index: usize, guess: usize) -> Range<usize> {
+    /// What it adds to a code outside the ranges, and what more inside.
+    fn steps(&self, radix: u32) -> (u32, u32) {
+        if self.outside { (radix, radix.wrapping_neg()) } else { (0, radix) }
+    }
+
+    fn covers(&self, (low, high): (i64, i64), index: usize) -> bool {
         let block = &self.values.blocks()[index];
-        let start = partition_near(&self.ranges, guess, |(_, high)| *high < block.min);
+        low <= block.min && block.max <= high
+    }
+
+    /// Whether a block's rows are in and out of a few ranges in no order, so that there are no runs to speak of.
+    fn is_scattered(&self, index: usize, near: Range<usize>) -> bool {
+        self.values.bits(index).is_some()
+            && (1..=RANGES_TRIED_MAX).contains(&near.len())
+            && !self.ranges[near].iter().any(|range| self.covers(*range, index))
+    }
+
+    /// The ranges that reach into a block's zone. In a column that ascends, they begin about where the last block's did.
+    fn near(&self, index: usize) -> Range<usize> {
+        let block = &self.values.blocks()[index];
+        let start = partition_near(&self.ranges, self.guess.get(), |(_, high)| *high < block.min);
+        self.guess.set(start);
         start..partition_near(&self.ranges, start, |(low, _)| *low <= block.max)
     }
 
@@ -131,8 +175,8 @@ impl RangeTest {
         };
         match &self.ranges[near] {
             [] => {}
-            [(low, high)] if *low <= block.min && block.max <= *high => inside(0..len),
-            near if block.ascending && near.len() <= RANGES_TRIED_MAX => {
+            [range] if self.covers(*range, index) => inside(0..len),
+            near if block.ascends() && near.len() <= RANGES_TRIED_MAX => {
                 near.iter().for_each(|range| inside(self.values.rows_between(index, *range)));
             }
             near => self.try_each(self.values.read_block(index, &mut vec![]), near, &mut inside),
@@ -159,14 +203,6 @@ impl RangeTest {
     }
 }
 
-/// Adds `radix` to the codes of the rows in these runs. The codes are of rows from `start`.
-pub fn add_runs(codes: &mut [u32], start: u32, runs: &[Range<u32>], radix: u32) {
-    let end = start + codes.len() as u32;
-    for run in runs[runs.partition_point(|run| run.end <= start)..].iter().take_while(|run| run.start < end) {
-        add(&mut codes[(run.start.max(start) - start) as usize..(run.end.min(end) - start) as usize], radix);
-    }
-}
-
 /// `partition_point`, which first looks at a guess and the place after it.
 fn partition_near<T>(items: &[T], guess: usize, before: impl Fn(&T) -> bool) -> usize {
     let is_point = |&place: &usize| {
@@ -182,10 +218,11 @@ vectorised! {
 }
 
 vectorised! {
-    fn add_within(codes: &mut [u32], values: &[i64], range: (i64, i64), step: u32) {
-        for (code, value) in codes.iter_mut().zip(values) {
-            *code = code.wrapping_add(if (range.0..=range.1).contains(value) { step } else { 0 });
-        }
+    fn add_between(codes: &mut [u32; BLOCK_ROWS], between: Between, step: u32) {
+        let Between { bits, low, span } = between;
+        bits.for_each(|row, distance| {
+            codes[row] = codes[row].wrapping_add(if distance.wrapping_sub(low) <= span { step } else { 0 });
+        });
     }
 }
 

@@ -5,7 +5,6 @@ use std::cell::{OnceCell, RefCell};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Result, Vector};
 
-use super::ranges::add_runs;
 use super::{ByRow, Codes, Digit, Frame, Step, first_rows};
 use crate::segment::{Ahead, BLOCK_ROWS};
 use crate::table::{compose, set_rows};
@@ -130,11 +129,7 @@ impl Chunk<'_> {
             }
         }
         let read = frame.dimensions.iter().zip(&self.all_codes).filter(|(_, codes)| codes.get().is_some());
-        for (digit, _) in read.flat_map(|((Codes(digits), _), _)| digits) {
-            if let Digit::Stored(codes) = digit {
-                packed.push(codes);
-            }
-        }
+        packed.extend(read.flat_map(|((Codes(digits), _), _)| digits).filter_map(|(digit, _)| digit.packed()));
         Ahead(packed.into_iter().map(|packed| packed.bits_of(self.start + CHUNK_ROWS, CHUNK_ROWS)).collect())
     }
 
@@ -187,7 +182,6 @@ impl Frame {
                 Digit::Stored(digits) => add_digits(codes, &digits.read_codes(start, len), *radix),
                 Digit::Memory(digits) => add_digits(codes, &digits[start..], *radix),
                 Digit::Test(test) => test.add_to(codes, start, *radix),
-                Digit::Runs(runs) => add_runs(codes, start as u32, runs, *radix),
                 Digit::Truth(condition) => {
                     let truth = condition.evaluate(len, &|column| self.read(column, start, len));
                     let truth = truth.expect("it cannot fail");

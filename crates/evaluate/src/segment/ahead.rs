@@ -14,6 +14,18 @@ impl Ahead<'_> {
         self.0.iter().map(|bytes| bytes.len().div_ceil(CACHE_LINE_BYTES)).sum()
     }
 
+    /// Asks for one of so many equal parts of each slice, if that is no more than two lines.
+    #[inline(always)]
+    pub fn fetch_part(&self, part: usize, parts: usize) {
+        for bytes in &self.0 {
+            let start = bytes.len() / parts * part;
+            exact::lanes::prefetch(bytes, start);
+            if bytes.len() > parts * CACHE_LINE_BYTES {
+                exact::lanes::prefetch(bytes, start + CACHE_LINE_BYTES);
+            }
+        }
+    }
+
     #[inline]
     pub fn fetch(&mut self, lines: usize) {
         let Some(bytes) = self.0.last_mut() else { return };

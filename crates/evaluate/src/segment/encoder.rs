@@ -115,7 +115,7 @@ impl Encoder {
             absorb(member, &mut members, rows);
         }
         self.summary.rows += rows as u64;
-        format::write(&self.types, &reorder::for_locality(table(members, rows, None, &mut self.summary)))
+        format::write(&self.types, &reorder::in_combs(table(members, rows, None, &mut self.summary)))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The bytes of a segment: packed bits and lists of values, then a header that says where each lies, then a footer.
 //!
 //! ```text
-//! bits … | header (postcard) | header's length (u32) | "WIT2"
+//! bits … | header (postcard) | header's length (u32) | "WIT3"
 //! ```
 //!
 //! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
@@ -16,9 +16,10 @@ use super::ahead::CACHE_LINE_BYTES;
 use super::arrived::Arrived;
 use super::column::StoredColumn;
 use super::packed::{Directory, Packed};
+use super::reorder::Order;
 use crate::integers;
 
-const MAGIC: &[u8; 4] = b"WIT2";
+const MAGIC: &[u8; 4] = b"WIT3";
 
 /// The encoder starts a new segment here, which bounds its memory.
 pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
@@ -43,8 +44,8 @@ struct Header {
     types: Vec<Type>,
     /// Each comes after its dimensions, so that they can be read back without recursion.
     tables: Vec<TableHeader>,
-    /// Its position, values and buckets.
-    arrived: Option<(usize, PackedHeader, PackedHeader)>,
+    /// Its position, and its values, buckets and ranks.
+    arrived: Option<(usize, [PackedHeader; 3])>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,8 +67,8 @@ pub fn damaged() -> Error {
 pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
     let mut writer = Writer { bytes: Vec::with_capacity(room_bytes(terms)), tables: vec![] };
     writer.table(terms);
-    let arrived = (terms.arrived.as_ref())
-        .map(|(position, own)| (*position, writer.packed(&own.column.values), writer.packed(&own.buckets)));
+    let arrived =
+        (terms.arrived.as_ref()).map(|(position, own)| (*position, own.parts().map(|part| writer.packed(part))));
     let header = Header { types: types.to_vec(), tables: writer.tables, arrived };
     let header = postcard::to_stdvec(&header).expect("a header serialises");
     let mut bytes = writer.bytes;
@@ -79,7 +80,7 @@ pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
 fn room_bytes(table: &StoredTable) -> usize {
     let codes = table.dimensions.iter().map(|(codes, _)| codes);
     let packed = table.columns.iter().flat_map(|(_, column)| column.parts()).chain(codes);
-    let packed = packed.chain(table.arrived.iter().flat_map(|(_, own)| [&own.column.values, &own.buckets]));
+    let packed = packed.chain(table.arrived.iter().flat_map(|(_, own)| own.parts()));
     let packed = packed.map(|packed| packed.parts().1.len() + size_of_val(packed.blocks()));
     let extents =
         packed.chain(table.lists.iter().map(|(_, list)| list.len())).map(|bytes| bytes + 2 * CACHE_LINE_BYTES);
@@ -130,9 +131,10 @@ pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
         stack.push((reader.table(table, dimensions.into_iter().map(|(dimension, _)| dimension))?, depth));
     }
     let (mut terms, _) = stack.pop()?;
-    if let Some((position, values, buckets)) = arrived {
+    if let Some((position, [values, buckets, ranks])) = arrived {
         let column = reader.column(terms.rows, (position, values, None))?;
-        terms.arrived = Some((position, Arc::new(Arrived::new(column, reader.packed(terms.rows, buckets)?)?)));
+        let order = Order { buckets: reader.packed(terms.rows, buckets)?, ranks: reader.packed(terms.rows, ranks)? };
+        terms.arrived = Some((position, Arc::new(Arrived::new(column, order)?)));
     }
     (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().all(Option::is_none)).then_some((types, terms))
 }
@@ -182,6 +184,13 @@ impl Reader<'_> {
 pub fn write_list(vector: &Vector) -> Bytes {
     let values: Vec<Value> = (0..vector.len).map(|row| vector.value(row)).collect();
     postcard::to_stdvec(&values).expect("values serialise").into()
+}
+
+/// Of a list that was just written.
+pub fn take_from_list(list: &[u8], rows: &[u32]) -> Bytes {
+    let values: Vec<Value> = postcard::from_bytes(list).expect("it was just written");
+    let taken: Vec<&Value> = rows.iter().map(|row| &values[*row as usize]).collect();
+    postcard::to_stdvec(&taken).expect("values serialise").into()
 }
 
 pub fn read_list(list: &[u8], ty: Type, rows: usize) -> Result<Vector> {

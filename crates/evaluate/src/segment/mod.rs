@@ -2,6 +2,7 @@
 
 mod ahead;
 mod arrived;
+mod bits;
 mod coding;
 mod column;
 mod dictionary;
@@ -17,11 +18,12 @@ use exact::{Column, Error, Result, Type};
 
 pub use ahead::{Ahead, prefetch};
 pub use arrived::Arrived;
+pub use bits::{Between, Bits};
 pub use column::StoredColumn;
 pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
-pub use packed::{BLOCK_ROWS, Packed};
+pub use packed::{BLOCK_COMBS, BLOCK_ROWS, COMB_ROWS, Packed};
 
 use crate::Batch;
 use crate::frame::{Frame, Scan};

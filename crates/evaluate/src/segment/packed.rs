@@ -7,6 +7,8 @@
 //! words. Thirty-two neighbouring values then sit at the same shift in neighbouring words, so one loop unpacks every
 //! width, the compiler vectorises it, and a single value can still be found without reading the rest. Distances of more
 //! than 32 bits are two such planes, the low one first.
+//!
+//! A block of codes that is all combs (`reorder`) holds only the first code of each.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,13 +16,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::bits::{Between, Bits};
 use super::prefetch;
 use crate::integers::{self, Bounds};
 
 pub const BLOCK_ROWS: usize = 1024;
-const LANES: usize = 32;
+pub(super) const LANES: usize = 32;
+pub const COMB_ROWS: usize = 32;
+/// Their first codes fill a stripe.
+pub const BLOCK_COMBS: usize = BLOCK_ROWS / COMB_ROWS;
+/// With more values than this to find in a block, it is quicker to look its own up among them.
+const SOUGHT_IN_TURN_MAX: usize = 16;
 /// One word of every lane. A block has one for each bit of its width.
-const STRIPE_BYTES: usize = LANES * size_of::<u32>();
+pub(super) const STRIPE_BYTES: usize = LANES * size_of::<u32>();
 /// Differences must be summed to be read, which is worth it only if they save this many bits a value.
 const DELTA_SAVING_BITS: u32 = 4;
 /// The differences of all lanes can be summed in 32 bits.
@@ -32,10 +40,18 @@ const ROWS_AHEAD: usize = 16;
 pub struct Block {
     pub min: i64,
     pub max: i64,
-    /// Whether the values ascend and are stored as differences.
-    pub ascending: bool,
+    holds: Holds,
     width: u8,
     stripe: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Holds {
+    Distances,
+    /// The differences between values that ascend.
+    Steps,
+    /// The distance of each comb's first value.
+    Combs,
 }
 
 /// All of a packed column but its bits.
@@ -60,9 +76,12 @@ impl Packed {
     pub fn new(len: usize, directory: Directory, bits: Bytes) -> Option<Packed> {
         let fits = |block: &Block| {
             let end = (block.stripe as usize + usize::from(block.width)) * STRIPE_BYTES;
-            block.min <= block.max
-                && block.width <= if block.ascending { DELTA_BITS_MAX } else { 64 }
-                && end <= bits.len()
+            let has_room = match block.holds {
+                Holds::Distances => block.width <= 64,
+                Holds::Steps => block.width <= DELTA_BITS_MAX,
+                Holds::Combs => block.width == 1 && block.span() >= COMB_ROWS as u64 - 1,
+            };
+            block.min <= block.max && has_room && end <= bits.len()
         };
         let blocks = &directory.blocks;
         let range = blocks.iter().map(|block| (block.min, block.max)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
@@ -91,7 +110,21 @@ impl Packed {
     }
 
     pub fn mostly_ascends(&self) -> bool {
-        self.blocks().iter().filter(|block| block.ascending).count() * 2 > self.blocks().len()
+        self.blocks().iter().filter(|block| block.ascends()).count() * 2 > self.blocks().len()
+    }
+
+    pub fn is_mostly_combs(&self) -> bool {
+        self.blocks().iter().filter(|block| block.holds == Holds::Combs).count() * 2 > self.blocks().len()
+    }
+
+    /// The first code of each comb, if the block is all combs. For a column that [`Packed::holds_codes`].
+    pub fn combs(&self, index: usize) -> Option<[u32; BLOCK_COMBS]> {
+        let block = &self.blocks()[index];
+        let is_whole = (index + 1) * BLOCK_ROWS <= self.len;
+        (block.holds == Holds::Combs && is_whole).then(|| {
+            let (stripe, last) = (self.stripes(block)[0], block.span() as u32 - (COMB_ROWS as u32 - 1));
+            std::array::from_fn(|comb| block.min as u32 + word(&stripe, comb).min(last))
+        })
     }
 
     /// The bits of those of `len` rows from `start` that there are.
@@ -145,7 +178,7 @@ impl Packed {
     }
 
     pub fn holds_codes(&self, count: usize) -> bool {
-        let narrow = |block: &Block| !block.ascending && block.width <= 32;
+        let narrow = |block: &Block| !block.ascends() && block.width <= 32;
         self.range.0 >= 0 && (self.range.1 as u64) < count as u64 && self.blocks().iter().all(narrow)
     }
 
@@ -169,6 +202,43 @@ impl Packed {
         rows.start.min(len)..rows.end.min(len)
     }
 
+    /// None unless the block is one plane of distances.
+    pub fn bits(&self, index: usize) -> Option<Bits<'_>> {
+        let block = &self.blocks()[index];
+        block.is_narrow().then(|| Bits::new(block.min, self.stripes(block)))
+    }
+
+    /// For an inclusive range that reaches into the block's own.
+    pub fn between(&self, index: usize, (low, high): (i64, i64)) -> Option<Between<'_>> {
+        let block = &self.blocks()[index];
+        let [low, high] = [low, high].map(|end| end.clamp(block.min, block.max).abs_diff(block.min) as u32);
+        Some(Between { bits: self.bits(index)?, low, span: high.wrapping_sub(low) })
+    }
+
+    /// Appends those of a block's rows that have one of these codes, which ascend.
+    pub fn find(&self, index: usize, wanted: &[u32], rows: &mut Vec<u32>) {
+        let start = index * BLOCK_ROWS;
+        if let Some(bits) = self.bits(index)
+            && wanted.len() <= SOUGHT_IN_TURN_MAX
+            && !wanted.iter().any(|code| has_code(bits, *code))
+        {
+            return;
+        }
+        let codes = self.read_codes(start, BLOCK_ROWS.min(self.len - start));
+        let (first, last) = (wanted[0], wanted[wanted.len() - 1]);
+        let found = match wanted.len() {
+            ..=SOUGHT_IN_TURN_MAX => wanted
+                .iter()
+                .map(|&wanted| exact::lanes::test(&codes, move |code| code == wanted))
+                .reduce(|a, b| &a | &b)
+                .expect("some are wanted"),
+            _ => {
+                exact::lanes::test(&codes, |code| (first..=last).contains(&code) && wanted.binary_search(&code).is_ok())
+            }
+        };
+        rows.extend(found.set_indices().map(|row| (start + row) as u32));
+    }
+
     /// About those bits of a block that must be read to get as far as `value`.
     pub fn bits_up_to(&self, index: usize, value: i64) -> &[u8] {
         let block = &self.blocks()[index];
@@ -186,7 +256,10 @@ impl Packed {
             }
             let (index, place) = (row as usize / BLOCK_ROWS, row as usize % BLOCK_ROWS);
             let block = &self.blocks()[index];
-            if !block.ascending {
+            if block.holds == Holds::Combs {
+                return block.first_of(self.stripes(block), place / COMB_ROWS) + (place % COMB_ROWS) as i64;
+            }
+            if !block.ascends() {
                 let (low, high) = planes(self.stripes(block));
                 return block.at(u64::from(pick(low, place)) | u64::from(pick(high, place)) << 32);
             }
@@ -212,20 +285,40 @@ impl Packed {
 }
 
 impl Block {
+    /// Whether its values are known to ascend.
+    pub fn ascends(&self) -> bool {
+        self.holds == Holds::Steps
+    }
+
+    /// Whether it is one plane of distances.
+    fn is_narrow(&self) -> bool {
+        self.holds == Holds::Distances && self.width <= 32
+    }
+
+    #[inline(always)]
+    fn span(&self) -> u64 {
+        self.max.abs_diff(self.min)
+    }
+
     #[inline(always)]
     fn at(&self, distance: u64) -> i64 {
-        self.min.wrapping_add_unsigned(distance.min(self.max.abs_diff(self.min)))
+        self.min.wrapping_add_unsigned(distance.min(self.span()))
+    }
+
+    #[inline(always)]
+    fn first_of(&self, stripes: &Plane, comb: usize) -> i64 {
+        self.at(u64::from(word(&stripes[0], comb)).min(self.span() - (COMB_ROWS as u64 - 1)))
     }
 }
 
-type Plane = [[u8; STRIPE_BYTES]];
+pub(super) type Plane = [[u8; STRIPE_BYTES]];
 
 fn planes(stripes: &Plane) -> (&Plane, &Plane) {
     stripes.split_at(stripes.len().min(32))
 }
 
 #[inline(always)]
-fn word(stripe: &[u8; STRIPE_BYTES], lane: usize) -> u32 {
+pub(super) fn word(stripe: &[u8; STRIPE_BYTES], lane: usize) -> u32 {
     u32::from_le_bytes(stripe.as_chunks().0[lane])
 }
 
@@ -248,29 +341,38 @@ fn pick(plane: &Plane, place: usize) -> u32 {
 /// Appends the whole block, padding included.
 #[inline(always)]
 fn unpack_plane<T>(plane: &Plane, out: &mut Vec<T>, value: impl Fn(u32) -> T) {
-    let (width, mask) = (plane.len(), ((1_u64 << plane.len()) - 1) as u32);
-    let plane = if width == 0 { &[[0; STRIPE_BYTES]] } else { plane };
     out.reserve(BLOCK_ROWS);
-    for (row, slots) in out.spare_capacity_mut()[..BLOCK_ROWS].as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
-        // Copies, so that the compiler need not fear that writing the values changes them.
-        let (low, shift) = (plane[row * width / 32], (row * width % 32) as u32);
-        if shift as usize + width <= 32 {
-            for (lane, slot) in slots.iter_mut().enumerate() {
-                slot.write(value(word(&low, lane) >> shift & mask));
-            }
-        } else {
-            let high = plane[row * width / 32 + 1];
-            for (lane, slot) in slots.iter_mut().enumerate() {
-                slot.write(value((word(&low, lane) >> shift | word(&high, lane) << (32 - shift)) & mask));
-            }
-        }
-    }
+    let slots = &mut out.spare_capacity_mut()[..BLOCK_ROWS];
+    Bits::new(0, plane).for_each(|place, distance| _ = slots[place].write(value(distance)));
     // SAFETY: a block's worth of values was just written after the last.
     unsafe { out.set_len(out.len() + BLOCK_ROWS) };
 }
 
+#[inline(always)]
+fn unpack_combs<T: Default + Clone>(stripes: &Plane, block: &Block, out: &mut Vec<T>, value: impl Fn(i64) -> T) {
+    let start = out.len();
+    out.resize(start + BLOCK_ROWS, T::default());
+    for (comb, slots) in out[start..].as_chunks_mut::<COMB_ROWS>().0.iter_mut().enumerate() {
+        let first = block.first_of(stripes, comb);
+        for (tooth, slot) in slots.iter_mut().enumerate() {
+            *slot = value(first + tooth as i64);
+        }
+    }
+}
+
+vectorised! {
+    fn has_code(bits: Bits, code: u32) -> bool {
+        let (wanted, mut nearest) = (code.wrapping_sub(bits.min as u32), [u32::MAX; LANES]);
+        bits.for_each(|place, distance| nearest[place % LANES] = nearest[place % LANES].min(distance ^ wanted));
+        nearest.into_iter().fold(u32::MAX, u32::min) == 0
+    }
+}
+
 vectorised! {
     fn unpack_codes(stripes: &Plane, block: &Block, out: &mut Vec<u32>) {
+        if block.holds == Holds::Combs {
+            return unpack_combs(stripes, block, out, |code| code as u32);
+        }
         let (min, span) = (block.min as u32, (block.max - block.min) as u32);
         unpack_plane(stripes, out, |distance| min + distance.min(span));
     }
@@ -279,13 +381,16 @@ vectorised! {
 vectorised! {
     fn unpack_values(stripes: &Plane, block: &Block, out: &mut Vec<i64>) {
         let (block, (low, high), start) = (*block, planes(stripes), out.len());
-        if high.is_empty() && !block.ascending {
-            let span = u32::try_from(block.max.abs_diff(block.min)).unwrap_or(u32::MAX);
+        if block.holds == Holds::Combs {
+            return unpack_combs(stripes, &block, out, |value| value);
+        }
+        if block.is_narrow() {
+            let span = u32::try_from(block.span()).unwrap_or(u32::MAX);
             return unpack_plane(low, out, |distance| block.min + i64::from(distance.min(span)));
         }
         unpack_plane(low, out, i64::from);
         let values = &mut out[start..];
-        if block.ascending {
+        if block.ascends() {
             let mut sum = 0;
             for value in values.iter_mut() {
                 sum += *value;
@@ -420,16 +525,23 @@ impl Packer {
         values.resize(BLOCK_ROWS, values[values.len() - 1]);
 
         let bits = |distance: u64| u64::BITS - distance.leading_zeros();
-        let mut width = bits(max.abs_diff(min));
-        let mut ascending = false;
-        if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
+        let (mut holds, mut width) = (Holds::Distances, bits(max.abs_diff(min)));
+        let combs = values.as_chunks::<COMB_ROWS>().0;
+        let is_comb = |comb: &[i64; COMB_ROWS]| comb.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
+        if self.for_codes && width <= 32 && combs.iter().all(is_comb) {
+            (holds, width) = (Holds::Combs, 1);
+        } else if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
             let step = bits(any_step(values));
-            ascending = step <= DELTA_BITS_MAX.into() && step + DELTA_SAVING_BITS <= width;
-            width = if ascending { step } else { width };
+            if step <= DELTA_BITS_MAX.into() && step + DELTA_SAVING_BITS <= width {
+                (holds, width) = (Holds::Steps, step);
+            }
         }
         let stripe = (self.bits.len() / STRIPE_BYTES) as u32;
-        let block = Block { min, max, ascending, width: width as u8, stripe };
-        pack_values(values, &block, &mut self.bits);
+        let block = Block { min, max, holds, width: width as u8, stripe };
+        match holds {
+            Holds::Combs => self.bits.extend(combs.iter().flat_map(|comb| ((comb[0] - min) as u32).to_le_bytes())),
+            _ => pack_values(values, &block, &mut self.bits),
+        }
         self.directory.blocks.push(block);
         values.clear();
     }
@@ -447,7 +559,7 @@ vectorised! {
         let (min, width) = (block.min, usize::from(block.width));
         for shift in (0..width).step_by(32) {
             let mut plane = [0; BLOCK_ROWS];
-            if block.ascending {
+            if block.ascends() {
                 for (out, (next, value)) in plane[1..].iter_mut().zip(values[1..].iter().zip(values)) {
                     *out = next.wrapping_sub(*value) as u32;
                 }

@@ -101,16 +101,24 @@ fn a_long_stream_is_cut_into_small_segments() {
 }
 
 #[test]
-fn terms_without_an_id_are_bucketed_by_their_largest_dimension() {
+fn terms_are_combed_by_their_largest_dimension() {
     let rng = &mut StdRng::seed_from_u64(2);
     let amount = |rng: &mut StdRng| if rng.random_bool(0.1) { Value::Null } else { Value::Int(rng.random_range(0..9)) };
-    let rows: Rows = (0..30_000).map(|_| vec![Value::Int(rng.random_range(0..5000)), amount(rng)]).collect();
-    let decoded = decode(encode(&rows, &[Type::Int8; 2], &group([0])), 2);
-    assert!(decoded[..2000].iter().map(|row| &row[0]).collect::<HashSet<_>>().len() <= 512);
-    assert!(sorted(decoded) == sorted(rows));
+    for ty in [Type::Int8, Type::Text] {
+        let owner = |id: i64| if ty == Type::Text { Value::Text(id.to_string().into()) } else { Value::Int(id) };
+        let rows: Rows = (0..30_000).map(|_| vec![owner(rng.random_range(0..5000)), amount(rng)]).collect();
+        let decoded = decode(encode(&rows, &[ty, Type::Int8], &group([0])), 2);
+        assert!(begin_with_combs(&decoded, 0));
+        assert!(sorted(decoded) == sorted(rows));
+    }
 }
 
-/// Ids that ascend but for one step back, each with one of so many owners that the terms are bucketed.
+fn begin_with_combs(rows: &Rows, position: usize) -> bool {
+    let comb = |start: usize| rows[start..start + 32].iter().map(|row| &row[position]).collect::<Vec<_>>();
+    comb(0) == comb(32) && HashSet::<_>::from_iter(comb(0)).len() == 32
+}
+
+/// Ids that ascend but for one step back, each with one of so many owners that the terms are combed.
 fn owned_ids(rng: &mut StdRng) -> Rows {
     let row = |row: i64| {
         let id = row % 100_000 * 5 + rng.random_range(0..5);
@@ -120,13 +128,13 @@ fn owned_ids(rng: &mut StdRng) -> Rows {
 }
 
 #[test]
-fn bucketed_terms_keep_their_ids() {
+fn combed_terms_keep_their_ids() {
     let rng = &mut StdRng::seed_from_u64(3);
     let (terms, types, layout) = (owned_ids(rng), [Type::Int8; 3], group([1]));
     let segments = encode(&terms, &types, &layout);
     assert!(segments[0].len() < terms.len() * 4, "the id is as small as in its own order");
     let decoded = decode(segments, 3);
-    assert!(decoded[..1500].iter().map(|row| &row[1]).collect::<HashSet<_>>().len() <= 1024);
+    assert!(begin_with_combs(&decoded, 1));
     assert!(sorted(decoded) == sorted(terms.clone()));
 
     let inputs = Inputs::from([(Source::Terms(0), stored(&terms, &types, &layout))]);
@@ -169,12 +177,12 @@ fn bucketed_terms_keep_their_ids() {
 }
 
 #[test]
-fn damaged_buckets_never_panic() {
+fn damaged_combs_never_panic() {
     let rng = &mut StdRng::seed_from_u64(4);
     let sound = encode(&owned_ids(rng), &[Type::Int8; 3], &group([1])).remove(0);
     for _ in 0..50 {
         let mut bytes = sound.to_vec();
-        let from = bytes.len() - if rng.random() { 100_000 } else { 2000 };
+        let from = if rng.random() { 0 } else { bytes.len() - 10_000 };
         bytes[rng.random_range(from..sound.len())] = rng.random();
         Terms::open(bytes.into()).into_iter().for_each(use_every_column);
     }

@@ -1,0 +1,117 @@
+//! Terms that are stored in combs, and added up in vectors.
+
+use algebra::{Fresh, Plan, Source};
+use evaluate::{Inputs, Layout, Trace};
+use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
+use rand::prelude::*;
+
+use crate::twin::{self, Tables};
+use crate::{Rows, group, rows, run, sorted, stored};
+
+/// Purchases by owners of whom some buy far more than others.
+struct Purchases {
+    tables: Tables,
+    inputs: Inputs,
+    fresh: Fresh,
+    id: Column,
+    owner: Column,
+    size: Column,
+    amount: Column,
+    /// Its blocks are wider than 32 bits.
+    weight: Column,
+}
+
+fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
+    Expr::call(function, args.into()).unwrap()
+}
+
+impl Purchases {
+    /// With many owners the ids ascend, and with few they do not.
+    fn new(rng: &mut StdRng, count: i64, owners: i64) -> Purchases {
+        let purchase = |row: i64| {
+            let id = if owners > 10_000 { row * 3 } else { row * 7919 % count * 3 };
+            let owner = if rng.random_bool(0.1) { rng.random_range(0..40) } else { rng.random_range(0..owners) };
+            let (amount, weight) = (rng.random_range(-99_999..999_999), rng.random_range(-1 << 33..1 << 33));
+            [id, owner, rng.random_range(0..50), amount, weight].map(Value::Int).into()
+        };
+        let purchases: Rows = (0..count).map(purchase).collect();
+        let mut fresh = Fresh::default();
+        let [id, owner, size, amount, weight] = [Type::Int8; 5].map(|ty| fresh.column(ty));
+        let segments = stored(&purchases, &[Type::Int8; 5], &Layout::Group(vec![group([1]), group([2])]));
+        let (inputs, tables) = ([(Source::Terms(0), segments)].into(), [(Source::Terms(0), purchases)].into());
+        Purchases { tables, inputs, fresh, id, owner, size, amount, weight }
+    }
+
+    fn condition(&self, rng: &mut StdRng, depth: u32) -> Expr {
+        let ids = self.tables[&Source::Terms(0)].len() as i64 * 3;
+        let below = |column: Column, end| call(Function::Less, [column.into(), Expr::integer(end)]);
+        match rng.random_range(0..if depth == 0 { 5 } else { 8 }) {
+            0 | 1 => below(self.size, rng.random_range(5..50)),
+            2 | 3 => below(self.id, rng.random_range(0..ids)),
+            4 => {
+                let members = (0..rng.random_range(1..200)).map(|_| Value::Int(rng.random_range(0..ids))).collect();
+                call(Function::In(members), [self.id.into()])
+            }
+            5 => call(Function::Not, [self.condition(rng, depth - 1)]),
+            6 => Expr::any([self.condition(rng, depth - 1), self.condition(rng, depth - 1)]),
+            _ => Expr::all([self.condition(rng, depth - 1), self.condition(rng, depth - 1)]),
+        }
+    }
+
+    /// A few sums whose factors all hang on one condition, perhaps after a filter.
+    fn random_sums(&mut self, rng: &mut StdRng) -> Plan {
+        let condition = self.condition(rng, 2);
+        let mut sums = Vec::from_iter(rng.random_bool(0.7).then(Aggregate::count_rows));
+        for _ in 0..rng.random_range(1..4) {
+            let other = Expr::integer(rng.random_range(-1000..1000));
+            let factor = call(Function::Case, [condition.clone(), other, self.size.into()]);
+            let argument = match rng.random_range(0..6) {
+                0 | 1 => factor,
+                2 | 3 => call(Function::Multiply, [self.amount.into(), factor]),
+                4 => call(Function::Multiply, [self.weight.into(), factor]),
+                _ => call(Function::Subtract, [factor, self.amount.into()]),
+            };
+            sums.push(Aggregate::new(Fold::Sum, argument, false).unwrap());
+        }
+        let filters = [call(Function::Greater, [self.size.into(), Expr::integer(20)]), condition];
+        let filters = filters.into_iter().filter(|_| rng.random_bool(0.25)).collect();
+        let columns = [self.id, self.owner, self.size, self.amount, self.weight].into_iter().enumerate().collect();
+        let sums = sums.into_iter().map(|sum| (self.fresh.column(sum.ty), sum)).collect();
+        Plan::Scan { source: Source::Terms(0), columns }.filter(filters).aggregate(vec![self.owner], sums)
+    }
+
+    fn check(&self, plan: &Plan) -> Trace {
+        let answer = run(plan, &self.inputs).unwrap();
+        assert!(sorted(rows(&answer.batch)) == sorted(twin::run(plan, &self.tables).unwrap()), "{plan}");
+        answer.trace
+    }
+}
+
+fn most_sums_are_added_in_vectors(count: i64, owners: i64, plans: usize) {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let mut purchases = Purchases::new(rng, count, owners);
+    let plans: Vec<_> = (0..plans).map(|_| purchases.random_sums(rng)).collect();
+    let combed = plans.iter().filter(|plan| purchases.check(plan).terms_combed == count as u64).count();
+    assert!(combed > plans.len() / 2, "{combed}");
+}
+
+#[test]
+fn sums_over_combs_are_the_twins() {
+    most_sums_are_added_in_vectors(20_001, 2000, 120);
+}
+
+#[test]
+fn sums_over_combs_beside_an_id_are_the_twins() {
+    most_sums_are_added_in_vectors(150_001, 36_000, 30);
+}
+
+#[test]
+fn a_few_owners_terms_are_picked_from_their_combs() {
+    let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(6), 20_001, 2000);
+    let columns = vec![(1, purchases.owner), (3, purchases.amount)];
+    let listed = call(Function::In([3, 77, 78, 1999].map(Value::Int).to_vec().into()), [purchases.owner.into()]);
+    let sum = Aggregate::new(Fold::Sum, purchases.amount.into(), false).unwrap();
+    let plan = Plan::Scan { source: Source::Terms(0), columns }.filter(vec![listed]);
+    let plan = plan.aggregate(vec![purchases.owner], vec![(purchases.fresh.column(sum.ty), sum)]);
+    assert!(purchases.check(&plan).terms_read < 200);
+}
