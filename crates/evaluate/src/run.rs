@@ -141,7 +141,7 @@ impl Run<'_> {
         let mut picked = vec![];
         self.frames(input, read, &mut |mut frame, context| {
             let rows = frame.rows;
-            conditions.iter().for_each(|condition| frame.filter(condition, context));
+            frame.filter_all(conditions, needed, context);
             if frame.rows == rows || frame.rows > FEW_ROWS {
                 return sink(frame, context);
             }

@@ -26,6 +26,8 @@ struct Corrector<'a> {
     before: Valuation<'a>,
     /// The classes of those changes.
     few: Classes,
+    /// The condition by which the changed terms were last picked.
+    picked: Expr,
     fresh: Fresh,
     is_used: bool,
 }
@@ -55,7 +57,8 @@ impl Polynomials {
         }
         let residual = self.levels[coarse].residual.clone();
         let fresh = Fresh::after([&residual]);
-        let mut corrector = Corrector { polynomials: self, now: valuation, before, few, fresh, is_used: false };
+        let mut corrector =
+            Corrector { polynomials: self, now: valuation, before, few, picked: true.into(), fresh, is_used: false };
         let plan = corrector.expand(residual)?;
         corrector.is_used.then(|| valuation.apply(plan)).transpose()
     }
@@ -87,7 +90,9 @@ impl Corrector<'_> {
         }
         let unchanged = shelf.expand(plan.clone(), &self.before.touched(), &mut self.fresh)?;
         let unchanged = self.before.apply(unchanged)?.renumbered(&mut self.fresh);
-        let changed = self.now.apply(changed)?.renumbered(&mut self.fresh);
+        let mut changed = self.now.apply(changed)?;
+        assume(&mut changed, &self.picked);
+        let changed = changed.renumbered(&mut self.fresh);
         let inputs =
             vec![unchanged.extend(self.fresh.column(Type::Bool), true.into()), self.signed(changed, keys.len())?];
         self.total(inputs, keys, aggregates).map(Some)
@@ -107,9 +112,9 @@ impl Corrector<'_> {
         let acts_here = self.acts_here(plan);
         match plan {
             Plan::Vary { input, vary } if acts_here => {
-                let picked = self.picked(vary);
-                let is_worthwhile = !self.acts_in(input) && self.picks_few(input, picked.clone());
-                **input = self.doubled(input.take().filter(vec![picked]), vary, is_now);
+                self.picked = self.picked(vary);
+                let is_worthwhile = !self.acts_in(input) && self.picks_few(input, self.picked.clone());
+                **input = self.doubled(input.take().filter(vec![self.picked.clone()]), vary, is_now);
                 is_worthwhile
             }
             Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Vary { input, .. } => {
@@ -198,6 +203,16 @@ impl Corrector<'_> {
         let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
         Ok(union.aggregate(keys.to_vec(), merged).filter(vec![check]).keep(columns))
     }
+}
+
+/// Spares the operators above a filter from testing its condition again, and so from reading the columns for it. Tells
+/// whether the plan has that filter, whose rows no join may pad.
+fn assume(plan: &mut Plan, condition: &Expr) -> bool {
+    if !plan.inputs_mut().into_iter().any(|input| assume(input, condition)) {
+        return matches!(plan, Plan::Filter { conditions, .. } if conditions.contains(condition));
+    }
+    plan.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut |part| (part == condition).then(|| true.into())));
+    true
 }
 
 /// Whether it is an aggregate that only adds up, and has no other below it that does more.

@@ -229,10 +229,28 @@ impl Frame {
         partner
     }
 
-    pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
-        if let Some(rows) = self.few_in_ranges(condition) {
-            return self.pick(&rows, context);
+    /// Of the columns that the conditions read, only those that are `needed` may be asked for afterwards.
+    pub fn filter_all(&mut self, conditions: &[Expr], needed: &Columns, context: &mut Context) {
+        for (index, condition) in conditions.iter().enumerate() {
+            let Some(rows) = self.few_in_ranges(condition) else {
+                self.filter_each(condition, context);
+                continue;
+            };
+            if self.steps.is_empty() && index + 1 == conditions.len() {
+                self.plain.retain(|(column, _)| needed.contains(column));
+            }
+            self.pick(&rows, context);
         }
+    }
+
+    pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
+        match self.few_in_ranges(condition) {
+            Some(rows) => self.pick(&rows, context),
+            None => self.filter_each(condition, context),
+        }
+    }
+
+    fn filter_each(&mut self, condition: &Expr, context: &mut Context) {
         match self.hoist(condition, context) {
             Expr::Literal(Value::Bool(true), _) => {}
             Expr::Literal(..) if self.can_pick() => self.pick(&[], context),
