@@ -23,6 +23,8 @@ pub struct Table {
     pub dimensions: Vec<Dimension>,
     /// Whether it is known that no two rows agree in all columns.
     pub distinct: bool,
+    /// For some of its own columns, the sum of their magnitudes.
+    pub totals: Vec<(Column, u128)>,
 }
 
 #[derive(Clone, Debug)]
@@ -82,7 +84,7 @@ impl Table {
     }
 
     pub fn flat(rows: usize, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
-        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![], distinct: false }
+        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![], distinct: false, totals: vec![] }
     }
 
     /// What copying a row has to move.
@@ -206,6 +208,7 @@ impl Table {
             columns: self.columns.iter().map(column).collect(),
             dimensions: self.dimensions.iter().map(dimension).collect(),
             distinct: false,
+            totals: vec![],
         }
     }
 

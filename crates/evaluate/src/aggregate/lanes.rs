@@ -11,7 +11,6 @@ use super::linear::Linear;
 use super::scatter::{Pair, Scatter, plus};
 use super::words::{Lane, Product, Word, Words};
 use crate::frame::Block;
-use crate::integers::Integers;
 use crate::segment::Ahead;
 use crate::table::set_rows;
 
@@ -112,15 +111,15 @@ impl Lanes {
             (self.slots..sums.len())
                 .for_each(|copy| sums[copy % self.slots] = plus(sums[copy % self.slots], sums[copy]));
         }
-        let unpacked = |lane: &Lane| Some((lane.column?, *lane, Vec::with_capacity(count), (i64::MAX, i64::MIN)));
+        let unpacked = |lane: &Lane| Some((lane.column?, *lane, Vec::with_capacity(count)));
         let mut columns: Vec<_> = self.lanes.iter().filter_map(unpacked).collect();
         let (witness, mut used, mut counts) = (self.lanes[self.witness], Vec::with_capacity(count), vec![]);
         // A few slots at a time, so that they are read from memory only once.
         for start in (0..count).step_by(UNPACKED_TOGETHER) {
             let mut end = count.min(start + UNPACKED_TOGETHER);
             counts.clear();
-            let (least, _) = unpack(&self.pairs[witness.word / 2].1[start..end], witness, &mut counts);
-            if least > 0 {
+            unpack(&self.pairs[witness.word / 2].1[start..end], witness, &mut counts);
+            if lanes::extremes(&counts).0 > 0 {
                 used.extend(start as u32..end as u32);
             } else {
                 let reached = set_rows(&lanes::test(&counts, |count| count != 0));
@@ -130,19 +129,17 @@ impl Lanes {
                 }
                 end = start + reached.len();
             }
-            for (_, lane, values, (min, max)) in &mut columns {
-                let (least, most) = unpack(&self.pairs[lane.word / 2].1[start..end], *lane, values);
-                (*min, *max) = (least.min(*min), most.max(*max));
+            for (_, lane, values) in &mut columns {
+                unpack(&self.pairs[lane.word / 2].1[start..end], *lane, values);
             }
         }
-        let vector = |(column, _, mut values, (min, max)): (Column, _, Vec<i64>, (i64, i64))| {
+        let column = |(column, _, mut values): (Column, _, Vec<i64>)| {
             if values.len() < count / 2 {
                 values.shrink_to_fit();
             }
-            let range = if values.is_empty() { (0, 0) } else { (min, max) };
-            (column, Integers { values: values.into(), nulls: None }.into_vector(column.ty, range))
+            (column, values.into())
         };
-        (used.into(), columns.into_iter().map(vector).collect())
+        (used.into(), columns.into_iter().map(column).collect())
     }
 }
 
@@ -155,16 +152,13 @@ vectorised! {
 }
 
 vectorised! {
-    /// Appends a lane's values, and returns the least and the greatest.
-    fn unpack(sums: &[Pair], lane: Lane, values: &mut Vec<i64>) -> (i64, i64) {
-        let is_high = -((lane.word % 2) as i64);
-        let (start, mut min, mut max) = (values.len(), i64::MAX, i64::MIN);
+    /// Appends a lane's values.
+    fn unpack(sums: &[Pair], lane: Lane, values: &mut Vec<i64>) {
+        let (is_high, start) = (-((lane.word % 2) as i64), values.len());
         values.resize(start + sums.len(), 0);
         for (value, [low, high]) in values[start..].iter_mut().zip(sums) {
             *value = lane.of(low & !is_high | high & is_high);
-            (min, max) = (min.min(*value), max.max(*value));
         }
-        (min, max)
     }
 }
 

@@ -223,7 +223,7 @@ impl Number {
             }
             ByRow::Memory(vector) => {
                 let (shown, fixed) = (Shown::of(vector, None)?, integers::fixed(vector));
-                (integers::bounds(&Integers::of(fixed)?.values), fixed.ty.scale(), shown)
+                (frame.bounds(column, fixed)?, fixed.ty.scale(), shown)
             }
         };
         Some(number(

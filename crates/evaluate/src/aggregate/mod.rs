@@ -20,6 +20,7 @@ use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, 
 
 use crate::context::Context;
 use crate::frame::{Block, Frame, Reads, Scan};
+use crate::integers::{self, Bounds, Integers};
 use crate::segment::Ahead;
 use crate::table::{Columns, Table};
 use combs::Combs;
@@ -29,7 +30,7 @@ use linear::{Linear, Packing};
 
 type Aggregates = [(Column, Aggregate)];
 /// The slots that some row reached, and their packed sums.
-type Added = (ScalarBuffer<u32>, Vec<(Column, Vector)>);
+type Added = (ScalarBuffer<u32>, Vec<(Column, ScalarBuffer<i64>)>);
 
 /// An aggregate in two halves: one for each frame, and one for all of their parts.
 ///
@@ -137,7 +138,11 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
         return Ok(of_no_rows(aggregates));
     }
     let mut table = groups.keys_of(&used);
-    table.columns.extend(sums);
+    for (column, values) in sums {
+        let Bounds { range, total } = integers::bounds(&values);
+        table.columns.push((column, Integers { values, nulls: None }.into_vector(column.ty, range)));
+        table.totals.push((column, total));
+    }
     for (column, parts) in in_parts {
         let sum = parts.assemble(column.ty, &mut table);
         table.columns.push((column, sum));

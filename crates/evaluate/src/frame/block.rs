@@ -150,6 +150,7 @@ impl<'a> Block<'a> {
     }
 
     /// None if there is more to them.
+    #[inline(always)]
     pub fn code_bits(&self, dimension: usize) -> Option<CodeBits<'a>> {
         let (_, Values::Unpacked(frame, _)) = self.codes.iter().find(|(own, _)| *own == dimension)? else {
             return None;
@@ -163,6 +164,7 @@ impl<'a> Block<'a> {
         codes.bits(self.index()).map(|stored| CodeBits { stored, offset: offset.wrapping_add(stored.min as u32), test })
     }
 
+    #[inline(always)]
     pub fn integer_bits(&self, column: Column) -> Option<Bits<'a>> {
         let (_, Values::Unpacked(packed, _)) = self.integers.iter().find(|(own, _)| *own == column)? else {
             return None;

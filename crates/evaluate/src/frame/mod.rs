@@ -17,6 +17,7 @@ use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
 use crate::index::Index;
+use crate::integers::{self, Bounds, Integers};
 use crate::segment::{Arrived, Packed, StoredColumn};
 use crate::table::{Columns, Table};
 pub use block::{Block, CodeBits, Reads};
@@ -31,6 +32,8 @@ pub struct Frame {
     steps: Vec<Step>,
     /// Expressions that already have a column in some dimension.
     hoisted: Vec<(Expr, Column)>,
+    /// As [`Table::totals`].
+    totals: Vec<(Column, u128)>,
 }
 
 #[derive(Clone)]
@@ -99,6 +102,7 @@ impl From<Table> for Frame {
                 .into_iter()
                 .map(|dimension| (dimension.codes.into(), dimension.table))
                 .collect(),
+            totals: table.totals,
             ..Frame::new(table.rows)
         }
     }
@@ -117,7 +121,7 @@ fn first_rows(index: &Index, rows: usize, keys: &[Column], input: impl Fn(Column
 
 impl Frame {
     pub fn new(rows: usize) -> Frame {
-        Frame { rows, plain: vec![], dimensions: vec![], steps: vec![], hoisted: vec![] }
+        Frame { rows, plain: vec![], dimensions: vec![], steps: vec![], hoisted: vec![], totals: vec![] }
     }
 
     pub fn add_stored(&mut self, column: Column, stored: &StoredColumn) {
@@ -150,6 +154,14 @@ impl Frame {
             Plain::Stored(stored) => ByRow::Stored(stored),
             Plain::Arrived(arrived) => ByRow::Stored(arrived.by_row()),
             Plain::Memory(vector) => ByRow::Memory(vector),
+        })
+    }
+
+    /// Of a plain column in memory, whose digits these are.
+    pub fn bounds(&self, column: Column, digits: &Vector) -> Option<Bounds> {
+        Some(match (self.totals.iter().find(|(name, _)| *name == column), &digits.data) {
+            (Some(&(_, total)), &Data::Narrow { min, max, .. }) => Bounds { range: (min, max), total },
+            _ => integers::bounds(&Integers::of(digits)?.values),
         })
     }
 

@@ -130,6 +130,7 @@ impl RangeTest {
     }
 
     /// What it adds to all of a block's codes, and what more to those that pass a test of its bits, if that is all.
+    #[inline(always)]
     pub fn in_place(&self, index: usize, radix: u32) -> Option<(u32, Option<(Between<'_>, u32)>)> {
         let (base, step) = self.steps(radix);
         match self.ranges[self.near(index)] {

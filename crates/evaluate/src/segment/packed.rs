@@ -118,6 +118,7 @@ impl Packed {
     }
 
     /// The first code of each comb, if the block is all combs. For a column that [`Packed::holds_codes`].
+    #[inline(always)]
     pub fn combs(&self, index: usize) -> Option<[u32; BLOCK_COMBS]> {
         let block = &self.blocks()[index];
         let is_whole = (index + 1) * BLOCK_ROWS <= self.len;
@@ -203,12 +204,14 @@ impl Packed {
     }
 
     /// None unless the block is one plane of distances.
+    #[inline(always)]
     pub fn bits(&self, index: usize) -> Option<Bits<'_>> {
         let block = &self.blocks()[index];
         block.is_narrow().then(|| Bits::new(block.min, self.stripes(block)))
     }
 
     /// For an inclusive range that reaches into the block's own.
+    #[inline(always)]
     pub fn between(&self, index: usize, (low, high): (i64, i64)) -> Option<Between<'_>> {
         let block = &self.blocks()[index];
         let [low, high] = [low, high].map(|end| end.clamp(block.min, block.max).abs_diff(block.min) as u32);

@@ -31,7 +31,8 @@ impl Purchases {
         let purchase = |row: i64| {
             let id = if owners > 10_000 { row * 3 } else { row * 7919 % count * 3 };
             let owner = if rng.random_bool(0.1) { rng.random_range(0..40) } else { rng.random_range(0..owners) };
-            let (amount, weight) = (rng.random_range(-99_999..999_999), rng.random_range(-1 << 33..1 << 33));
+            let least = if owner % 1000 == 999 { -99_999 } else { 0 };
+            let (amount, weight) = (rng.random_range(least..999_999), rng.random_range(-1 << 33..1 << 33));
             [id, owner, rng.random_range(0..50), amount, weight].map(Value::Int).into()
         };
         let purchases: Rows = (0..count).map(purchase).collect();
@@ -63,7 +64,7 @@ impl Purchases {
         let condition = self.condition(rng, 2);
         let mut sums = Vec::from_iter(rng.random_bool(0.7).then(Aggregate::count_rows));
         for _ in 0..rng.random_range(1..4) {
-            let other = Expr::integer(rng.random_range(-1000..1000));
+            let other = Expr::integer(rng.random_range(-400..1000));
             let factor = call(Function::Case, [condition.clone(), other, self.size.into()]);
             let argument = match rng.random_range(0..6) {
                 0 | 1 => factor,

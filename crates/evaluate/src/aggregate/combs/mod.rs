@@ -7,8 +7,6 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 
-use std::ops::Range;
-
 use arrow::buffer::BooleanBuffer;
 use exact::{Column, Result, lanes};
 
@@ -17,9 +15,11 @@ use super::linear::Linear;
 use super::words::{Lane, Word, Words};
 use crate::context::Context;
 use crate::frame::{Block, Frame};
-use crate::integers::Integers;
 use crate::segment::{Ahead, BLOCK_COMBS, BLOCK_ROWS, COMB_ROWS, Packed};
 use crate::table::set_rows;
+
+/// Rows with the same slot are added up as vectors if there are this many on average.
+const RUN_ROWS_MIN: usize = 12;
 
 pub struct Combs<'a> {
     frame: &'a Frame,
@@ -48,20 +48,28 @@ impl<'a> Combs<'a> {
             words.iter_mut().try_for_each(|word| word.filter(*dimension, passing))?;
         }
         let mut words: Vec<_> = words.into_iter().map(|word| (word, vec![])).collect();
-        lanes.iter().for_each(|lane| words[lane.word].1.push((*lane, vec![0; frame.dimensions[dimension].1.rows])));
+        lanes
+            .iter()
+            .for_each(|lane| words[lane.word].1.push((*lane, Vec::with_capacity(frame.dimensions[dimension].1.rows))));
         Some(Combs { frame, slots, words, witness: lanes[witness] })
     }
 
     pub fn add_all(&mut self, context: &Context) -> Result<()> {
         let reads = self.words.iter().flat_map(|(word, _)| word.reads()).collect();
         let (mut block, mut ahead, mut values) = (Block::of_frame(self.frame, &reads), Ahead::default(), vec![]);
+        #[cfg(target_arch = "x86_64")]
+        let in_place: Vec<_> = self.words.iter().map(|(word, _)| avx512::InPlace::new(word)).collect();
         while block.skip() {
             context.check_cancel()?;
-            let firsts = self.slots.combs(block.index());
+            let (firsts, last_slot) = (self.slots.combs(block.index()), self.slots.blocks()[block.index()].max);
+            #[cfg(target_arch = "x86_64")]
+            let mut in_place = in_place.iter();
             for (word, sums) in &mut self.words {
+                // Slots are cleared only when they are about to be used, and so are still in the cache.
+                sums.iter_mut().for_each(|(_, sums)| sums.resize(sums.len().max(last_slot as usize + 1), 0));
                 #[cfg(target_arch = "x86_64")]
-                if let (Some(firsts), [product]) = (&firsts, &word.products[..])
-                    && avx512::add(sums, firsts, product, &block).is_some()
+                if let (Some(Some(product)), Some(firsts)) = (in_place.next(), &firsts)
+                    && product.add(sums, firsts, &block).is_some()
                 {
                     continue;
                 }
@@ -70,9 +78,7 @@ impl<'a> Combs<'a> {
                 let values = word.values(&block, &mut values);
                 match &firsts {
                     Some(firsts) => add_combs(sums, firsts, values, &ahead),
-                    None => {
-                        add_runs(sums, &runs(&self.slots.read_codes(block.index() * BLOCK_ROWS, block.rows)), values)
-                    }
+                    None => add_left_over(sums, &self.slots.read_codes(block.index() * BLOCK_ROWS, block.rows), values),
                 }
                 ahead.0.clear();
             }
@@ -84,13 +90,11 @@ impl<'a> Combs<'a> {
         let sums: Vec<Sums> = self.words.into_iter().flat_map(|(_, sums)| sums).collect();
         let (_, counts) = sums.iter().find(|(lane, _)| *lane == self.witness).expect("the witness is a lane");
         let used = set_rows(&lanes::test(counts, |count| count != 0));
-        let vector = |(lane, sums): Sums| {
+        let column = |(lane, sums): Sums| {
             let column = lane.column?;
-            let values = if used.len() == sums.len() { sums.into() } else { lanes::take(&sums, &used, 0) };
-            let range = lanes::extremes(&values);
-            Some((column, Integers { values, nulls: None }.into_vector(column.ty, range)))
+            Some((column, if used.len() == sums.len() { sums.into() } else { lanes::take(&sums, &used, 0) }))
         };
-        let sums = sums.into_iter().filter_map(vector).collect();
+        let sums = sums.into_iter().filter_map(column).collect();
         (used, sums)
     }
 }
@@ -122,20 +126,21 @@ vectorised! {
     }
 }
 
-/// Each run of rows with the same slot.
-fn runs(slots: &[u32]) -> Vec<(u32, Range<usize>)> {
-    let changes = lanes::test(&lanes::map_pairs(slots, &slots[1..], |a, b| a ^ b), |change| change != 0);
-    let (ends, mut start) = (changes.set_indices().map(|row| row + 1).chain([slots.len()]), 0);
-    ends.map(|end| (slots[start], std::mem::replace(&mut start, end)..end)).collect()
-}
-
 vectorised! {
-    /// For the terms that were left over.
-    fn add_runs(sums: &mut [Sums], runs: &[(u32, Range<usize>)], values: &[i64]) {
+    /// The terms that are in no comb come in the order of their slots. A hot key has very many.
+    fn add_left_over(sums: &mut [Sums], slots: &[u32], values: &[i64]) {
+        let is_last = lanes::test(&lanes::map_pairs(slots, &slots[1..], |a, b| a ^ b), |change| change != 0);
         for (lane, sums) in sums {
-            for (slot, rows) in runs {
-                let sum = &mut sums[*slot as usize];
-                *sum = values[rows.clone()].iter().fold(*sum, |sum, word| sum.wrapping_add(lane.of(*word)));
+            let (lane, mut start) = (*lane, 0);
+            if is_last.count_set_bits() * RUN_ROWS_MIN > slots.len() {
+                for (slot, word) in slots.iter().zip(values) {
+                    sums[*slot as usize] = sums[*slot as usize].wrapping_add(lane.of(*word));
+                }
+                continue;
+            }
+            for last in is_last.set_indices().chain([slots.len() - 1]) {
+                let (sum, run) = (&mut sums[slots[last] as usize], &values[start..=last]);
+                (*sum, start) = (run.iter().fold(*sum, |sum, word| sum.wrapping_add(lane.of(*word))), last + 1);
             }
         }
     }
