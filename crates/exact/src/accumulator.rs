@@ -165,6 +165,18 @@ impl Accumulator {
         .cast(self.ty)
     }
 
+    /// An accumulator with copies of these groups, which it has been told of.
+    pub fn select(&self, groups: &[u32]) -> Accumulator {
+        let state = match &self.state {
+            State::Counts(counts) => State::Counts(select(counts, groups)),
+            State::Truths(seen) => State::Truths(select(seen, groups)),
+            State::Narrow(numbers) => State::Narrow(numbers.select(groups)),
+            State::Wide(numbers) => State::Wide(numbers.select(groups)),
+            State::Values(values) => State::Values(select(values, groups)),
+        };
+        Accumulator { state, ..*self }
+    }
+
     pub fn size_bytes(&self) -> usize {
         match &self.state {
             State::Counts(counts) => counts.capacity() * size_of::<i64>(),
@@ -175,6 +187,10 @@ impl Accumulator {
             State::Values(values) => values.capacity() * values.last().map_or(size_of::<Value>(), Value::size_bytes),
         }
     }
+}
+
+fn select<T: Clone>(all: &[T], groups: &[u32]) -> Vec<T> {
+    groups.iter().map(|group| all[*group as usize].clone()).collect()
 }
 
 fn take_first<T>(all: &mut Vec<T>, count: usize) -> Vec<T> {
@@ -204,6 +220,10 @@ impl<W: Word> Numbers<W> {
     fn grow(&mut self, count: usize) {
         self.digits.resize(count.max(self.digits.len()), W::default());
         self.places.resize(self.digits.len(), EMPTY);
+    }
+
+    fn select(&self, groups: &[u32]) -> Numbers<W> {
+        Numbers { digits: select(&self.digits, groups), places: select(&self.places, groups), ..*self }
     }
 
     fn size_bytes(&self) -> usize {

@@ -233,7 +233,18 @@ impl Index {
                 (values.iter().map(place).collect(), places[last])
             }
             Index::Hashed { seed, places, keys } => {
-                (values.iter().map(|key| places[slot_of(*key, *seed, places, keys)]).collect(), keys.len() as u32)
+                // Most keys are in their first slot, but which are not is unpredictable. So those are only noted here.
+                let mut found: Vec<u32> = values.iter().map(|key| places[home(*key, *seed, places)]).collect();
+                let (mut displaced, mut count) = (vec![0_u32; values.len()], 0);
+                for (row, (key, &place)) in (0..).zip(values.iter().zip(&found)) {
+                    let other = keys[(place as usize).min(keys.len() - 1)];
+                    displaced[count] = row;
+                    count += usize::from(((place as usize) < keys.len()) & (other != *key));
+                }
+                for &row in &displaced[..count] {
+                    found[row as usize] = places[slot_of(values[row as usize], *seed, places, keys)];
+                }
+                (found, keys.len() as u32)
             }
         };
         if let Some(nulls) = wanted.validity() {
@@ -243,11 +254,15 @@ impl Index {
     }
 }
 
+#[inline(always)]
+fn home(key: i64, seed: u64, places: &[u32]) -> usize {
+    hash(seed, &[key as u64]) & (places.len() - 1)
+}
+
 /// The slot that has the key's place, or else a vacant one.
 #[inline(always)]
 fn slot_of(key: i64, seed: u64, places: &[u32], keys: &[i64]) -> usize {
-    let mask = places.len() - 1;
-    let mut slot = hash(seed, &[key as u64]) & mask;
+    let (mut slot, mask) = (home(key, seed, places), places.len() - 1);
     while keys.get(places[slot] as usize).is_some_and(|other| *other != key) {
         slot = (slot + 1) & mask;
     }

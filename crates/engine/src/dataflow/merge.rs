@@ -127,8 +127,10 @@ impl Merging {
     }
 
     fn write_out(&mut self) -> Result<()> {
-        self.segments
-            .extend(self.merger.take()?.flat_map(|(rows, columns)| self.encoder.push(&Batch { rows, columns })));
+        for groups in self.merger.take()? {
+            let (rows, columns) = groups?;
+            self.segments.extend(self.encoder.push(&Batch { rows, columns }));
+        }
         Ok(())
     }
 }

@@ -102,6 +102,9 @@ impl Digits {
             let [_, low, _] = lanes;
             return Vector::narrow(low.into_values(len).into(), self.ty, None);
         }
+        if let ([Lane::Same(form), Lane::Same(low), Lane::Same(high)], 2..) = (&lanes, len) {
+            return Vector::constant(self.decode([*form, *low, *high].map(Lane::Same), 1).value(0), self.ty, len);
+        }
         let narrow = matches!(lanes[2], Lane::Same(0));
         let [forms, low, high] = lanes.map(|lane| lane.into_values(len));
         let nulls = forms.contains(&NULL).then(|| NullBuffer::new(test(&forms, |form| form != NULL)));

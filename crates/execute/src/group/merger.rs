@@ -25,7 +25,9 @@ impl Merger {
     }
 
     pub fn push(&mut self, rows: usize, columns: Vec<Vector>) -> Result<()> {
-        self.table.fold(&self.group, &Frame::of_vectors(rows, self.inputs.iter().copied().zip(columns)))
+        let frame = Frame::of_vectors(rows, self.inputs.iter().copied().zip(columns));
+        self.table = self.take_table().fold(&self.group, &frame)?;
+        Ok(())
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -33,7 +35,11 @@ impl Merger {
     }
 
     /// The groups so far, in batches, each with its number of rows. They are then forgotten.
-    pub fn take(&mut self) -> Result<impl Iterator<Item = (usize, Vec<Vector>)> + use<>> {
-        std::mem::replace(&mut self.table, Table::new(&self.group)).into_vectors()
+    pub fn take(&mut self) -> Result<impl Iterator<Item = Result<(usize, Vec<Vector>)>> + use<>> {
+        self.take_table().into_sheets()
+    }
+
+    fn take_table(&mut self) -> Table {
+        std::mem::replace(&mut self.table, Table::new(&self.group))
     }
 }

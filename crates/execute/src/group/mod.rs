@@ -9,12 +9,13 @@ mod digits;
 mod merger;
 mod numbering;
 mod packing;
+mod parted;
 mod spill;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -23,6 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::merger::Merger;
 pub(crate) use self::numbering::{Numbering, hash};
+use self::parted::Parted;
 use self::spill::Spill;
 use crate::compute::Chain;
 use crate::failure::ours;
@@ -36,6 +38,14 @@ const ADDITIVE_BYTES_MAX: usize = 128 << 20;
 
 /// A table that is smaller is never emptied, so that every round of spilling makes headway.
 const SPILL_BYTES_MIN: usize = 1 << 20;
+
+/// A table with more groups has outgrown the cache.
+const CACHED_GROUPS_MAX: usize = 100_000;
+/// Rows are scattered over the table if one in so many is of a group in its older half.
+const SCATTERED_ONE_IN: usize = 64;
+
+/// Groups in batches, each with its number of rows.
+type Sheets = Box<dyn Iterator<Item = Result<(usize, Vec<Vector>)>> + Send>;
 
 #[derive(Debug)]
 pub(crate) struct Group {
@@ -66,6 +76,12 @@ impl Group {
 
     fn has_parts(&self) -> bool {
         !self.aggregates.iter().any(|aggregate| aggregate.distinct)
+    }
+
+    /// Whether rows can wait, packed, to be folded later.
+    fn packs(&self) -> bool {
+        let packs = |ty: Type| ty == Type::Bool || ty.is_moment() || (ty.is_number() && ty != Type::Numeric);
+        self.has_parts() && self.aggregates.iter().all(|aggregate| packs(aggregate.argument.ty()))
     }
 
     /// The step that merges this one's spilled rows.
@@ -99,7 +115,10 @@ impl Run {
     /// Works until there are rows to hand on.
     async fn round(&mut self) -> Result<Option<Batches>> {
         while self.input.is_some() {
-            let groups = self.fill().await?.into_batches(self.group.schema.clone())?;
+            let schema = self.group.schema.clone();
+            let groups = self.fill().await?.into_sheets()?.map(move |sheet| {
+                sheet.and_then(|(rows, vectors)| batch(&schema, vectors.iter().map(Vector::to_arrow).collect(), rows))
+            });
             if self.group.additive || (self.input.is_none() && self.spill.is_none()) {
                 return Ok(Some(stream::iter(groups).boxed()));
             }
@@ -123,7 +142,7 @@ impl Run {
         while let Some(input) = &mut self.input {
             let Some(rows) = input.try_next().await? else { break };
             if let Some(frame) = self.group.chain.apply(&rows)? {
-                table.fold(&self.group, &frame)?;
+                table = table.fold(&self.group, &frame)?;
             }
             let bytes = table.size_bytes();
             let granted = self.memory.try_resize(bytes);
@@ -140,33 +159,83 @@ impl Run {
     }
 }
 
-struct Table {
+enum Table {
+    Single(Single),
+    Parted(Parted),
+}
+
+impl Table {
+    fn new(group: &Group) -> Table {
+        Table::Single(Single::new(group))
+    }
+
+    fn fold(mut self, group: &Group, frame: &Frame) -> Result<Table> {
+        let keys: Vec<_> = group.keys.iter().map(|key| frame.vector(*key)).collect();
+        match self {
+            Table::Single(mut single) => {
+                let known = single.groups.len();
+                let numbers = single.groups.number(&keys, frame.rows);
+                single.fold(group, frame, &numbers)?;
+                // Rows that come in the order of their groups need little of the table, and that order is worth keeping.
+                let of_old_groups = || numbers.iter().filter(|number| (**number as usize) < known / 2).count();
+                if known < CACHED_GROUPS_MAX || !group.packs() || of_old_groups() * SCATTERED_ONE_IN < frame.rows {
+                    return Ok(Table::Single(single));
+                }
+                let accumulators = Vec::from_iter(single.accumulators.into_iter().map(|(accumulator, _)| accumulator));
+                Ok(Table::Parted(Parted::new(group, single.groups, &accumulators)))
+            }
+            Table::Parted(ref mut parted) => {
+                let arguments = group.aggregates.iter().map(|aggregate| frame.evaluate(&aggregate.argument));
+                parted.push(&keys, &arguments.collect::<Result<Vec<_>>>()?, frame.rows)?;
+                Ok(self)
+            }
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        match self {
+            Table::Single(single) => single.size_bytes(),
+            Table::Parted(parted) => parted.size_bytes(),
+        }
+    }
+
+    fn into_sheets(self) -> Result<Sheets> {
+        match self {
+            Table::Single(Single { mut groups, accumulators }) => {
+                groups.distinct.close();
+                let accumulators = accumulators.into_iter().map(|(accumulator, _)| accumulator).collect();
+                Ok(Box::new(sheets(groups.len(), move |numbers| groups.keys(numbers), accumulators)?))
+            }
+            Table::Parted(parted) => Ok(parted.into_sheets()),
+        }
+    }
+}
+
+struct Single {
     groups: Numbering,
     /// Each with the pairs of group and value that it has met, if it is `DISTINCT`.
     accumulators: Vec<(Accumulator, Option<Numbering>)>,
 }
 
-impl Table {
-    fn new(group: &Group) -> Table {
+impl Single {
+    fn new(group: &Group) -> Single {
         let met = |aggregate: &Aggregate| Numbering::new([Type::Int8, aggregate.argument.ty()]);
         let accumulators = group.aggregates.iter().map(|a| (Accumulator::new(a), a.distinct.then(|| met(a))));
-        Table { groups: Numbering::new(group.keys.iter().map(|key| key.ty)), accumulators: accumulators.collect() }
+        Single { groups: Numbering::new(group.keys.iter().map(|key| key.ty)), accumulators: accumulators.collect() }
     }
 
-    fn fold(&mut self, group: &Group, frame: &Frame) -> Result<()> {
-        let keys: Vec<_> = group.keys.iter().map(|key| frame.vector(*key)).collect();
-        let numbers = self.groups.number(&keys, frame.rows);
+    fn fold(&mut self, group: &Group, frame: &Frame, numbers: &[u32]) -> Result<()> {
         let count = self.groups.len();
         let mut picked = BTreeMap::new();
         for ((aggregate, guard), (accumulator, met)) in
             group.aggregates.iter().zip(&group.guards).zip(&mut self.accumulators)
         {
             let (frame, numbers) = match guard {
-                None => (frame, &numbers[..]),
+                None => (frame, numbers),
                 Some(guard) => {
                     let (frame, numbers) = picked.entry(guard).or_insert_with(|| {
                         let rows: Vec<u32> = frame.vector(*guard).truths().set_indices_u32().collect();
-                        (frame.looked_up(&rows), lanes::take(&numbers, &rows, 0))
+                        (frame.looked_up(&rows), lanes::take(numbers, &rows, 0))
                     });
                     (&*frame, &numbers[..])
                 }
@@ -192,23 +261,21 @@ impl Table {
         };
         self.groups.size_bytes() + self.accumulators.iter().map(each).sum::<usize>()
     }
+}
 
-    fn into_batches(self, schema: SchemaRef) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
-        let arrays = |vectors: Vec<Vector>| vectors.iter().map(Vector::to_arrow).collect();
-        Ok(self.into_vectors()?.map(move |(rows, vectors)| batch(&schema, arrays(vectors), rows)))
-    }
-
-    fn into_vectors(mut self) -> Result<impl Iterator<Item = (usize, Vec<Vector>)> + use<>> {
-        self.groups.close();
-        let (groups, count) = (&self.groups, self.groups.len());
-        let results = self.accumulators.into_iter().map(|(mut accumulator, _)| accumulator.take(groups.len()));
-        let results = results.collect::<Result<Vec<_>>>()?;
-        Ok((0..count).step_by(BATCH_ROWS).map(move |start| {
-            let rows = BATCH_ROWS.min(count - start);
-            let results = results.iter().map(|result| result.slice(start, rows));
-            (rows, self.groups.keys(start..start + rows).into_iter().chain(results).collect())
-        }))
-    }
+/// So many groups, with their keys and results.
+fn sheets(
+    count: usize,
+    keys: impl Fn(Range<usize>) -> Vec<Vector>,
+    accumulators: Vec<Accumulator>,
+) -> Result<impl Iterator<Item = Result<(usize, Vec<Vector>)>>> {
+    let results = accumulators.into_iter().map(|mut accumulator| accumulator.take(count));
+    let results = results.collect::<Result<Vec<_>>>()?;
+    Ok((0..count).step_by(BATCH_ROWS).map(move |start| {
+        let rows = BATCH_ROWS.min(count - start);
+        let results = results.iter().map(|result| result.slice(start, rows));
+        Ok((rows, keys(start..start + rows).into_iter().chain(results).collect()))
+    }))
 }
 
 /// The rows whose value is new to their group.

@@ -10,7 +10,7 @@ use exact::lanes::prefetch;
 use exact::{Type, Vector};
 
 use super::digits::{Digits, LANES};
-use super::packing::Packing;
+use super::packing::{Lane, Packing};
 
 const VACANT: u32 = u32::MAX;
 
@@ -25,32 +25,25 @@ const NEAR_SLOTS: usize = 4;
 const QUADRUPLED_SLOTS_MAX: usize = 1 << 20;
 
 pub(crate) struct Numbering {
-    columns: Vec<Digits>,
-    packing: Packing,
-    /// The words of each distinct row, by its number.
-    packed: Vec<u64>,
-    /// Numbers with their tags (see [`home`]), open-addressed by their rows' hashes. A power of two.
-    slots: Vec<u32>,
-    /// Random, so that no choice of data makes rows collide.
-    seed: u64,
+    pub(super) columns: Vec<Digits>,
+    pub(super) packing: Packing,
+    pub(super) distinct: Distinct,
 }
 
 impl Numbering {
     /// Without columns there is one distinct row from the start, as an ungrouped aggregate needs.
     pub fn new(types: impl IntoIterator<Item = Type>) -> Numbering {
         let columns: Vec<_> = types.into_iter().map(Digits::new).collect();
-        let packed = if columns.is_empty() { vec![0] } else { vec![] };
-        let seed = foldhash::fast::RandomState::default().hash_one(0);
-        Numbering { columns, packing: Packing::new(), packed, slots: vec![], seed }
+        let distinct = Distinct::new(if columns.is_empty() { vec![0] } else { vec![] }, 1);
+        Numbering { columns, packing: Packing::new(), distinct }
     }
 
     pub fn len(&self) -> usize {
-        self.packed.len() / self.packing.words
+        self.distinct.len()
     }
 
     pub fn size_bytes(&self) -> usize {
-        let dictionaries: usize = self.columns.iter().map(Digits::size_bytes).sum();
-        dictionaries + self.packed.capacity() * size_of::<u64>() + self.slots.capacity() * size_of::<u32>()
+        self.columns.iter().map(Digits::size_bytes).sum::<usize>() + self.distinct.size_bytes()
     }
 
     /// The number of each row.
@@ -58,36 +51,84 @@ impl Numbering {
         if keys.is_empty() || rows == 0 {
             return vec![0; rows];
         }
-        let lanes: Vec<_> = self.columns.iter_mut().zip(keys).flat_map(|(digits, key)| digits.encode(key)).collect();
+        let lanes = encode(&mut self.columns, keys);
         let packed = self.packing.pack(&lanes, rows).unwrap_or_else(|| {
             let wider = self.packing.widened(&lanes);
-            self.packed = self.packing.repack(&self.packed, &wider);
+            self.distinct.repack(&self.packing, &wider);
             self.packing = wider;
-            self.slots.clear();
             self.packing.pack(&lanes, rows).expect("the layout was widened for these lanes")
         });
-        self.make_room(rows);
-        // With a constant width, hashing and comparing need no loop.
-        match self.packing.words {
-            1 => self.look_up(&packed, 1),
-            2 => self.look_up(&packed, 2),
-            3 => self.look_up(&packed, 3),
-            words => self.look_up(&packed, words),
-        }
-    }
-
-    /// Frees what only [`Numbering::number`] needs.
-    pub fn close(&mut self) {
-        self.slots = vec![];
+        self.distinct.number(&packed)
     }
 
     /// The rows that have these numbers.
     pub fn keys(&self, numbers: Range<usize>) -> Vec<Vector> {
-        let column = |(place, digits): (usize, &Digits)| {
-            let lane = |lane| self.packing.unpack(&self.packed, place * LANES + lane, numbers.clone());
-            digits.decode(std::array::from_fn(lane), numbers.len())
-        };
-        self.columns.iter().enumerate().map(column).collect()
+        decode(&self.columns, 0, &self.packing, &self.distinct.packed, numbers)
+    }
+}
+
+pub(super) fn encode<'a>(columns: &mut [Digits], values: &'a [Vector]) -> Vec<Lane<'a>> {
+    columns.iter_mut().zip(values).flat_map(|(digits, vector)| digits.encode(vector)).collect()
+}
+
+/// Some packed rows of the columns, of which the first is at this place in the layout.
+pub(super) fn decode(
+    columns: &[Digits],
+    first: usize,
+    packing: &Packing,
+    packed: &[u64],
+    rows: Range<usize>,
+) -> Vec<Vector> {
+    let column = |(digits, place): (&Digits, usize)| {
+        let lane = |lane| packing.unpack(packed, place * LANES + lane, rows.clone());
+        digits.decode(std::array::from_fn(lane), rows.len())
+    };
+    columns.iter().zip(first..).map(column).collect()
+}
+
+/// The distinct ones among rows of so many words.
+pub(super) struct Distinct {
+    /// The words of each, by its number.
+    pub packed: Vec<u64>,
+    words: usize,
+    /// Numbers with their tags (see [`home`]), open-addressed by their rows' hashes. A power of two, or none.
+    slots: Vec<u32>,
+    /// Random, so that no choice of data makes rows collide.
+    seed: u64,
+}
+
+impl Distinct {
+    pub fn new(packed: Vec<u64>, words: usize) -> Distinct {
+        Distinct { packed, words, slots: vec![], seed: foldhash::fast::RandomState::default().hash_one(0) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.packed.len() / self.words
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.packed.capacity() * size_of::<u64>() + self.slots.capacity() * size_of::<u32>()
+    }
+
+    pub fn number(&mut self, packed: &[u64]) -> Vec<u32> {
+        self.make_room(packed.len() / self.words);
+        // With a constant width, hashing and comparing need no loop.
+        match self.words {
+            1 => self.look_up(packed, 1),
+            2 => self.look_up(packed, 2),
+            3 => self.look_up(packed, 3),
+            words => self.look_up(packed, words),
+        }
+    }
+
+    pub fn repack(&mut self, old: &Packing, wider: &Packing) {
+        self.close();
+        (self.packed, self.words) = (old.repack(&self.packed, wider), wider.words);
+    }
+
+    /// Frees what only [`Distinct::number`] needs, and makes again.
+    pub fn close(&mut self) {
+        self.slots = vec![];
     }
 
     fn make_room(&mut self, rows: usize) {
@@ -99,7 +140,7 @@ impl Numbering {
         // The old slots go first, so that the two are never held together.
         self.slots = vec![];
         self.slots = vec![VACANT; wanted];
-        for (number, row) in self.packed.chunks_exact(self.packing.words).enumerate() {
+        for (number, row) in self.packed.chunks_exact(self.words).enumerate() {
             let (mut slot, tag) = home(self.seed, row, wanted - 1);
             while self.slots[slot] != VACANT {
                 slot = (slot + 1) & (wanted - 1);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 /// Where one integer lies in a row of words. It holds `base + 0..=mask`, which wraps only if the mask is full.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Field {
     base: i64,
     mask: u64,
@@ -12,8 +12,8 @@ struct Field {
 }
 
 impl Field {
-    fn get(self, row: &[u64]) -> i64 {
-        self.base.wrapping_add((row[self.word] >> self.shift & self.mask) as i64)
+    fn get(self, word: u64) -> i64 {
+        self.base.wrapping_add((word >> self.shift & self.mask) as i64)
     }
 
     fn offset(self, value: i64) -> u64 {
@@ -47,7 +47,7 @@ impl Lane<'_> {
         }
     }
 
-    fn values(&self) -> &[i64] {
+    pub fn values(&self) -> &[i64] {
         match self {
             Lane::Same(value) => std::slice::from_ref(value),
             Lane::Each(values) => values,
@@ -56,7 +56,7 @@ impl Lane<'_> {
 }
 
 /// A layout for rows of lanes. It has no fields until it has seen a row.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Packing {
     fields: Vec<Field>,
     pub words: usize,
@@ -120,13 +120,30 @@ impl Packing {
         Packing { fields, words: used_bits.len() }
     }
 
-    /// Rows of this layout in a wider one.
+    /// The layout of only the first lanes. They lie where they do here, since lanes are placed in order.
+    pub fn first(&self, lanes: usize) -> Packing {
+        let fields = self.fields[..lanes].to_vec();
+        Packing { words: fields.iter().map(|field| field.word + 1).max().unwrap_or(1), fields }
+    }
+
+    /// Rows of this layout in one whose lanes are wider, and perhaps fewer.
     pub fn repack(&self, packed: &[u64], wider: &Packing) -> Vec<u64> {
         let mut repacked = vec![0; packed.len() / self.words * wider.words];
-        let moves: Vec<_> = self.fields.iter().zip(&wider.fields).filter(|(_, new)| new.mask != 0).collect();
-        for (from, to) in packed.chunks_exact(self.words).zip(repacked.chunks_exact_mut(wider.words)) {
-            for (old, new) in &moves {
-                to[new.word] |= new.offset(old.get(from)) << new.shift;
+        // The fields of a word that stay where they are move as one.
+        let mut staying = vec![0; self.words.min(wider.words)];
+        let mut moves = vec![];
+        for (&old, &new) in self.fields.iter().zip(&wider.fields).filter(|(_, new)| new.mask != 0) {
+            if old == new { staying[old.word] |= old.mask << old.shift } else { moves.push((old, new)) }
+        }
+        let whole = |(word, mask)| Field { base: 0, mask, word, shift: 0 };
+        moves.extend(staying.into_iter().enumerate().map(whole).map(|field| (field, field)));
+        for (old, new) in moves {
+            let moved = |word: u64| new.offset(old.base).wrapping_add(word >> old.shift & old.mask) << new.shift;
+            if self.words == 1 && wider.words == 1 {
+                repacked.iter_mut().zip(packed).for_each(|(to, from)| *to |= moved(*from));
+            } else {
+                let rows = repacked.chunks_exact_mut(wider.words).zip(packed.chunks_exact(self.words));
+                rows.for_each(|(to, from)| to[new.word] |= moved(from[old.word]));
             }
         }
         repacked
@@ -138,7 +155,10 @@ impl Packing {
         if field.mask == 0 {
             return Lane::Same(field.base);
         }
-        let rows = packed[rows.start * self.words..rows.end * self.words].chunks_exact(self.words);
-        Lane::Each(rows.map(|row| field.get(row)).collect())
+        let packed = &packed[rows.start * self.words..rows.end * self.words];
+        Lane::Each(match self.words {
+            1 => packed.iter().map(|word| field.get(*word)).collect(),
+            words => packed.chunks_exact(words).map(|row| field.get(row[field.word])).collect(),
+        })
     }
 }
