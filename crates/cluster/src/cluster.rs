@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use store::{Seal, SegmentWriter};
+use store::{Blocks, Seal, SegmentWriter};
 use tonic::service::Routes;
 use tonic::transport::Channel;
 
 use crate::catalog::record;
-use crate::disk::{Disk, blocking};
+use crate::disk::{Disk, blocking, paced};
 use crate::fetch::unreachable;
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::peers::Patience;
@@ -208,6 +208,22 @@ impl Cluster {
             self.timed(self.node.bring(segment)).await?;
         }
         store.path(&segment.0)?.ok_or_else(|| unreachable(segment))
+    }
+
+    /// Has `verify` check what a reader wants of a local file that has not been verified whole, as after a restart. None if
+    /// there is no such file, or if `verify` gives up: then [`Cluster::path`] is the way.
+    pub async fn seal_in_part(
+        &self,
+        segment: &Segment,
+        verify: impl FnOnce(&mut Blocks) -> Option<()> + Send + 'static,
+    ) -> Result<Option<Seal>> {
+        let (segment, store) = (*segment, self.machine.store.clone());
+        if store.is_verified(&segment.0) {
+            return Ok(None);
+        }
+        self.node.repair.lend(segment);
+        let verified = |mut blocks| verify(&mut blocks).map(|()| blocks.into_seal());
+        paced(segment.bytes(), move || Ok(store.blocks(&segment.0).and_then(verified))).await
     }
 
     /// Take it right after [`Cluster::read`] or [`Cluster::path`], and trust what was read only if it stays intact.

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,8 +13,9 @@ use crate::background::BACKGROUND;
 use crate::fetch::CHUNK_BYTES;
 use crate::{Error, Result, Segment};
 
-/// In place of a number of bytes, for work that is not to be [`paced`].
-const URGENT: u64 = 0;
+/// How long at a time verifying a segment gives way to readers, and how often.
+const READERS_GAP: Duration = Duration::from_millis(20);
+const READERS_GAPS_MAX: usize = 25;
 
 /// A damaged segment counts as missing.
 #[async_trait]
@@ -41,35 +43,44 @@ pub(crate) trait Receiver: Send {
 #[async_trait]
 impl Disk for Store {
     async fn holds(&self, segment: Segment) -> Result<bool> {
-        Ok(self.is_verified(&segment.0)
-            || on(self, segment.bytes(), move |store| store.path(&segment.0)).await?.is_some())
+        if self.is_verified(&segment.0) {
+            return Ok(true);
+        }
+        let verify = move |store: &Store| {
+            // After a restart this is asked of every segment, while scenarios wait for the disk to give them a few.
+            if segment.bytes() >= CHUNK_BYTES && store.has_file(&segment.0) {
+                (0..READERS_GAPS_MAX).take_while(|_| store.has_readers()).for_each(|_| std::thread::sleep(READERS_GAP));
+            }
+            store.path(&segment.0)
+        };
+        Ok(in_turn(self, segment.bytes(), verify).await?.is_some())
     }
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
-        on(self, segment.bytes(), move |store| Store::scrub(store, &segment.0)).await
+        in_turn(self, segment.bytes(), move |store| Store::scrub(store, &segment.0)).await
     }
 
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
         match self.cached(&segment.0) {
             Some(content) => Ok(Some(content)),
-            None => on(self, URGENT, move |store| Store::read(store, &segment.0)).await,
+            None => at_once(self, move |store| Store::read(store, &segment.0)).await,
         }
     }
 
     async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>> {
-        on(self, segment.bytes(), move |store| Store::read_range(store, &segment.0, offset, most_bytes)).await
+        in_turn(self, segment.bytes(), move |store| Store::read_range(store, &segment.0, offset, most_bytes)).await
     }
 
     async fn receive(&self) -> Result<Box<dyn Receiver>> {
-        Ok(Box::new(on(self, URGENT, Store::writer).await?))
+        Ok(Box::new(at_once(self, Store::writer).await?))
     }
 
     async fn list(&self) -> Result<Vec<Segment>> {
-        Ok(on(self, URGENT, Store::list).await?.into_iter().map(Segment).collect())
+        Ok(at_once(self, Store::list).await?.into_iter().map(Segment).collect())
     }
 
     async fn remove(&self, segment: Segment) -> Result<()> {
-        on(self, segment.bytes(), move |store| Store::remove(store, &segment.0)).await
+        in_turn(self, segment.bytes(), move |store| Store::remove(store, &segment.0)).await
     }
 
     async fn free_bytes(&self) -> Result<u64> {
@@ -88,7 +99,7 @@ impl Receiver for SegmentWriter {
     }
 }
 
-async fn on<T: Send + 'static>(
+async fn in_turn<T: Send + 'static>(
     store: &Store,
     bytes: u64,
     work: impl FnOnce(&Store) -> io::Result<T> + Send + 'static,
@@ -97,8 +108,16 @@ async fn on<T: Send + 'static>(
     paced(bytes, move || Ok(work(&store)?)).await
 }
 
+async fn at_once<T: Send + 'static>(
+    store: &Store,
+    work: impl FnOnce(&Store) -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let store = store.clone();
+    blocking(move || Ok(work(&store)?)).await
+}
+
 /// Work on many bytes is done in the background.
-async fn paced<T: Send + 'static>(bytes: u64, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub(crate) async fn paced<T: Send + 'static>(bytes: u64, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     if bytes < CHUNK_BYTES { blocking(work).await } else { joined(BACKGROUND.spawn_blocking(work)).await }
 }
 

@@ -66,6 +66,6 @@ pub use remote::Remote;
 pub use segment::{Place, Segment, Shard, Staged, WriteId};
 pub use snapshot::Snapshot;
 pub use statement::StatementId;
-pub use store::{Seal, SegmentWriter};
+pub use store::{Blocks, Seal, SegmentWriter};
 pub use task::{AnyTask, Handler, Pace, Task};
 pub use write::{Change, Write, WriteStatus};

@@ -2,20 +2,24 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
-use crate::{SegmentId, SegmentWriter};
+use crate::blocks::BlockHasher;
+use crate::{Blocks, SegmentId, SegmentWriter};
 
 /// Shorter segments are read into memory, because a process may have only some 65,000 mappings.
 const MAP_FROM_BYTES: u64 = 64 << 10;
+/// Shorter segments are always verified whole.
+const CHECKS_FROM_BYTES: u64 = 1 << 20;
+const SCRUB_BUFFER_BYTES: usize = 256 << 10;
 /// How many damaged files are kept for an operator to look at.
 const QUARANTINED_MAX: usize = 8;
 
@@ -34,7 +38,10 @@ struct Folders {
     segments: PathBuf,
     unfinished: PathBuf,
     quarantine: PathBuf,
+    checks: PathBuf,
     verified: Mutex<HashMap<SegmentId, Verified>>,
+    /// The segments that [`Store::read`] is busy with. Many may want one at once, and only the first should verify it.
+    reading: Mutex<HashMap<SegmentId, Weak<Mutex<()>>>>,
 }
 
 struct Verified {
@@ -57,6 +64,10 @@ pub struct Seal {
 }
 
 impl Seal {
+    pub fn path(&self) -> &Path {
+        &self.file
+    }
+
     /// Costs one `stat`.
     pub fn is_intact(&self) -> bool {
         let Some((stamp, quarantined)) = &self.verified else { return false };
@@ -87,10 +98,16 @@ impl Store {
     pub fn open(folder: &Path) -> io::Result<Store> {
         fs::create_dir_all(folder)?;
         let folder = folder.canonicalize()?;
-        let [segments, unfinished, quarantine] = ["segments", "unfinished", "quarantine"].map(|name| folder.join(name));
+        let [segments, unfinished, quarantine, checks] = ["segments", "unfinished", "quarantine", "checks"].map(|name| folder.join(name));
         found(fs::remove_dir_all(&unfinished))?;
-        for path in [&segments, &unfinished, &quarantine] {
+        for path in [&segments, &unfinished, &quarantine, &checks] {
             fs::create_dir_all(path)?;
+        }
+        for entry in fs::read_dir(&checks)? {
+            let name = entry?.file_name();
+            if !segments.join(&name).exists() {
+                fs::remove_file(checks.join(name))?;
+            }
         }
         // An earlier process may have died between renaming a segment and syncing its folder, and any
         // of the folders above may be new. Those that we may not read are not of our making.
@@ -100,7 +117,8 @@ impl Store {
                 folder => folder?.sync_all()?,
             }
         }
-        Ok(Store(Arc::new(Folders { segments, unfinished, quarantine, verified: Mutex::default() })))
+        let (verified, reading) = Default::default();
+        Ok(Store(Arc::new(Folders { segments, unfinished, quarantine, checks, verified, reading })))
     }
 
     pub fn writer(&self) -> io::Result<SegmentWriter> {
@@ -113,9 +131,28 @@ impl Store {
         stamp.is_some_and(|stamp| self.still_has(id, stamp))
     }
 
+    /// Whether the segment has a file, verified or not.
+    pub fn has_file(&self, id: &SegmentId) -> bool {
+        self.file(id).exists()
+    }
+
     /// The segment's file, verified.
     pub fn path(&self, id: &SegmentId) -> io::Result<Option<PathBuf>> {
         Ok((self.is_verified(id) || self.scrub(id)?).then(|| self.file(id)))
+    }
+
+    /// The segment's file, to be verified in part. None if that cannot be done, for whatever reason.
+    pub fn blocks(&self, id: &SegmentId) -> Option<Blocks> {
+        let (checks, file) = (fs::read(self.checks_file(id)).ok()?, File::open(self.file(id)).ok()?);
+        let stamp = Some(Stamp::of(&file.metadata().ok()?)).filter(|stamp| stamp.bytes == id.bytes)?;
+        // Nothing would tell this seal of a quarantine, so it takes any removal for one.
+        let seal = Seal { file: self.file(id), verified: Some((stamp, Arc::new(true.into()))) };
+        Blocks::new(id, file, seal, &checks)
+    }
+
+    /// Whether someone waits for [`Store::read`].
+    pub fn has_readers(&self) -> bool {
+        self.0.reading.lock().values().any(|turn| turn.strong_count() > 0)
     }
 
     /// To be taken right after [`Store::path`] or [`Store::read`], whose bytes go on coming from the file.
@@ -132,6 +169,14 @@ impl Store {
 
     /// The segment's content, verified, and aligned to 64 bytes.
     pub fn read(&self, id: &SegmentId) -> io::Result<Option<Bytes>> {
+        let turn = {
+            let mut reading = self.0.reading.lock();
+            reading.retain(|_, turn| turn.strong_count() > 0);
+            let turn = reading.get(id).and_then(Weak::upgrade).unwrap_or_default();
+            reading.insert(*id, Arc::downgrade(&turn));
+            turn
+        };
+        let _turn = turn.lock();
         if let Some(content) = self.cached(id) {
             return Ok(Some(content));
         }
@@ -164,7 +209,9 @@ impl Store {
             return Ok(false);
         };
         let stamp = Stamp::of(&file.metadata()?);
-        let hash = blake3::Hasher::new().update_reader((&file).take(id.bytes + 1)).map(|hasher| hasher.finalize());
+        let mut content = BufReader::with_capacity(SCRUB_BUFFER_BYTES, (&file).take(id.bytes + 1));
+        let mut hasher = BlockHasher::default();
+        let hash = io::copy(&mut content, &mut hasher).map(|_| hasher.hash());
         if !hash.as_ref().is_ok_and(|hash| *hash == id.hash) {
             tracing::error!(segment = %id, error = ?hash.err(), "a segment is damaged, and is moved to quarantine");
             self.quarantine(id, stamp)?;
@@ -175,6 +222,7 @@ impl Store {
             self.sync_names()?;
             self.0.verified.lock().insert(*id, Verified::new(stamp));
         }
+        self.keep_checks(id, &hasher);
         Ok(true)
     }
 
@@ -192,7 +240,7 @@ impl Store {
     pub fn remove(&self, id: &SegmentId) -> io::Result<()> {
         let removed = found(fs::remove_file(self.file(id)));
         self.0.verified.lock().remove(id);
-        removed.map(drop)
+        removed.and(found(fs::remove_file(self.checks_file(id)))).map(drop)
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
@@ -209,6 +257,17 @@ impl Store {
         self.sync_names()?;
         self.0.verified.lock().insert(*id, Verified::new(Stamp::of(&file.metadata()?)));
         Ok(())
+    }
+
+    /// For a hasher that has been given the segment. Without its checks it is only slower to verify.
+    pub(crate) fn keep_checks(&self, id: &SegmentId, hasher: &BlockHasher) {
+        let (file, checks) = (self.checks_file(id), hasher.checks().into_flattened());
+        if id.bytes >= CHECKS_FROM_BYTES
+            && !fs::read(&file).is_ok_and(|kept| kept == checks)
+            && let Err(error) = fs::write(&file, checks)
+        {
+            tracing::warn!(segment = %id, %error, "a segment's checks could not be kept");
+        }
     }
 
     fn quarantine(&self, id: &SegmentId, damaged: Stamp) -> io::Result<()> {
@@ -239,6 +298,10 @@ impl Store {
 
     fn file(&self, id: &SegmentId) -> PathBuf {
         self.0.segments.join(id.to_string())
+    }
+
+    fn checks_file(&self, id: &SegmentId) -> PathBuf {
+        self.0.checks.join(id.to_string())
     }
 }
 

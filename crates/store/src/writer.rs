@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use tempfile::NamedTempFile;
 
+use crate::blocks::BlockHasher;
 use crate::{SegmentId, Store};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -12,12 +13,12 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub struct SegmentWriter {
     store: Store,
     file: BufWriter<NamedTempFile>,
-    hasher: Box<blake3::Hasher>,
+    hasher: BlockHasher,
 }
 
 impl SegmentWriter {
     pub(crate) fn new(store: Store, file: NamedTempFile) -> SegmentWriter {
-        SegmentWriter { store, file: BufWriter::with_capacity(BUFFER_BYTES, file), hasher: Box::default() }
+        SegmentWriter { store, file: BufWriter::with_capacity(BUFFER_BYTES, file), hasher: BlockHasher::default() }
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -38,11 +39,13 @@ impl SegmentWriter {
         }
         let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
         file.as_file().sync_all()?;
-        self.store.publish(id, file)
+        self.store.publish(id, file)?;
+        self.store.keep_checks(id, &self.hasher);
+        Ok(())
     }
 
     fn id(&self, owner: u64, tag: u32) -> SegmentId {
-        SegmentId { owner, tag, bytes: self.hasher.count(), hash: self.hasher.finalize().into() }
+        SegmentId { owner, tag, bytes: self.hasher.count(), hash: self.hasher.hash().into() }
     }
 }
 

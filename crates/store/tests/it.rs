@@ -12,6 +12,10 @@ fn put(store: &Store, content: &[u8]) -> SegmentId {
     writer.finish(7, u32::MAX).unwrap()
 }
 
+fn counting(bytes: usize) -> Vec<u8> {
+    (0_u32..).flat_map(u32::to_le_bytes).take(bytes).collect()
+}
+
 #[test]
 fn only_finished_segments_outlive_the_process() {
     let folder = tempfile::tempdir().unwrap();
@@ -58,8 +62,51 @@ fn a_seal_tells_damage_from_removal() {
     assert!(!seals[0].is_intact());
 }
 
+#[test]
+fn damaged_checks_are_not_believed_but_made_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    let id = put(&store, &counting(1 << 20));
+    let file = folder.path().join("checks").join(id.to_string());
+    let checks = fs::read(&file).unwrap();
+    for damaged in [&[][..], &checks[32..], &[&[!checks[0]], &checks[1..]].concat()] {
+        fs::write(&file, damaged).unwrap();
+        assert!(store.blocks(&id).is_none());
+        assert!(store.scrub(&id).unwrap() && store.blocks(&id).is_some());
+    }
+    let seal = store.blocks(&id).unwrap().into_seal();
+    fs::write(seal.path(), "cut off").unwrap();
+    assert!(!seal.is_intact() && store.blocks(&id).is_none());
+    store.remove(&id).unwrap();
+    assert!(!seal.is_intact() && !file.exists());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn the_name_is_the_hash_however_it_is_written(blocks in 0..20_usize, more in 0..3_usize, piece in 1..200_000_usize) {
+        let folder = tempfile::tempdir().unwrap();
+        let content = counting(((blocks << 16) + more).saturating_sub(1));
+        let mut writer = Store::open(folder.path()).unwrap().writer().unwrap();
+        content.chunks(piece).for_each(|piece| writer.write_all(piece).unwrap());
+        prop_assert_eq!(writer.finish(1, 2).unwrap(), SegmentId::of(1, 2, &content));
+    }
+
+    #[test]
+    fn only_intact_blocks_are_read(bytes in 1_usize << 20..2 << 20, at: usize, start: usize, len in 1..300_000_usize) {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, content) = (Store::open(folder.path()).unwrap(), counting(bytes));
+        let (id, at, wanted) = (put(&store, &content), at % bytes, start % bytes..bytes.min(start % bytes + len));
+        let mut damaged = content.clone();
+        damaged[at] ^= 1;
+        fs::write(store.path(&id).unwrap().unwrap(), damaged).unwrap();
+
+        let mut blocks = Store::open(folder.path()).unwrap().blocks(&id).unwrap();
+        let is_spared = !(wanted.start >> 16..=(wanted.end - 1) >> 16).contains(&(at >> 16));
+        let read = blocks.read(wanted.start as u64..wanted.end as u64);
+        prop_assert!(read.as_deref() == is_spared.then(|| &content[wanted]));
+    }
 
     #[test]
     fn damage_is_never_read(content in prop::collection::vec(any::<u8>(), 1..300), at: usize, cut: bool) {

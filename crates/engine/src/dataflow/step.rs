@@ -1,6 +1,6 @@
 //! One run of one stage, on this node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -213,7 +213,7 @@ impl Step {
     async fn open_all(&self, shards: &[Shard]) -> Result<(AllOpened, Seals)> {
         let (mut opened, seals) = (AllOpened::new(), Seals::default());
         for (source, input) in self.inputs.iter() {
-            let input = self.open(input, shards, &seals).await.or_else(|error| seals.vouch(Err(error)))?;
+            let input = self.open(source, input, shards, &seals).await.or_else(|error| seals.vouch(Err(error)))?;
             opened.insert(source.clone(), input);
         }
         let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
@@ -221,7 +221,7 @@ impl Step {
         Ok((opened, seals))
     }
 
-    async fn open(&self, input: &Input, shards: &[Shard], seals: &Seals) -> Result<Opened> {
+    async fn open(&self, source: &Source, input: &Input, shards: &[Shard], seals: &Seals) -> Result<Opened> {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
@@ -238,7 +238,8 @@ impl Step {
         let segments = stream::iter(segments);
         Ok(match relation.format {
             Format::Parquet => {
-                let paths = segments.map(|segment| async move { seals.path(cluster, &segment).await });
+                let positions = &positions_read(&self.plan, source);
+                let paths = segments.map(|segment| async move { seals.path(cluster, &segment, positions).await });
                 Opened::Parquet(paths.buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
@@ -265,6 +266,15 @@ impl Step {
         let (plan, executor, priority) = (self.plan.clone(), self.executor, self.priority);
         Ok(StepRequest { plan, inputs: inputs.collect::<Result<_>>()?, executor, priority })
     }
+}
+
+fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
+    let mut positions = BTreeSet::new();
+    plan.walk(&mut |plan| match plan {
+        Plan::Scan { source, columns } if source == of => positions.extend(columns.iter().map(|(at, _)| *at)),
+        _ => {}
+    });
+    positions
 }
 
 fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> Priority {
