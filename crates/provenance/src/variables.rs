@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::build::{is_true, name};
 use crate::classes::{on_table, readable};
 use crate::levels::is_aggregate;
-use crate::shelf::{Keeper, Shelf};
+use crate::shelf::{Keeper, Order, Shelf};
 use crate::vary::{Row, fresh_row, over, positions, scan};
 use crate::widen::Wider;
 
@@ -86,16 +86,24 @@ impl Readable {
 }
 
 impl Variables {
-    /// What [`Variables::capture`] will order for the tables whose rows do not fold.
-    pub fn unfolded_orders(declaration: &Declaration, tables: &Sources, merge_limit_terms: u64) -> Result<Vec<Wider>> {
-        let (mut variables, mut orders) = (Variables { shelf: Shelf::new(tables), tables: vec![] }, vec![]);
+    /// What [`Variables::capture`] will order from the tables: from those whose rows do not fold, and from the others.
+    pub fn first_orders(
+        declaration: &Declaration,
+        tables: &Sources,
+        merge_limit_terms: u64,
+    ) -> Result<(Vec<Wider>, Vec<Order>)> {
+        let mut variables = Variables { shelf: Shelf::new(tables), tables: vec![] };
+        let (mut unfolded, mut folded) = (vec![], vec![]);
         for table in declaration.tables.values() {
             let Some(Readable { plan, columns, .. }) = Readable::of(table, declaration) else { continue };
             variables.add(&table.name, plan, &columns, declaration)?;
             let order = variables.shelf.order(variables.shelf.len() - 1, None, declaration, merge_limit_terms)?;
-            orders.extend((!order.plan.contains(&is_aggregate)).then_some(Wider { order, may_repeat: true }));
+            match order.plan.contains(&is_aggregate) {
+                true => folded.push(order),
+                false => unfolded.push(Wider { order, may_repeat: true }),
+            }
         }
-        Ok(orders)
+        Ok((unfolded, folded))
     }
 
     pub async fn capture(declaration: &Declaration, tables: &Sources, keeper: &mut impl Keeper) -> Result<Variables> {

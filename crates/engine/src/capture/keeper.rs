@@ -6,7 +6,7 @@ use std::time::Instant;
 use algebra::{Facts, Plan, Source};
 use cluster::Write;
 use evaluate::Layout;
-use exact::{Code, Result};
+use exact::{Code, Error, Result};
 use parking_lot::Mutex;
 use provenance::{Grouping, Keeper, Order, Widened, Wider};
 use tokio::sync::{oneshot, watch};
@@ -35,12 +35,17 @@ pub(crate) struct Provision<'a> {
 /// Terms that were stored for one reader along with another's, each with the plan that it will order.
 pub(crate) type Ahead = Vec<(Plan, Stored)>;
 
+/// As [`Storing::layout`] and [`Storing::rest`].
+type Layouts = (Layout, Option<Layout>);
+
 /// The relations of one reader.
 pub(crate) struct Shelves<'a> {
     provision: &'a Provision<'a>,
     kept: Vec<Stored>,
     /// What other readers will most likely order, and the way to those readers.
     expected: Option<(Vec<Wider>, oneshot::Sender<Ahead>)>,
+    /// Orders of those readers that have few terms. They are run on the first pass over their largest table.
+    riders: Vec<(Plan, Layout)>,
     /// Made for those readers, or else by the one that expected this one.
     ahead: Ahead,
     doing: &'static str,
@@ -54,7 +59,7 @@ impl<'a> Provision<'a> {
     }
 
     pub fn begin(&'a self, doing: &'static str, share: f32) -> Shelves<'a> {
-        Shelves { provision: self, kept: vec![], expected: None, ahead: vec![], doing, share }
+        Shelves { provision: self, kept: vec![], expected: None, riders: vec![], ahead: vec![], doing, share }
     }
 
     pub fn into_kept(self) -> Vec<Stored> {
@@ -79,9 +84,10 @@ impl<'a> Provision<'a> {
 
 impl Shelves<'_> {
     /// Lets this reader share its passes over the tables with these orders of others, which are to wait for the result.
-    pub fn expect(&mut self, orders: Vec<Wider>) -> oneshot::Receiver<Ahead> {
+    pub fn expect(&mut self, wider: Vec<Wider>, riders: &[Order]) -> oneshot::Receiver<Ahead> {
         let (sender, receiver) = oneshot::channel();
-        self.expected = Some((orders, sender));
+        self.expected = Some((wider, sender));
+        self.riders = riders.iter().map(|order| (order.plan.clone(), own_layout(order))).collect();
         receiver
     }
 
@@ -90,6 +96,7 @@ impl Shelves<'_> {
     }
 
     fn hand_over(&mut self) {
+        self.riders.clear();
         if let Some((_, sender)) = self.expected.take() {
             _ = sender.send(std::mem::take(&mut self.ahead));
         }
@@ -117,8 +124,7 @@ impl Shelves<'_> {
         let own: Vec<usize> = (0..order.plan.columns().len()).collect();
         let layouts = (layout(&order.grouping, &own), Some(layout(&wider.grouping, &positions)));
         let both = match self.store(order.id, plan, layouts, order.whole && wider.whole).await {
-            // Either error may come from the rows that only the other wants.
-            Err(error) if error.code.is_about_data() || error.code == Code::OVER_BUDGET => return Ok(None),
+            Err(error) if may_be_of_others(&error) => return Ok(None),
             both => both?,
         };
         self.ahead.push((wider.plan, both.all().select(&positions)));
@@ -127,13 +133,22 @@ impl Shelves<'_> {
         Ok(has_folded.then(|| chosen.select(&own)))
     }
 
-    async fn store(
-        &mut self,
-        id: u32,
-        plan: Plan,
-        layouts: (Layout, Option<Layout>),
-        whole: bool,
-    ) -> Result<Materialized> {
+    /// The riders that share the pass are then [`Shelves::ahead`].
+    async fn store(&mut self, id: u32, plan: Plan, layouts: Layouts, whole: bool) -> Result<Materialized> {
+        let mut stored = match self.run(id, plan.clone(), layouts.clone(), whole).await {
+            // It may be a rider's error, which its own reader should meet.
+            Err(error) if !self.riders.is_empty() && (may_be_of_others(&error) || error.code == Code::OUT_OF_MEMORY) => {
+                self.riders.clear();
+                self.run(id, plan, layouts, whole).await?
+            }
+            stored => stored?,
+        };
+        self.riders.retain(|(rider, _)| stored.riders.iter().all(|(plan, _)| plan != rider));
+        self.ahead.append(&mut stored.riders);
+        Ok(stored)
+    }
+
+    async fn run(&mut self, id: u32, plan: Plan, layouts: Layouts, whole: bool) -> Result<Materialized> {
         let Provision { call, write, tables, budget_bytes, .. } = self.provision;
         let terms = self.kept.iter().zip(0..);
         let terms = terms.map(|(stored, id)| (Source::Terms(id), Input::Staged(stored.relation.clone())));
@@ -157,7 +172,7 @@ impl Shelves<'_> {
             let done = done.max(reported);
             self.provision.advance(span * (done - std::mem::replace(&mut reported, done)), self.doing);
         };
-        let mut storing = std::pin::pin!(call.engine.materialize(plan, inputs, executor, storing));
+        let mut storing = std::pin::pin!(call.engine.materialize(plan, &self.riders, inputs, executor, storing));
         loop {
             tokio::select! {
                 stored = &mut storing => return stored.inspect(|_| report(1.0)),
@@ -165,6 +180,11 @@ impl Shelves<'_> {
             }
         }
     }
+}
+
+/// Whether the error may come from rows that only another reader wants.
+fn may_be_of_others(error: &Error) -> bool {
+    error.code.is_about_data() || error.code == Code::OVER_BUDGET
 }
 
 fn reads_tables(plan: &Plan) -> bool {
@@ -184,8 +204,8 @@ impl Keeper for Shelves<'_> {
         } else if let Some(stored) = self.store_with_wider(&order).await? {
             stored
         } else {
-            let own: Vec<usize> = (0..order.plan.columns().len()).collect();
-            self.store(order.id, order.plan, (layout(&order.grouping, &own), None), order.whole).await?.all()
+            let layouts = (own_layout(&order), None);
+            self.store(order.id, order.plan, layouts, order.whole).await?.all()
         };
         let facts = stored.relation.facts.clone();
         let (terms, bytes, took_ms) = (facts.rows, stored.relation.bytes(), started.elapsed().as_millis() as u64);
@@ -198,6 +218,10 @@ impl Keeper for Shelves<'_> {
     fn merge_limit_terms(&self) -> u64 {
         self.provision.call.settings.merge_limit_terms()
     }
+}
+
+fn own_layout(order: &Order) -> Layout {
+    layout(&order.grouping, &Vec::from_iter(0..order.plan.columns().len()))
 }
 
 /// For terms whose columns are stored at these positions.

@@ -16,6 +16,7 @@ use futures::future::{join, try_join};
 use language::{CreateCapture, Declaration, Definition, Field, Table};
 use provenance::{Classes, Keeper, Polynomials, Subject, Variables};
 use serde::{Deserialize, Serialize};
+use whynot::Purpose;
 
 use crate::Outcome;
 use crate::call::Call;
@@ -125,21 +126,22 @@ async fn provision<'a>(
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
 
     let mut shelves = provision.begin("terms", if definition.why_not.is_some() { 0.55 } else { 0.85 });
-    let mut wider = WhyNot::first_orders(definition, tables, shelves.merge_limit_terms());
-    let unfolded = Variables::unfolded_orders(declaration, tables, shelves.merge_limit_terms())?;
-    // Only those of a large table are worth waiting for.
-    let variables_wait = unfolded.iter().any(|wider| !wider.order.whole);
-    wider.extend(unfolded.into_iter().filter(|_| variables_wait));
-    let ahead = shelves.expect(wider).map(Result::unwrap_or_default).shared();
+    let limit_terms = shelves.merge_limit_terms();
+    let mut wider = WhyNot::first_orders(definition, tables, Purpose::Scenarios, limit_terms);
+    let clues = WhyNot::first_orders(definition, tables, Purpose::Baseline, limit_terms);
+    let (unfolded, mut riders) = Variables::first_orders(declaration, tables, limit_terms)?;
+    // Only those of a large table are worth joining.
+    wider.extend(unfolded.into_iter().filter(|wider| !wider.order.whole));
+    riders.extend(clues.into_iter().map(|wider| wider.order));
+    // One with many terms would add its memory to that of the pass.
+    riders.retain(|order| order.whole);
+    let ahead = shelves.expect(wider, &riders).map(Result::unwrap_or_default).shared();
     let polynomials = async {
         let polynomials = Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await?;
         shelves.close(polynomials.tables(), polynomials)
     };
     let variables = async {
-        let mut shelves = provision.begin("variables", 0.15);
-        if variables_wait {
-            shelves = shelves.with_ahead(ahead.clone().await);
-        }
+        let mut shelves = provision.begin("variables", 0.15).with_ahead(ahead.clone().await);
         let variables = Variables::capture(declaration, tables, &mut shelves).await?;
         shelves.close(variables.tables(), variables)
     };

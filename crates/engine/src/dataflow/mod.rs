@@ -20,6 +20,7 @@ mod deferred;
 mod input;
 mod merge;
 mod open_terms;
+mod pass;
 mod release;
 mod shards;
 mod shuffle;

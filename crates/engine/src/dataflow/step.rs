@@ -191,7 +191,18 @@ impl Step {
                 answer => return answer.map(Started::Fast),
             }
         }
-        Ok(Started::General(stream::once(self.clone().general(shards.to_vec(), opened, seals)).try_flatten().boxed()))
+        Ok(self.start_general(shards, opened, seals))
+    }
+
+    /// With the rows of one source from elsewhere.
+    pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: execute::Scan) -> Result<Started> {
+        let (mut opened, seals) = self.open_all(shards).await?;
+        opened.insert(source.clone(), Opened::Scan(rows));
+        Ok(self.start_general(shards, opened, seals))
+    }
+
+    fn start_general(&self, shards: &[Shard], opened: AllOpened, seals: Seals) -> Started {
+        Started::General(stream::once(self.clone().general(shards.to_vec(), opened, seals)).try_flatten().boxed())
     }
 
     /// Begins again, on fresh copies, if a file turns out to be damaged before any row has left.
@@ -268,7 +279,7 @@ impl Step {
     }
 }
 
-fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
+pub(super) fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
     let mut positions = BTreeSet::new();
     plan.walk(&mut |plan| match plan {
         Plan::Scan { source, columns } if source == of => positions.extend(columns.iter().map(|(at, _)| *at)),

@@ -8,18 +8,20 @@ use arrow::buffer::BooleanBuffer;
 use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{Place, Shard, Staged, WriteId};
-use evaluate::{Encoder, Layout, Summary, Terms};
+use evaluate::{Dictionary, Encoder, Layout, Summary, Terms};
 use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
+use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 
+use super::pass::start_together;
 use super::release::Release;
 use super::step::{Step, StepRequest};
 use super::{Executor, Inputs};
 use crate::relation::{Format, Relation};
 use crate::staging::{Staging, Written};
 use crate::tasks::{Job, Request};
-use crate::{Batch, Engine};
+use crate::{Batch, Batches, Engine};
 
 /// Takes the share of the work that is done, from 0 to 1.
 pub(crate) type Progress = Arc<dyn Fn(f32) + Send + Sync>;
@@ -52,9 +54,15 @@ pub(crate) struct Materialized {
     distribution: Distribution,
     chosen: Written,
     rest: Written,
+    /// Those of the riders that could share its pass, with their rows.
+    pub riders: Vec<(Plan, Stored)>,
 }
 
 impl Materialized {
+    fn new(step: &Step, distribution: Distribution, [chosen, rest]: [Written; 2]) -> Materialized {
+        Materialized { types: step.types(), distribution, chosen, rest, riders: vec![] }
+    }
+
     pub fn chosen(&self) -> Stored {
         self.stored(&self.chosen)
     }
@@ -80,25 +88,44 @@ impl Stored {
 }
 
 impl Engine {
-    /// Stores the rows of an optimised plan without `Vary` or parameters, in bounded memory.
+    /// Stores the rows of an optimised plan without `Vary` or parameters, in bounded memory. Those of the `riders` that
+    /// mostly read the same table are stored on the same pass, and stay in their shards.
     pub(crate) async fn materialize(
         &self,
         plan: Plan,
+        riders: &[(Plan, Layout)],
         inputs: Inputs,
         executor: Executor,
         storing: Storing,
     ) -> Result<Materialized> {
         let goal = if storing.whole { Goal::Merge } else { Goal::Store };
         let staged = self.stage(plan, &inputs, goal)?;
-        let (step, _) = self.run_to_last(staged.stages, inputs, executor, goal).await?;
-        let (types, budget_bytes) = (step.types(), storing.budget_bytes);
-        let job = Store::new(step, storing);
-        let [chosen, rest] = match staged.distribution {
+        let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
+        let table = step.largest_table().filter(|_| staged.distribution != Distribution::Whole);
+        let (mut boarded, mut rider_steps) = (vec![], vec![]);
+        for (plan, layout) in riders.iter().filter(|_| table.is_some()) {
+            let algebra::Staged { stages, distribution } = self.stage(plan.clone(), &inputs, Goal::Store)?;
+            let Ok([only]) = <[_; 1]>::try_from(stages) else { continue };
+            let rider = Step::new(self.clone(), only.plan, &inputs, executor).in_background();
+            if distribution != Distribution::Whole && rider.largest_table() == table {
+                rider_steps.push((rider.clone(), layout.clone()));
+                boarded.push((plan, rider, distribution));
+            }
+        }
+
+        let budget_bytes = storing.budget_bytes;
+        let job = Store::new(step.clone(), rider_steps, storing);
+        let mut written = match staged.distribution {
             Distribution::Whole => job.write(None).await?,
             Distribution::Sharded { .. } => Store::merge(self.spread(job, &self.shards()).await?).remove(0).written,
         };
-        check_budget(chosen.pieces().chain(rest.pieces()).map(|piece| piece.segment.bytes()).sum(), budget_bytes)?;
-        Ok(Materialized { types, distribution: staged.distribution, chosen, rest })
+        let pieces = written.iter().flatten().flat_map(Written::pieces);
+        check_budget(pieces.map(|piece| piece.segment.bytes()).sum(), budget_bytes)?;
+        let own = Materialized::new(&step, staged.distribution, written.remove(0));
+        let riders = boarded.into_iter().zip(written).map(|((plan, rider, distribution), written)| {
+            (plan.clone(), Materialized::new(&rider, distribution, written).all())
+        });
+        Ok(Materialized { riders: riders.collect(), ..own })
     }
 }
 
@@ -111,6 +138,7 @@ pub(crate) fn check_budget(bytes: u64, budget_bytes: u64) -> Result<()> {
 
 pub(crate) struct Store {
     step: Step,
+    riders: Vec<(Step, Layout)>,
     storing: Storing,
     /// By all of this node's shards, which lets it give up early.
     written_bytes: Arc<AtomicU64>,
@@ -119,60 +147,101 @@ pub(crate) struct Store {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// The chosen rows, and the rest.
-    written: [Written; 2],
+    /// For the step and then each rider: the chosen rows, and the rest.
+    written: Vec<[Written; 2]>,
     shards: u32,
 }
 
 impl Store {
-    fn new(step: Step, storing: Storing) -> Store {
-        Store { step, storing, written_bytes: Arc::default(), shards_done: AtomicU32::new(0) }
+    fn new(step: Step, riders: Vec<(Step, Layout)>, storing: Storing) -> Store {
+        Store { step, riders, storing, written_bytes: Arc::default(), shards_done: AtomicU32::new(0) }
     }
 
-    async fn write(&self, shard: Option<Shard>) -> Result<[Written; 2]> {
-        let Store { step, storing, .. } = self;
+    async fn write(&self, shard: Option<Shard>) -> Result<Vec<[Written; 2]>> {
+        let Store { step, riders, storing, .. } = self;
         // The turn comes first, so that shards that wait for theirs hold no rows.
         let turn = step.lane().turn(step.waits_for_others()).await?;
-        let mut deferrable = step.plan.columns();
-        deferrable.truncate(deferrable.len() - storing.rest.iter().len());
-        let (narrow, dictionaries) = step.deferred(&deferrable, shard.as_slice(), &turn).await?;
-        let mut batches = narrow.batches(narrow.start(shard.as_slice(), Some(&turn)).await?);
-        let choice = storing.rest.is_some().then(|| narrow.types().len() - dictionaries.len() - 1);
-        let encoder = |layout| Encoder::factored(&step.types(), layout, dictionaries.clone());
-        let mut encoders = [&storing.layout, storing.rest.as_ref().unwrap_or(&storing.layout)].map(encoder);
-        let mut stagings = [(); 2].map(|()| Staging::new(step.engine.clone(), storing.write));
-        let (written_bytes, budget_bytes) = (self.written_bytes.clone(), storing.budget_bytes);
-        let place = shard.map_or(Place::Whole, Place::Shard);
+        let riders = riders.iter().map(|(rider, layout)| (rider, layout, None));
+        let (mut narrow_steps, mut sinks) = (vec![], vec![]);
+        for (step, layout, rest) in [(step, &storing.layout, storing.rest.as_ref())].into_iter().chain(riders) {
+            let mut deferrable = step.plan.columns();
+            deferrable.truncate(deferrable.len() - rest.iter().len());
+            let (narrow, dictionaries) = step.deferred(&deferrable, shard.as_slice(), &turn).await?;
+            let choice = rest.map(|_| narrow.types().len() - dictionaries.len() - 1);
+            sinks.push(self.sink(step, shard, [layout, rest.unwrap_or(layout)], choice, &dictionaries));
+            narrow_steps.push(narrow);
+        }
+        let (pass, rows) = start_together(&narrow_steps, shard.as_slice(), &turn).await?;
+        let release = Release::around(&step.inputs);
+        let writing = async move {
+            let draining = sinks.into_iter().zip(rows).map(|(sink, batches)| sink.drain(batches));
+            let ((), staging) = try_join(pass, try_join_all(draining)).await?;
+            release.now();
+            Ok(staging)
+        };
+        let staging = step.lane().spawn(writing).await?;
+        // The next shard can be computed while this one's last segments are synced.
+        drop(turn);
+        let finish = async |([chosen, rest], [chosen_summary, rest_summary]): ([Staging; 2], [Summary; 2])| {
+            Ok([chosen.finish(chosen_summary).await?, rest.finish(rest_summary).await?])
+        };
+        try_join_all(staging.into_iter().map(finish)).await
+    }
+
+    fn sink(
+        &self,
+        step: &Step,
+        shard: Option<Shard>,
+        layouts: [&Layout; 2],
+        choice: Option<usize>,
+        dictionaries: &[Dictionary],
+    ) -> Sink {
+        Sink {
+            choice,
+            encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.to_vec())),
+            stagings: [(); 2].map(|()| Staging::new(step.engine.clone(), self.storing.write)),
+            place: shard.map_or(Place::Whole, Place::Shard),
+            written_bytes: self.written_bytes.clone(),
+            budget_bytes: self.storing.budget_bytes,
+        }
+    }
+}
+
+/// Where one plan's rows go: the chosen ones, and the rest.
+struct Sink {
+    choice: Option<usize>,
+    encoders: [Encoder; 2],
+    stagings: [Staging; 2],
+    place: Place,
+    written_bytes: Arc<AtomicU64>,
+    budget_bytes: u64,
+}
+
+impl Sink {
+    async fn drain(self, mut batches: Batches) -> Result<([Staging; 2], [Summary; 2])> {
+        let Sink { choice, mut encoders, mut stagings, place, written_bytes, budget_bytes } = self;
         let count = move |segment: &Bytes| {
             let bytes = segment.len() as u64;
             check_budget(written_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes, budget_bytes)?;
             Terms::open(segment.clone()).map(|terms| terms.rows() as u64)
         };
-        let release = Release::around(&step.inputs);
-        let writing = async move {
-            while let Some(batch) = batches.try_next().await? {
-                for (part, batch) in parted(batch, choice).iter().enumerate() {
-                    for segment in encoders[part].push(batch) {
-                        stagings[part].push(place, &segment, count(&segment)?).await?;
-                    }
-                }
-            }
-            drop(batches);
-            let mut summaries = [Summary::default(), Summary::default()];
-            for (part, encoder) in encoders.into_iter().enumerate() {
-                let last;
-                (last, summaries[part]) = encoder.finish();
-                if let Some(segment) = last {
+        while let Some(batch) = batches.try_next().await? {
+            for (part, batch) in parted(batch, choice).iter().enumerate() {
+                for segment in encoders[part].push(batch) {
                     stagings[part].push(place, &segment, count(&segment)?).await?;
                 }
             }
-            release.now();
-            Ok((stagings, summaries))
-        };
-        let ([chosen, rest], [chosen_summary, rest_summary]) = step.lane().spawn(writing).await?;
-        // The next shard can be computed while this one's last segments are synced.
-        drop(turn);
-        Ok([chosen.finish(chosen_summary).await?, rest.finish(rest_summary).await?])
+        }
+        drop(batches);
+        let mut summaries = [Summary::default(), Summary::default()];
+        for (part, encoder) in encoders.into_iter().enumerate() {
+            let last;
+            (last, summaries[part]) = encoder.finish();
+            if let Some(segment) = last {
+                stagings[part].push(place, &segment, count(&segment)?).await?;
+            }
+        }
+        Ok((stagings, summaries))
     }
 }
 
@@ -192,7 +261,9 @@ impl Job for Store {
     type Report = Report;
 
     fn request(&self) -> Result<Request> {
-        Ok(Request::Store(StoreRequest { step: self.step.request()?, storing: self.storing.clone() }))
+        let riders = self.riders.iter().map(|(rider, layout)| Ok((rider.request()?, layout.clone())));
+        let (step, riders) = (self.step.request()?, riders.collect::<Result<_>>()?);
+        Ok(Request::Store(StoreRequest { step, riders, storing: self.storing.clone() }))
     }
 
     async fn run(&self, _: &Engine, shard: Shard) -> Result<Report> {
@@ -202,7 +273,9 @@ impl Job for Store {
     fn merge(reports: Vec<Report>) -> Vec<Report> {
         let mut merged = Report::default();
         for report in reports {
-            merged.written.iter_mut().zip(report.written).for_each(|(all, part)| all.append(part));
+            merged.written.resize_with(report.written.len(), Default::default);
+            let parts = merged.written.iter_mut().flatten().zip(report.written.into_iter().flatten());
+            parts.for_each(|(all, part)| all.append(part));
             merged.shards += report.shards;
         }
         vec![merged]
@@ -219,11 +292,16 @@ impl Job for Store {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoreRequest {
     step: StepRequest,
+    riders: Vec<(StepRequest, Layout)>,
     storing: Storing,
 }
 
 impl StoreRequest {
     pub async fn resolve(self, engine: &Engine) -> Result<Store> {
-        Ok(Store::new(self.step.resolve(engine).await?, self.storing))
+        let mut riders = vec![];
+        for (rider, layout) in self.riders {
+            riders.push((rider.resolve(engine).await?, layout));
+        }
+        Ok(Store::new(self.step.resolve(engine).await?, riders, self.storing))
     }
 }

@@ -64,9 +64,10 @@ pub(super) fn switches(relaxations: &Relaxations) -> Classes {
 }
 
 impl WhyNot {
-    /// What [`WhyNot::capture`] will most likely order first, if anything. Any error shows again there.
-    pub fn first_orders(definition: &Definition, tables: &Sources, merge_limit_terms: u64) -> Vec<Wider> {
-        let relaxed = Relaxed::of(definition, tables, Purpose::Scenarios).filter(|_| has_scenarios(definition));
+    /// What [`WhyNot::capture`] will most likely order first for this purpose, if anything. Any error shows again there.
+    pub fn first_orders(definition: &Definition, tables: &Sources, purpose: Purpose, merge_limit_terms: u64) -> Vec<Wider> {
+        let is_kept = purpose == Purpose::Baseline || has_scenarios(definition);
+        let relaxed = Relaxed::of(definition, tables, purpose).filter(|_| is_kept);
         relaxed.and_then(|relaxed| relaxed.subject(tables).first_orders(merge_limit_terms).ok()).unwrap_or_default()
     }
 
@@ -78,13 +79,14 @@ impl WhyNot {
         ahead: impl Future<Output = Ahead>,
     ) -> Result<Option<WhyNot>> {
         let Some(baseline) = Relaxed::of(definition, tables, Purpose::Baseline) else { return Ok(None) };
-        let baseline = keep(baseline, tables, provision.begin(DOING, 0.2));
+        let ahead = ahead.await;
+        let baseline = keep(baseline, tables, provision.begin(DOING, 0.2).with_ahead(ahead.clone()));
         if !has_scenarios(definition) {
             return Ok(Some(WhyNot { baseline: Some(baseline.await?), scenarios: None }));
         }
         let scenarios = async {
             let relaxed = Relaxed::of(definition, tables, Purpose::Scenarios).expect("WHY NOT is declared");
-            keep(relaxed, tables, provision.begin(DOING, 0.1).with_ahead(ahead.await)).await
+            keep(relaxed, tables, provision.begin(DOING, 0.1).with_ahead(ahead)).await
         };
         let (scenarios, baseline) = try_join(scenarios, baseline.map(unless_about_data)).await?;
         Ok(Some(WhyNot { baseline, scenarios: Some(scenarios) }))

@@ -1,0 +1,90 @@
+//! One pass over a shard of a table, for several plans.
+//!
+//! Decoding a table is much of what a term query costs, and a capture has several over its largest table: the terms,
+//! the variables, the clues for `WHY NOT`. Here the columns that any of them reads are decoded once, and each batch is
+//! handed to all while it is still in the cache. The slowest plan sets the pace.
+
+use std::sync::Arc;
+
+use algebra::{Fresh, Plan, Source};
+use arrow::array::RecordBatch;
+use cluster::Shard;
+use exact::{Error, Result};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::step::{Started, Step, positions_read};
+use super::{Executor, scans};
+use crate::Batches;
+use crate::lanes::Turn;
+use crate::relation::Format;
+
+/// Reads the table, and must be polled beside the plans. If it fails, their rows are incomplete.
+pub(super) type Pass = BoxFuture<'static, Result<()>>;
+
+impl Step {
+    /// The largest of its sharded tables, if a pass could feed it that one.
+    pub(super) fn largest_table(&self) -> Option<&Source> {
+        let tables = self.inputs.iter().filter(|(_, input)| {
+            input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_whole())
+        });
+        let (largest, _) = tables.max_by_key(|(_, input)| input.rows())?;
+        (self.executor == Executor::General && scans(&self.plan, largest) == 1).then_some(largest)
+    }
+}
+
+/// The rows of each step. Those whose largest table is that of the first are fed by the pass.
+pub(super) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn) -> Result<(Pass, Vec<Batches>)> {
+    let is_fed = |step: &&Step| step.largest_table() == steps[0].largest_table();
+    let table = steps[0].largest_table().filter(|_| steps.iter().filter(is_fed).count() > 1);
+    let read = |table| steps.iter().filter(is_fed).flat_map(move |step| positions_read(&step.plan, table));
+    let mut positions = Vec::from_iter(table.into_iter().flat_map(read));
+    positions.sort_unstable();
+    positions.dedup();
+
+    let (mut feeds, mut rows) = (vec![], vec![]);
+    for step in steps {
+        let started = match table.filter(|_| is_fed(&step)) {
+            Some(table) => {
+                let (feed, fed) = mpsc::channel(1);
+                feeds.push(feed);
+                step.start_fed(shards, table, scan(fed, positions.clone())).await?
+            }
+            None => step.start(shards, Some(turn)).await?,
+        };
+        rows.push(step.batches(started));
+    }
+    let Some(table) = table else { return Ok((future::ok(()).boxed(), rows)) };
+
+    let (Step { engine, inputs, .. }, mut fresh) = (&steps[0], Fresh::default());
+    let types = &inputs[table].relation().expect("a table is stored").types;
+    let columns = positions.iter().map(|position| (*position, fresh.column(types[*position]))).collect();
+    let reading = Step::new(engine.clone(), Plan::Scan { source: table.clone(), columns }, inputs, Executor::General);
+    let Started::General(batches) = reading.start(shards, Some(turn)).await? else {
+        unreachable!("the general executor was asked for")
+    };
+    Ok((feed(batches, feeds).boxed(), rows))
+}
+
+/// Reads to the end even if no plan wants more, since only there does it show whether the files were intact.
+async fn feed(mut batches: execute::Batches, feeds: Vec<mpsc::Sender<RecordBatch>>) -> Result<()> {
+    while let Some(batch) = batches.try_next().await? {
+        for feed in &feeds {
+            _ = feed.send(batch.clone()).await;
+        }
+    }
+    Ok(())
+}
+
+/// Of batches that have the table's columns at these positions. It can be started once.
+fn scan(fed: mpsc::Receiver<RecordBatch>, positions: Vec<usize>) -> execute::Scan {
+    let fed = Mutex::new(Some(fed));
+    Arc::new(move |wanted| {
+        let mut fed = fed.lock().take().ok_or_else(|| Error::internal("a plan reads a pass twice"))?;
+        let places: Vec<usize> = wanted.iter().map(|wanted| positions.partition_point(|at| at < wanted)).collect();
+        let batches = stream::poll_fn(move |context| fed.poll_recv(context));
+        Ok(batches.map(move |batch| batch.project(&places).map_err(Error::internal)).boxed())
+    })
+}
