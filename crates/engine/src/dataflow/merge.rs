@@ -127,10 +127,8 @@ impl Merging {
     }
 
     fn write_out(&mut self) -> Result<()> {
-        for groups in self.merger.take()? {
-            let (rows, columns) = groups?;
-            self.segments.extend(self.encoder.push(&Batch { rows, columns }));
-        }
+        self.segments
+            .extend(self.merger.take()?.flat_map(|(rows, columns)| self.encoder.push(&Batch { rows, columns })));
         Ok(())
     }
 }

@@ -51,7 +51,7 @@ impl Digits {
         let each = |values: Vec<i64>| Lane::Each(Cow::Owned(values));
         let [low, high] = match &vector.data {
             Data::Narrow { values, .. } => [Lane::Each(values[..].into()), Lane::Same(0)],
-            Data::Bool(bits) => [each(zeros_and_ones(bits)), Lane::Same(0)],
+            Data::Bool(bits) => [Lane::of_bits(bits.clone()), Lane::Same(0)],
             Data::Text(texts) => [each(self.texts.codes(texts)), Lane::Same(0)],
             Data::Wide(values) => {
                 let (low, high) = values.iter().map(|value| split(*value)).unzip();
@@ -66,14 +66,13 @@ impl Digits {
         let Some(nulls) = vector.nulls.as_ref().filter(|nulls| nulls.null_count() > 0) else {
             return [Lane::Same(PLAIN), low, high];
         };
-        let forms = zeros_and_ones(&!nulls.inner());
-        // A mask, since where the NULLs are is seldom predictable.
         let blank = |lane| match lane {
-            Lane::Each(values) => each(values.iter().zip(&forms).map(|(value, form)| value & (form - NULL)).collect()),
-            zero => zero,
+            Lane::Each(values) => each(blanked(&values, nulls.inner())),
+            Lane::Bits(bits) => Lane::of_bits(&bits & nulls.inner()),
+            Lane::Same(0) => Lane::Same(0),
+            Lane::Same(_) => Lane::of_bits(nulls.inner().clone()),
         };
-        let (low, high) = (blank(low), blank(high));
-        [each(forms), low, high]
+        [Lane::of_bits(!nulls.inner()), blank(low), blank(high)]
     }
 
     fn encode_value(&mut self, value: &Value) -> [i64; LANES] {
@@ -132,12 +131,16 @@ impl Digits {
     }
 }
 
-fn zeros_and_ones(bits: &BooleanBuffer) -> Vec<i64> {
-    let mut values = Vec::with_capacity(bits.len() + 64);
-    for word in bits.bit_chunks().iter_padded() {
-        values.extend_from_slice(&std::array::from_fn::<_, 64, _>(|bit| (word >> bit & 1) as i64));
+/// The values that are present, and zeros.
+#[multiversion::multiversion(targets("x86_64+avx2+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+fn blanked(values: &[i64], present: &BooleanBuffer) -> Vec<i64> {
+    let mut values = values.to_vec();
+    for (values, bits) in values.chunks_mut(64).zip(present.bit_chunks().iter_padded()) {
+        for (bit, value) in values.iter_mut().enumerate() {
+            // A mask, since where the NULLs are is seldom predictable.
+            *value &= -((bits >> (bit % 64) & 1) as i64);
+        }
     }
-    values.truncate(bits.len());
     values
 }
 

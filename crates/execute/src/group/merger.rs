@@ -3,7 +3,7 @@
 use algebra::Plan;
 use exact::{Column, Result, Vector};
 
-use super::{Group, Table};
+use super::{Group, Single};
 use crate::compute::Chain;
 use crate::frame::Frame;
 
@@ -11,7 +11,7 @@ use crate::frame::Frame;
 pub struct Merger {
     inputs: Vec<Column>,
     group: Group,
-    table: Table,
+    table: Single,
 }
 
 impl Merger {
@@ -21,13 +21,12 @@ impl Merger {
         let Plan::Scan { columns, .. } = &**input else { return None };
         let group = Group::new(Chain::new(vec![], vec![], []), keys, aggregates, true);
         let is_whole_row = columns.iter().enumerate().all(|(place, (position, _))| place == *position);
-        (is_whole_row && !keys.is_empty()).then(|| Merger { inputs: input.columns(), table: Table::new(&group), group })
+        (is_whole_row && !keys.is_empty()).then(|| Merger { inputs: input.columns(), table: Single::new(&group), group })
     }
 
     pub fn push(&mut self, rows: usize, columns: Vec<Vector>) -> Result<()> {
         let frame = Frame::of_vectors(rows, self.inputs.iter().copied().zip(columns));
-        self.table = self.take_table().fold(&self.group, &frame)?;
-        Ok(())
+        self.table.fold(&self.group, &frame).map(drop)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -35,11 +34,7 @@ impl Merger {
     }
 
     /// The groups so far, in batches, each with its number of rows. They are then forgotten.
-    pub fn take(&mut self) -> Result<impl Iterator<Item = Result<(usize, Vec<Vector>)>> + use<>> {
-        self.take_table().into_sheets()
-    }
-
-    fn take_table(&mut self) -> Table {
-        std::mem::replace(&mut self.table, Table::new(&self.group))
+    pub fn take(&mut self) -> Result<impl Iterator<Item = (usize, Vec<Vector>)> + use<>> {
+        std::mem::replace(&mut self.table, Single::new(&self.group)).into_sheets()
     }
 }

@@ -44,8 +44,9 @@ const CACHED_GROUPS_MAX: usize = 100_000;
 /// Rows are scattered over the table if one in so many is of a group in its older half.
 const SCATTERED_ONE_IN: usize = 64;
 
-/// Groups in batches, each with its number of rows.
-type Sheets = Box<dyn Iterator<Item = Result<(usize, Vec<Vector>)>> + Send>;
+/// So many groups: their keys, and then their results.
+type Sheet = (usize, Vec<Vector>);
+type Sheets = Box<dyn Iterator<Item = Result<Sheet>> + Send>;
 
 #[derive(Debug)]
 pub(crate) struct Group {
@@ -76,6 +77,10 @@ impl Group {
 
     fn has_parts(&self) -> bool {
         !self.aggregates.iter().any(|aggregate| aggregate.distinct)
+    }
+
+    fn keys(&self, frame: &Frame) -> Vec<Vector> {
+        self.keys.iter().map(|key| frame.vector(*key)).collect()
     }
 
     /// Whether rows can wait, packed, to be folded later.
@@ -170,12 +175,10 @@ impl Table {
     }
 
     fn fold(mut self, group: &Group, frame: &Frame) -> Result<Table> {
-        let keys: Vec<_> = group.keys.iter().map(|key| frame.vector(*key)).collect();
         match self {
             Table::Single(mut single) => {
                 let known = single.groups.len();
-                let numbers = single.groups.number(&keys, frame.rows);
-                single.fold(group, frame, &numbers)?;
+                let numbers = single.fold(group, frame)?;
                 // Rows that come in the order of their groups need little of the table, and that order is worth keeping.
                 let of_old_groups = || numbers.iter().filter(|number| (**number as usize) < known / 2).count();
                 if known < CACHED_GROUPS_MAX || !group.packs() || of_old_groups() * SCATTERED_ONE_IN < frame.rows {
@@ -186,7 +189,7 @@ impl Table {
             }
             Table::Parted(ref mut parted) => {
                 let arguments = group.aggregates.iter().map(|aggregate| frame.evaluate(&aggregate.argument));
-                parted.push(&keys, &arguments.collect::<Result<Vec<_>>>()?, frame.rows)?;
+                parted.push(&group.keys(frame), &arguments.collect::<Result<Vec<_>>>()?, frame.rows)?;
                 Ok(self)
             }
         }
@@ -201,11 +204,7 @@ impl Table {
 
     fn into_sheets(self) -> Result<Sheets> {
         match self {
-            Table::Single(Single { mut groups, accumulators }) => {
-                groups.distinct.close();
-                let accumulators = accumulators.into_iter().map(|(accumulator, _)| accumulator).collect();
-                Ok(Box::new(sheets(groups.len(), move |numbers| groups.keys(numbers), accumulators)?))
-            }
+            Table::Single(single) => Ok(Box::new(single.into_sheets()?.map(Ok))),
             Table::Parted(parted) => Ok(parted.into_sheets()),
         }
     }
@@ -224,18 +223,20 @@ impl Single {
         Single { groups: Numbering::new(group.keys.iter().map(|key| key.ty)), accumulators: accumulators.collect() }
     }
 
-    fn fold(&mut self, group: &Group, frame: &Frame, numbers: &[u32]) -> Result<()> {
+    /// Tells each row's group.
+    fn fold(&mut self, group: &Group, frame: &Frame) -> Result<Vec<u32>> {
+        let numbers = self.groups.number(&group.keys(frame), frame.rows);
         let count = self.groups.len();
         let mut picked = BTreeMap::new();
         for ((aggregate, guard), (accumulator, met)) in
             group.aggregates.iter().zip(&group.guards).zip(&mut self.accumulators)
         {
             let (frame, numbers) = match guard {
-                None => (frame, numbers),
+                None => (frame, &numbers[..]),
                 Some(guard) => {
                     let (frame, numbers) = picked.entry(guard).or_insert_with(|| {
                         let rows: Vec<u32> = frame.vector(*guard).truths().set_indices_u32().collect();
-                        (frame.looked_up(&rows), lanes::take(numbers, &rows, 0))
+                        (frame.looked_up(&rows), lanes::take(&numbers, &rows, 0))
                     });
                     (&*frame, &numbers[..])
                 }
@@ -252,7 +253,7 @@ impl Single {
             let numbers: Vec<_> = rows.iter().map(|row| numbers[*row as usize]).collect();
             accumulator.update(&values.take(&rows), &numbers, count)?;
         }
-        Ok(())
+        Ok(numbers)
     }
 
     fn size_bytes(&self) -> usize {
@@ -261,20 +262,26 @@ impl Single {
         };
         self.groups.size_bytes() + self.accumulators.iter().map(each).sum::<usize>()
     }
+
+    fn into_sheets(self) -> Result<impl Iterator<Item = Sheet>> {
+        let Single { mut groups, accumulators } = self;
+        groups.distinct.close();
+        let accumulators = accumulators.into_iter().map(|(accumulator, _)| accumulator).collect();
+        sheets(groups.len(), move |numbers| groups.keys(numbers), accumulators)
+    }
 }
 
-/// So many groups, with their keys and results.
 fn sheets(
     count: usize,
     keys: impl Fn(Range<usize>) -> Vec<Vector>,
     accumulators: Vec<Accumulator>,
-) -> Result<impl Iterator<Item = Result<(usize, Vec<Vector>)>>> {
+) -> Result<impl Iterator<Item = Sheet>> {
     let results = accumulators.into_iter().map(|mut accumulator| accumulator.take(count));
     let results = results.collect::<Result<Vec<_>>>()?;
     Ok((0..count).step_by(BATCH_ROWS).map(move |start| {
         let rows = BATCH_ROWS.min(count - start);
         let results = results.iter().map(|result| result.slice(start, rows));
-        Ok((rows, keys(start..start + rows).into_iter().chain(results).collect()))
+        (rows, keys(start..start + rows).into_iter().chain(results).collect())
     }))
 }
 

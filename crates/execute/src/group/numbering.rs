@@ -112,12 +112,12 @@ impl Distinct {
 
     pub fn number(&mut self, packed: &[u64]) -> Vec<u32> {
         self.make_room(packed.len() / self.words);
-        // With a constant width, hashing and comparing need no loop.
+        // With a constant width, hashing and comparing need no loop. Each closure gets code of its own.
         match self.words {
-            1 => self.look_up(packed, 1),
-            2 => self.look_up(packed, 2),
-            3 => self.look_up(packed, 3),
-            words => self.look_up(packed, words),
+            1 => self.look_up(packed, || 1),
+            2 => self.look_up(packed, || 2),
+            3 => self.look_up(packed, || 3),
+            words => self.look_up(packed, move || words),
         }
     }
 
@@ -151,21 +151,20 @@ impl Distinct {
 
     /// The first two passes have no branch that depends on the data, so their cache misses overlap. They settle the
     /// rows that are found near their first slot, and leave in the cache what the third pass needs for the others.
-    #[inline(always)]
-    fn look_up(&mut self, packed: &[u64], words: usize) -> Vec<u32> {
+    fn look_up(&mut self, packed: &[u64], words: impl Fn() -> usize) -> Vec<u32> {
         let (slots, mask, seed) = (&self.slots[..], self.slots.len() - 1, self.seed);
-        let rows = packed.chunks_exact(words);
+        let rows = packed.chunks_exact(words());
         let mut numbers: Vec<u32> = if slots.len() <= SPARSE_SLOTS_MAX {
-            rows.map(|row| home(seed, row, mask)).map(|(slot, tag)| slots[slot] ^ tag).collect()
+            rows.map(|row| home(seed, &row[..words()], mask)).map(|(slot, tag)| slots[slot] ^ tag).collect()
         } else {
-            let homes = rows.map(|row| home(seed, row, mask));
+            let homes = rows.map(|row| home(seed, &row[..words()], mask));
             let homes: Vec<_> = homes.inspect(|(slot, _)| prefetch(slots, *slot)).collect();
             let likeliest = |(slot, tag): (usize, u32)| {
                 let near = slots[slot..].first_chunk::<NEAR_SLOTS>();
                 near.map_or(VACANT, |near| near.iter().fold(VACANT, |least, held| least.min(held ^ tag)))
             };
             let (known, numbers) = (&self.packed[..], homes.into_iter().map(likeliest));
-            numbers.inspect(|number| prefetch(known, (*number as usize * words).min(known.len()))).collect()
+            numbers.inspect(|number| prefetch(known, (*number as usize * words()).min(known.len()))).collect()
         };
 
         let mut unsettled: Vec<u32> = (0..numbers.len() as u32).collect();
@@ -173,8 +172,8 @@ impl Distinct {
             let mut count = 0;
             let known = &self.packed[..];
             for (place, &number) in numbers.iter().enumerate() {
-                let row = &packed[place * words..][..words];
-                let candidate = &known[(number as usize).min(last) * words..][..words];
+                let row = &packed[place * words()..][..words()];
+                let candidate = &known[(number as usize).min(last) * words()..][..words()];
                 unsettled[count] = place as u32;
                 count += usize::from((number as usize > last) | differ(candidate, row));
             }
@@ -183,7 +182,7 @@ impl Distinct {
 
         let mut next = self.len() as u32;
         for place in unsettled {
-            let row = &packed[place as usize * words..][..words];
+            let row = &packed[place as usize * words()..][..words()];
             let (mut slot, tag) = home(seed, row, mask);
             numbers[place as usize] = loop {
                 if self.slots[slot] == VACANT {
@@ -193,7 +192,7 @@ impl Distinct {
                     break next - 1;
                 }
                 let number = self.slots[slot] ^ tag;
-                if number < next && !differ(&self.packed[number as usize * words..][..words], row) {
+                if number < next && !differ(&self.packed[number as usize * words()..][..words()], row) {
                     break number;
                 }
                 slot = (slot + 1) & mask;

@@ -1,6 +1,9 @@
 //! Several integers in as few 64-bit words as their ranges allow.
 
+use std::borrow::Cow;
 use std::ops::Range;
+
+use arrow::buffer::BooleanBuffer;
 
 /// Where one integer lies in a row of words. It holds `base + 0..=mask`, which wraps only if the mask is full.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -36,23 +39,67 @@ impl Field {
 /// An integer for each row of a batch.
 pub(super) enum Lane<'a> {
     Same(i64),
-    Each(std::borrow::Cow<'a, [i64]>),
+    Each(Cow<'a, [i64]>),
+    /// Zeros and ones, and some of each.
+    Bits(BooleanBuffer),
 }
 
 impl Lane<'_> {
+    pub fn of_bits(bits: BooleanBuffer) -> Self {
+        match bits.count_set_bits() {
+            0 => Lane::Same(0),
+            ones if ones == bits.len() => Lane::Same(1),
+            _ => Lane::Bits(bits),
+        }
+    }
+
     pub fn into_values(self, rows: usize) -> Vec<i64> {
         match self {
             Lane::Same(value) => vec![value; rows],
             Lane::Each(values) => values.into_owned(),
+            Lane::Bits(bits) => bits.iter().map(i64::from).collect(),
         }
     }
 
+    /// Each at least once.
     pub fn values(&self) -> &[i64] {
         match self {
             Lane::Same(value) => std::slice::from_ref(value),
             Lane::Each(values) => values,
+            Lane::Bits(_) => &[0, 1],
         }
     }
+}
+
+/// Adds a lane to each row's word. False if some value does not fit, and the words are then spoilt.
+#[multiversion::multiversion(targets("x86_64+avx2+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+fn put(words: &mut [u64], field: Field, lane: &Lane) -> bool {
+    let placed = |value| field.offset(value) << field.shift;
+    let mut offsets = 0;
+    match lane {
+        Lane::Same(value) if *value == field.base => {}
+        Lane::Same(value) => {
+            offsets = field.offset(*value);
+            for word in words {
+                *word |= placed(*value);
+            }
+        }
+        Lane::Each(values) => {
+            for (word, value) in words.iter_mut().zip(values.iter()) {
+                offsets |= field.offset(*value);
+                *word |= placed(*value);
+            }
+        }
+        Lane::Bits(bits) => {
+            offsets = field.offset(0) | field.offset(1);
+            for (words, bits) in words.chunks_mut(64).zip(bits.bit_chunks().iter_padded()) {
+                for (bit, word) in words.iter_mut().enumerate() {
+                    *word |= if bits >> (bit % 64) & 1 == 1 { placed(1) } else { placed(0) };
+                }
+            }
+        }
+    }
+    offsets <= field.mask
 }
 
 /// A layout for rows of lanes. It has no fields until it has seen a row.
@@ -74,21 +121,7 @@ impl Packing {
         }
         let mut words = vec![vec![0; rows]; self.words];
         for (&field, lane) in self.fields.iter().zip(lanes) {
-            let mut all = 0;
-            let mut put = |word: &mut u64, value| {
-                all |= field.offset(value);
-                *word |= field.offset(value) << field.shift;
-            };
-            match lane {
-                Lane::Same(value) if *value == field.base => {}
-                Lane::Same(value) => words[field.word].iter_mut().for_each(|word| put(word, *value)),
-                Lane::Each(values) => {
-                    words[field.word].iter_mut().zip(values.iter()).for_each(|(word, value)| put(word, *value));
-                }
-            }
-            if all > field.mask {
-                return None;
-            }
+            put(&mut words[field.word], field, lane).then_some(())?;
         }
         if self.words == 1 {
             return words.pop();

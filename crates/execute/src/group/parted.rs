@@ -99,9 +99,9 @@ impl Parted {
         });
         let parts = parts_of(self.deciding.iter().map(|at| &lanes[*at]), rows);
         let (packed, starts) = match self.packing.words {
-            1 => by_part(&unsorted, &parts, 1),
-            2 => by_part(&unsorted, &parts, 2),
-            words => by_part(&unsorted, &parts, words),
+            1 => by_part(&unsorted, &parts, || 1),
+            2 => by_part(&unsorted, &parts, || 2),
+            words => by_part(&unsorted, &parts, move || words),
         };
         self.waiting.push(Waiting { packing: self.packing.clone(), packed, starts });
 
@@ -123,7 +123,7 @@ impl Parted {
         let parted = self.take_parts().into_iter().enumerate().flat_map(move |(place, mut part)| {
             let folded = self.fold(place, &mut part).and_then(|()| {
                 let keys = |numbers| decode(&self.keys, 0, &self.key_packing, &part.groups.packed, numbers);
-                Ok(Vec::from_iter(sheets(part.groups.len(), keys, part.accumulators)?))
+                Ok(Vec::from_iter(sheets(part.groups.len(), keys, part.accumulators)?.map(Ok)))
             });
             folded.unwrap_or_else(|error| vec![Err(error)])
         });
@@ -189,20 +189,20 @@ fn parts_of<'a>(deciding: impl Iterator<Item = &'a Lane<'a>>, rows: usize) -> Sc
     let hashes = deciding.fold(vec![0; rows].into(), |hashes: ScalarBuffer<i64>, lane| match lane {
         Lane::Same(value) => lanes::map(&hashes, |hash| mix(hash, *value)),
         Lane::Each(values) => lanes::map_pairs(&hashes, values, mix),
+        Lane::Bits(bits) => hashes.iter().zip(bits).map(|(hash, bit)| mix(*hash, bit.into())).collect(),
     });
     lanes::map(&hashes, |hash| (hash as u64 >> (u64::BITS - PART_BITS)) as u8)
 }
 
 /// The rows in the order of their parts, and where each part begins. Within a part they keep their order.
-#[inline(always)]
-fn by_part(unsorted: &[u64], parts: &[u8], words: usize) -> (Vec<u64>, [u32; PARTS + 1]) {
+fn by_part(unsorted: &[u64], parts: &[u8], words: impl Fn() -> usize) -> (Vec<u64>, [u32; PARTS + 1]) {
     let mut starts = [0; PARTS + 1];
     parts.iter().for_each(|part| starts[*part as usize % PARTS + 1] += 1);
     (0..PARTS).for_each(|part| starts[part + 1] += starts[part]);
     let (mut sorted, mut next) = (vec![0; unsorted.len()], starts);
-    for (row, part) in unsorted.chunks_exact(words).zip(parts) {
+    for (row, part) in unsorted.chunks_exact(words()).zip(parts) {
         let next = &mut next[*part as usize % PARTS];
-        sorted[*next as usize * words..][..words].copy_from_slice(row);
+        sorted[*next as usize * words()..][..words()].copy_from_slice(&row[..words()]);
         *next += 1;
     }
     (sorted, starts)
