@@ -193,6 +193,7 @@ impl Session {
         let text = |text: &str| Value::Text(text.into());
         let rows = match name {
             Some(name @ "cpu_seconds") => Rows::of_values(vec![field(name)], &[vec![text(&cpu_seconds()?)]]),
+            Some(name @ "heap_mib") => Rows::of_values(vec![field(name)], &[vec![text(&heap_mib()?)]]),
             Some(name) => Rows::of_values(vec![field(name)], &[vec![text(settings.get(name)?)]]),
             None => {
                 let rows: Vec<_> = settings.all().map(|(name, value)| vec![text(name), text(value)]).collect();
@@ -207,6 +208,13 @@ impl Session {
 fn cpu_seconds() -> Result<String> {
     let used = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_err(|error| Error::internal(error.desc()))?;
     Ok(format!("{:.6}", std::time::Duration::from(used).as_secs_f64()))
+}
+
+/// The resident memory of this node's process that is no file's, by which a load driver tells what a capture costs.
+fn heap_mib() -> Result<String> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kib = status.split_once("RssAnon:").and_then(|(_, rest)| rest.split_whitespace().next()?.parse::<u64>().ok());
+    kib.map(|kib| (kib >> 10).to_string()).ok_or_else(|| Error::unsupported("heap_mib on a system other than Linux"))
 }
 
 /// Runs a statement that reads or writes what is stored.

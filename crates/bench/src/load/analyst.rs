@@ -5,6 +5,7 @@
 //! for a while.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
@@ -20,8 +21,23 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A request that is not answered by then is a miss.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CPU_ASKERS: usize = 32;
+const MAX_HEAPS_WATCHED: usize = 12;
+const HEAP_ASKED_EVERY: Duration = Duration::from_millis(40);
 /// What a node says when it is shutting down.
 const LEAVING: &str = "57P";
+
+/// For each node that told: its heap in MiB before some work, and the most during it.
+pub(super) struct Heaps(Vec<(u64, u64)>);
+
+impl std::fmt::Display for Heaps {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (mut before, mut peaks): (Vec<u64>, Vec<u64>) = self.0.iter().copied().unzip();
+        before.sort_unstable();
+        peaks.sort_unstable();
+        let (middle, Some(most)) = (peaks.len() / 2, peaks.last()) else { return f.write_str("no heap is known") };
+        write!(f, "heap {} to {} MiB at the median, at most {most}", before[middle], peaks[middle])
+    }
+}
 
 /// The service under load.
 pub struct Target {
@@ -53,6 +69,31 @@ impl Target {
             let askers: Vec<_> =
                 shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().copied().map(ask)))).collect();
             askers.into_iter().flat_map(|asker| asker.join().expect("asking does not panic")).collect()
+        })
+    }
+
+    /// Does the work, and tells how large the heaps of some nodes grew meanwhile: the first, which coordinates, and others
+    /// from all over the cluster.
+    pub(super) fn watching_heaps<T>(&self, work: impl FnOnce() -> T) -> (T, Heaps) {
+        let places = (0..self.addresses.len()).step_by(self.addresses.len().div_ceil(MAX_HEAPS_WATCHED));
+        let connections = Vec::from_iter(places.filter_map(|place| self.connect(place).ok()));
+        let is_done = &AtomicBool::new(false);
+        let watch = |mut connection: Connection| {
+            let mut ask = || connection.execute("SHOW heap_mib").ok()?.scalar()?.parse::<u64>().ok();
+            let before = ask()?;
+            let mut peak = before;
+            while !is_done.load(Ordering::Relaxed) {
+                std::thread::sleep(HEAP_ASKED_EVERY);
+                peak = peak.max(ask()?);
+            }
+            Some((before, peak))
+        };
+        std::thread::scope(|scope| {
+            let watchers = Vec::from_iter(connections.into_iter().map(|own| scope.spawn(move || watch(own))));
+            let outcome = work();
+            is_done.store(true, Ordering::Relaxed);
+            let seen = watchers.into_iter().filter_map(|watcher| watcher.join().expect("asking does not panic"));
+            (outcome, Heaps(seen.collect()))
         })
     }
 

@@ -1,4 +1,4 @@
-//! Fills Larkspur's tables in place and makes its captures, reporting the time of each step.
+//! Fills Larkspur's tables in place and makes its captures, reporting the time and memory of each step.
 
 use std::time::{Duration, Instant};
 
@@ -27,13 +27,15 @@ pub fn fill_tables(target: &Target, generator: &Generator, mut say: impl FnMut(S
 pub fn capture_all(target: &Target, copies: usize, only: &[String], mut say: impl FnMut(String)) -> Result<()> {
     let mut connection = connect(target)?;
     for capture in Workload::larkspur().captures.iter().filter(|c| only.is_empty() || only.contains(&c.name)) {
-        let (expected, plain_s) = timed(&mut connection, &capture.rerun(&[]).query)?;
-        say(format!("plain {:<19}{plain_s:>8.2} s  {} rows", capture.name, expected.rows.len()));
+        let (plain, heaps) = target.watching_heaps(|| timed(&mut connection, &capture.rerun(&[]).query));
+        let (expected, plain_s) = plain?;
+        say(format!("plain {:<19}{plain_s:>8.2} s  {} rows  {heaps}", capture.name, expected.rows.len()));
         for name in (0..copies).map(|copy| copy_name(&capture.name, copy)) {
             connection.execute(&format!("DROP CAPTURE IF EXISTS {name}"))?;
-            let (_, took_s) = timed(&mut connection, &capture.create(&name))?;
-            let notice = connection.notices.pop().unwrap_or_default();
-            say(format!("capture {name:<17}{took_s:>8.2} s  {:.2} times the plain query  {notice}", took_s / plain_s));
+            let (made, heaps) = target.watching_heaps(|| timed(&mut connection, &capture.create(&name)));
+            let (took_s, notice) = (made?.1, connection.notices.pop().unwrap_or_default());
+            let times = took_s / plain_s;
+            say(format!("capture {name:<17}{took_s:>8.2} s  {times:.2} times the plain query  {heaps}  {notice}"));
             let baseline = connection.execute(&Capture::what_if(&name, &[]))?;
             ensure!(
                 baseline.equals(&expected, false),
