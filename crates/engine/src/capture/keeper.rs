@@ -144,6 +144,7 @@ impl Shelves<'_> {
             stored => stored?,
         };
         self.riders.retain(|(rider, _)| stored.riders.iter().all(|(plan, _)| plan != rider));
+        tracing::debug!(doing = self.doing, id, riders = stored.riders.len(), "made a pass");
         self.ahead.append(&mut stored.riders);
         Ok(stored)
     }

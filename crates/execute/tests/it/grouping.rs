@@ -84,6 +84,43 @@ fn additive_groups_that_outgrow_memory_come_in_parts() {
     assert_eq!(rows.len() as i64, 2 * MANY);
 }
 
+/// Keys and arguments widen as the rows go on, and there are rows enough to be folded in several goes.
+#[test]
+fn groups_that_outgrow_the_cache_are_folded_a_part_at_a_time() {
+    let decimal = Type::Decimal { precision: Some(38), scale: 0 };
+    let types = [Type::Int8, Type::Text, Type::Bool, Type::Int8, decimal, Type::Bool];
+    let row = |n: i64| {
+        let random = |salt: i64, span: i64| ((n * salt).wrapping_mul(n ^ 0x61c8_8646_80b5_83eb) >> 20).rem_euclid(span);
+        let or_null = |value, salt| if random(salt, 7) == 0 { Value::Null } else { value };
+        let (key, large) = (random(3, 20_000) - n / 50, i128::from(random(5, 1000) - 500) << (n / 9000));
+        vec![
+            or_null(Value::Int(if n > 3 * MANY - 9 { i64::MIN + key.abs() } else { key }), 7),
+            Value::Text(format!("kind {}", random(11, 3)).into()),
+            or_null(Value::Bool(n > MANY && random(13, 2) == 0), 17),
+            or_null(Value::Int(random(19, 1 + n) - n / 2), 23),
+            Value::Numeric(Numeric { digits: large.into(), scale: 0 }),
+            or_null(Value::Bool(random(29, 2) == 0), 31),
+        ]
+    };
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(1 << 30));
+    let (scan, inputs) = table(&types, &(0..3 * MANY).map(row).collect(), 5000, &mut fresh);
+    let columns = scan.columns();
+    let folds = [(Fold::Count, 3), (Fold::Sum, 3), (Fold::Min, 3), (Fold::Sum, 4), (Fold::Max, 4), (Fold::Max, 5)];
+    let aggregates = folds.map(|(fold, at)| Aggregate::new(fold, columns[at].into(), false).unwrap());
+    let mut aggregates = Vec::from_iter(aggregates.into_iter().chain([Aggregate::count_rows()]));
+    let mut grouped = |aggregates: &[Aggregate]| {
+        let aggregates = aggregates.iter().map(|aggregate| (fresh.column(aggregate.ty), aggregate.clone()));
+        run(&executor, &scan.clone().aggregate(columns[..3].to_vec(), aggregates.collect()), &inputs, 1).unwrap()
+    };
+    let in_parts = grouped(&aggregates);
+    // A text cannot wait packed, so with this the groups stay in one table.
+    aggregates.push(Aggregate::new(Fold::Min, columns[1].into(), false).unwrap());
+    let mut in_one = grouped(&aggregates);
+    in_one.iter_mut().for_each(|row| _ = row.pop());
+    assert!(in_parts != in_one, "parts give their groups in another order");
+    assert!(bag(in_parts) == bag(in_one));
+}
+
 #[test]
 fn a_sort_that_outgrows_memory_spills() {
     let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(4 * SMALL_MEMORY_BYTES));

@@ -277,6 +277,42 @@ fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
 }
 
 #[test]
+fn damage_to_a_wide_table_while_its_node_is_down_is_never_read() -> Result<()> {
+    let mut service = Service::start(WHATIF, 5)?;
+    let mut client = service.connect(0)?;
+    client.execute("CREATE TABLE wide (home integer, amount bigint, padding text) DISTRIBUTED BY (home)")?;
+    let noise = |number: i64| (number * number).wrapping_mul(0x61c8_8646_80b5_83eb) >> 24;
+    let padding = |number| String::from_iter((0..400).map(|at| format!("{:x}", noise(number * 400 + at) as u32)));
+    let rows = String::from_iter((0..8 * ROWS).map(|n| format!("{},{},{}\n", n % 10, noise(n), padding(n))));
+    ensure!(client.copy("wide", rows.as_bytes())?.is_ok());
+    let sum = (0..8 * ROWS).map(noise).sum::<i64>().to_string();
+
+    // In the column that is read, in the padding, and in the footer.
+    let places: [fn(usize) -> usize; 3] = [|_| 1000, |bytes| bytes / 2, |bytes| bytes - 100];
+    for place in places {
+        await_health(&service, 0)?;
+        let mut damaged = 0;
+        for node in [1, 2] {
+            service.kill(node)?;
+            for checks in fs::read_dir(service.data(node).join("store/checks"))? {
+                let path = service.data(node).join("store/segments").join(checks?.file_name());
+                let Ok(mut content) = fs::read(&path) else { continue };
+                let at = place(content.len());
+                content[at] ^= 1;
+                fs::write(path, content)?;
+                damaged += 1;
+            }
+        }
+        assert!(damaged > 0);
+        [1, 2].into_iter().try_for_each(|node| service.restart(node))?;
+        for node in [1, 2, 0] {
+            assert_eq!(service.connect(node)?.execute("SELECT sum(amount) FROM wide")?.scalar(), Some(&*sum));
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
     let mut service = start(5)?;
     service.restart_with(4, &[("FAILPOINTS", "store::write=return")])?;

@@ -15,7 +15,7 @@ const REVENUE: &str = "
 
 struct Larkspur {
     client: Connection,
-    _service: Service,
+    service: Service,
 }
 
 impl Larkspur {
@@ -26,7 +26,7 @@ impl Larkspur {
             client.execute(&table.create(&generator))?;
             client.execute(&generator.copy(table.name))?;
         }
-        Ok(Larkspur { client, _service: service })
+        Ok(Larkspur { client, service })
     }
 
     /// Captures the query as `c`, and tells how many terms its finest level has.
@@ -156,6 +156,22 @@ fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Res
         let (alone, with) = (size(allow)?, size(&format!("{allow}; WHY NOT"))?);
         assert!(with.0 == alone.0 && with.1 * 4 < alone.1 * 7, "{with:?} terms and bytes against {alone:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn variables_and_clues_are_made_on_the_pass_for_the_terms() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(300_000)?;
+    larkspur.service.restart_with(0, &[("WHATIF_LOG", "engine::capture=debug")])?;
+    larkspur.client = larkspur.service.connect(0)?;
+    larkspur.client.execute("SET merge_limit_terms = 100000")?;
+    larkspur.finest(&revenue(), "UPDATE customers SET plan_id; UPDATE calls SET discount BY (seconds); WHY NOT")?;
+    assert!(larkspur.service.log().contains(r#""riders":2"#), "{}", larkspur.service.log_tail());
+
+    let fails = "WHAT IF (UPDATE calls SET discount = 0.0 / (seconds - 7)) SELECT * FROM c";
+    assert_eq!(larkspur.client.run(fails)?.map(drop).map_err(|failure| failure.code), Err("22012".into()));
+    let question = "WHY NOT c WHERE region = 'Highlands' AND month = DATE '2026-03-01'";
+    assert!(larkspur.text(question)?.contains("c.billable"));
     Ok(())
 }
 
