@@ -235,7 +235,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         }
         (Extract, &[Text, ty]) if ty.is_moment() || ty == Interval => {
             let unit = args[0].literal_text().map(|unit| Unit::to_extract(unit, ty)).transpose()?;
-            unchanged(unit.map_or(Type::Numeric, |unit| Type::decimal(Some(field_digits(unit)), unit.scale(ty))))
+            unchanged(unit.map_or(Type::Numeric, |unit| Type::decimal(Some(field_digits(unit, ty)), unit.scale(ty))))
         }
         (ToChar, [ty, Text]) if ty.is_moment() => {
             args[1].literal_text().map(|pattern| to_char::format(0, pattern)).transpose()?;
@@ -255,8 +255,13 @@ fn is_float_call(function: &Function, types: &[Type]) -> bool {
     types.len() == 1 + usize::from(*function == Function::Power) && types.iter().all(|ty| ty.is_integer())
 }
 
-fn field_digits(unit: Unit) -> u32 {
-    if unit == Unit::Epoch { 22 } else { 10 }
+/// Those of a moment fit an `integer`, so that the usual cast cannot fail, and may be a join's key.
+fn field_digits(unit: Unit, of: Type) -> u32 {
+    match (unit, of) {
+        (Unit::Epoch, _) => 22,
+        (_, Type::Interval) => 10,
+        _ => 8,
+    }
 }
 
 /// The most digits before the point, if that is known.
