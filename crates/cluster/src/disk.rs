@@ -117,7 +117,10 @@ async fn at_once<T: Send + 'static>(
 }
 
 /// Work on many bytes is done in the background.
-pub(crate) async fn paced<T: Send + 'static>(bytes: u64, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub(crate) async fn paced<T: Send + 'static>(
+    bytes: u64,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     if bytes < CHUNK_BYTES { blocking(work).await } else { joined(BACKGROUND.spawn_blocking(work)).await }
 }
 

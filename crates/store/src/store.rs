@@ -5,8 +5,8 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -98,7 +98,8 @@ impl Store {
     pub fn open(folder: &Path) -> io::Result<Store> {
         fs::create_dir_all(folder)?;
         let folder = folder.canonicalize()?;
-        let [segments, unfinished, quarantine, checks] = ["segments", "unfinished", "quarantine", "checks"].map(|name| folder.join(name));
+        let [segments, unfinished, quarantine, checks] =
+            ["segments", "unfinished", "quarantine", "checks"].map(|name| folder.join(name));
         found(fs::remove_dir_all(&unfinished))?;
         for path in [&segments, &unfinished, &quarantine, &checks] {
             fs::create_dir_all(path)?;

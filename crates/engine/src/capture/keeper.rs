@@ -137,7 +137,9 @@ impl Shelves<'_> {
     async fn store(&mut self, id: u32, plan: Plan, layouts: Layouts, whole: bool) -> Result<Materialized> {
         let mut stored = match self.run(id, plan.clone(), layouts.clone(), whole).await {
             // It may be a rider's error, which its own reader should meet.
-            Err(error) if !self.riders.is_empty() && (may_be_of_others(&error) || error.code == Code::OUT_OF_MEMORY) => {
+            Err(error)
+                if !self.riders.is_empty() && (may_be_of_others(&error) || error.code == Code::OUT_OF_MEMORY) =>
+            {
                 self.riders.clear();
                 self.run(id, plan, layouts, whole).await?
             }

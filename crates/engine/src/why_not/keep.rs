@@ -65,7 +65,12 @@ pub(super) fn switches(relaxations: &Relaxations) -> Classes {
 
 impl WhyNot {
     /// What [`WhyNot::capture`] will most likely order first for this purpose, if anything. Any error shows again there.
-    pub fn first_orders(definition: &Definition, tables: &Sources, purpose: Purpose, merge_limit_terms: u64) -> Vec<Wider> {
+    pub fn first_orders(
+        definition: &Definition,
+        tables: &Sources,
+        purpose: Purpose,
+        merge_limit_terms: u64,
+    ) -> Vec<Wider> {
         let is_kept = purpose == Purpose::Baseline || has_scenarios(definition);
         let relaxed = Relaxed::of(definition, tables, purpose).filter(|_| is_kept);
         relaxed.and_then(|relaxed| relaxed.subject(tables).first_orders(merge_limit_terms).ok()).unwrap_or_default()

@@ -21,7 +21,11 @@ impl Merger {
         let Plan::Scan { columns, .. } = &**input else { return None };
         let group = Group::new(Chain::new(vec![], vec![], []), keys, aggregates, true);
         let is_whole_row = columns.iter().enumerate().all(|(place, (position, _))| place == *position);
-        (is_whole_row && !keys.is_empty()).then(|| Merger { inputs: input.columns(), table: Single::new(&group), group })
+        (is_whole_row && !keys.is_empty()).then(|| Merger {
+            inputs: input.columns(),
+            table: Single::new(&group),
+            group,
+        })
     }
 
     pub fn push(&mut self, rows: usize, columns: Vec<Vector>) -> Result<()> {
