@@ -13,10 +13,11 @@ use evaluate::{Encoder, Layout, Terms};
 use exact::Result;
 use execute::Merger;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
+use super::release::Release;
 use super::step::{Step, StepRequest};
 use crate::errors::{decode, encode, from_cluster, to_cluster};
 use crate::tasks::Request;
@@ -62,7 +63,8 @@ impl MergeTask {
             let batches = step.batches(step.start(shard, Some(&turn)).await?);
             merging = self.step.lane().spawn(merging.add(batches)).await?;
         }
-        self.hold(self.step.lane().spawn(merging.finish()).await?)
+        let release = Release::around(&self.step.inputs);
+        self.hold(self.step.lane().spawn(merging.finish().inspect(move |_| release.now())).await?)
     }
 
     async fn merge_parts(&self, parts: Vec<Parts>) -> Result<Parts> {
