@@ -175,17 +175,14 @@ impl Store {
         let release = Release::around(&step.inputs);
         let writing = async move {
             let draining = sinks.into_iter().zip(rows).map(|(sink, batches)| sink.drain(batches));
-            let ((), staging) = try_join(pass, try_join_all(draining)).await?;
+            let ((), drained) = try_join(pass, try_join_all(draining)).await?;
             release.now();
-            Ok(staging)
+            Ok(drained)
         };
-        let staging = step.lane().spawn(writing).await?;
+        let drained = step.lane().spawn(writing).await?;
         // The next shard can be computed while this one's last segments are synced.
         drop(turn);
-        let finish = async |([chosen, rest], [chosen_summary, rest_summary]): ([Staging; 2], [Summary; 2])| {
-            Ok([chosen.finish(chosen_summary).await?, rest.finish(rest_summary).await?])
-        };
-        try_join_all(staging.into_iter().map(finish)).await
+        try_join_all(drained.into_iter().map(Drained::finish)).await
     }
 
     fn sink(
@@ -218,7 +215,7 @@ struct Sink {
 }
 
 impl Sink {
-    async fn drain(self, mut batches: Batches) -> Result<([Staging; 2], [Summary; 2])> {
+    async fn drain(self, mut batches: Batches) -> Result<Drained> {
         let Sink { choice, mut encoders, mut stagings, place, written_bytes, budget_bytes } = self;
         let count = move |segment: &Bytes| {
             let bytes = segment.len() as u64;
@@ -241,7 +238,20 @@ impl Sink {
                 stagings[part].push(place, &segment, count(&segment)?).await?;
             }
         }
-        Ok((stagings, summaries))
+        Ok(Drained { stagings, summaries })
+    }
+}
+
+/// Segments that are made, but may still lack copies.
+struct Drained {
+    stagings: [Staging; 2],
+    summaries: [Summary; 2],
+}
+
+impl Drained {
+    async fn finish(self) -> Result<[Written; 2]> {
+        let Drained { stagings: [chosen, rest], summaries: [chosen_summary, rest_summary] } = self;
+        Ok([chosen.finish(chosen_summary).await?, rest.finish(rest_summary).await?])
     }
 }
 
