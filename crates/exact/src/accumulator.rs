@@ -165,8 +165,9 @@ impl Accumulator {
         .cast(self.ty)
     }
 
-    /// An accumulator with copies of these groups, which it has been told of.
-    pub fn select(&self, groups: &[u32]) -> Accumulator {
+    /// An accumulator with copies of these groups, all of which are below `group_count`.
+    pub fn select(&mut self, groups: &[u32], group_count: usize) -> Accumulator {
+        self.grow(group_count);
         let state = match &self.state {
             State::Counts(counts) => State::Counts(select(counts, groups)),
             State::Truths(seen) => State::Truths(select(seen, groups)),

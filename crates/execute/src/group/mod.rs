@@ -185,7 +185,7 @@ impl Table {
                     return Ok(Table::Single(single));
                 }
                 let accumulators = Vec::from_iter(single.accumulators.into_iter().map(|(accumulator, _)| accumulator));
-                Ok(Table::Parted(Parted::new(group, single.groups, &accumulators)))
+                Ok(Table::Parted(Parted::new(group, single.groups, accumulators)))
             }
             Table::Parted(ref mut parted) => {
                 let arguments = group.aggregates.iter().map(|aggregate| frame.evaluate(&aggregate.argument));

@@ -66,7 +66,7 @@ impl Waiting {
 
 impl Parted {
     /// Takes over the groups of a single table.
-    pub fn new(group: &Group, groups: Numbering, accumulators: &[Accumulator]) -> Parted {
+    pub fn new(group: &Group, groups: Numbering, mut accumulators: Vec<Accumulator>) -> Parted {
         let Numbering { columns: keys, packing, distinct } = groups;
         let (count, words) = (distinct.len(), packing.words);
         let lane = |lane, rows: Range<usize>| packing.unpack(&distinct.packed, lane, rows);
@@ -76,7 +76,7 @@ impl Parted {
         (0..).zip(parts_of(lanes.iter(), count).iter()).for_each(|(number, part)| members[*part as usize].push(number));
         let part = |numbers: Vec<u32>| {
             let packed = numbers.iter().flat_map(|number| &distinct.packed[*number as usize * words..][..words]);
-            let accumulators = accumulators.iter().map(|accumulator| accumulator.select(&numbers)).collect();
+            let accumulators = accumulators.iter_mut().map(|accumulator| accumulator.select(&numbers, count)).collect();
             Part { groups: Distinct::new(packed.copied().collect(), words), accumulators }
         };
         Parted {

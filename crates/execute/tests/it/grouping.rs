@@ -122,6 +122,21 @@ fn groups_that_outgrow_the_cache_are_folded_a_part_at_a_time() {
 }
 
 #[test]
+fn an_aggregate_that_has_met_no_row_is_parted_too() {
+    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(1 << 30));
+    let row = |n: i64| vec![Value::Int(n * n % 299_993)];
+    let (left, mut inputs) = table(&[Type::Int8], &(1..MANY).map(row).collect(), 4096, &mut fresh);
+    let (source, columns) = (Source::Named("side".into()), [(); 2].map(|()| fresh.column(Type::Int8)));
+    let side = [-1, -2, -3].map(|key| vec![Value::Int(key), if key == -1 { Value::Int(7) } else { Value::Null }]);
+    inputs.insert(source.clone(), input(&side, &[Type::Int8; 2], usize::MAX));
+    let (keys, right) = (left.columns(), Plan::Scan { source, columns: columns.into_iter().enumerate().collect() });
+    let joined = left.join(JoinKind::Left, right, vec![call(Function::Equal, [keys[0].into(), columns[0].into()])]);
+    let least = (fresh.column(Type::Int8), Aggregate::new(Fold::Min, columns[1].into(), false).unwrap());
+    let rows = run(&executor, &joined.aggregate(keys, vec![least]), &inputs, 1).unwrap();
+    assert!(rows.len() > 140_000 && rows.iter().all(|row| row[1].is_null()));
+}
+
+#[test]
 fn a_sort_that_outgrows_memory_spills() {
     let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(4 * SMALL_MEMORY_BYTES));
     let (scan, inputs) = large_table(&mut fresh);
