@@ -101,7 +101,7 @@ impl KeyColumn {
         let present = vector.filter(&vector.present());
         let (values, count) = if let Some(Integers { values, .. }) = Integers::of(&present) {
             let min = lanes::extremes(&values).0;
-            let ranks = Ranks::new(&distances(&values, min));
+            let ranks = Ranks::new(&lanes::map(&values, move |value| value.wrapping_sub(min) as u64));
             let count = ranks.count;
             (Values::Integers { min, ranks }, count)
         } else {
@@ -117,11 +117,11 @@ impl KeyColumn {
         let numbers = match &self.values {
             Values::Other(interner) => interner.find(vector).map(|id| id.unwrap_or(ABSENT)).collect(),
             Values::Integers { min, ranks } => match Integers::of(vector) {
-                Some(Integers { values, .. }) => ranks.of(&distances(&values, *min)),
+                Some(Integers { values, .. }) => ranks.of_distances(&values, *min),
                 // Some are too large to be any of ours.
                 None => {
                     let number = |value| {
-                        integers::of_value(&value, vector.ty).map(|value| ranks.of(&distances(&[value], *min))[0])
+                        integers::of_value(&value, vector.ty).map(|value| ranks.of_distances(&[value], *min)[0])
                     };
                     vector.values().map(|value| number(value).unwrap_or(ABSENT)).collect()
                 }
@@ -134,8 +134,4 @@ impl KeyColumn {
             None => numbers,
         }
     }
-}
-
-fn distances(values: &[i64], min: i64) -> ScalarBuffer<u64> {
-    lanes::map(values, move |value| value.wrapping_sub(min) as u64)
 }

@@ -10,6 +10,7 @@ use hashbrown::HashMap;
 /// The number of a key that is not in the set, and the row of a partner that is not there.
 pub const ABSENT: u32 = u32::MAX;
 
+const DENSE_NUMBERS_PER_KEY: u64 = 3;
 const BITS_PER_KEY_MAX: u64 = 512;
 const SPARSE_BITS_PER_KEY: usize = 16;
 const BITS_MAX: u64 = 1 << 28;
@@ -20,6 +21,8 @@ pub struct Ranks {
 }
 
 enum Set {
+    /// So many of the keys below `count` are in the set that all are taken to be.
+    Dense,
     /// The last word is empty, and stands for all keys beyond it.
     Bits {
         words: Vec<u64>,
@@ -36,6 +39,9 @@ impl Ranks {
 
     pub fn new(keys: &[u64]) -> Ranks {
         let max = lanes::extremes(keys).1;
+        if max < keys.len() as u64 * DENSE_NUMBERS_PER_KEY {
+            return Ranks { count: max as usize + 1, keys: Set::Dense };
+        }
         if !Ranks::are_bits(keys.len(), max) {
             let mut numbers = HashMap::with_capacity(keys.len());
             for &key in keys {
@@ -61,26 +67,54 @@ impl Ranks {
     /// Which values have their distance from `min` in a sparse set.
     pub fn has(&self, values: &[i64], min: i64) -> BooleanBuffer {
         let Set::Bits { words, .. } = &self.keys else { unreachable!("a sparse set is made of bits") };
-        let (words, last) = (&words[..], words.len() - 1);
-        let bits = lanes::map(values, move |value| {
-            let key = value.wrapping_sub(min) as u64;
-            words[last.min((key / 64) as usize)] >> (key % 64)
-        });
+        let mut bits = vec![0; values.len()];
+        spread_bits(&mut bits, values, min, words);
         lanes::test(&bits, |bits| bits & 1 == 1)
     }
 
-    /// Each key's number, which is below `count`, or [`ABSENT`].
-    pub fn of(&self, keys: &[u64]) -> ScalarBuffer<u32> {
+    /// The number of each value's distance from `min`, which is below `count`. One that is not in the set has
+    /// [`ABSENT`], or a number that no other has.
+    pub fn of_distances(&self, values: &[i64], min: i64) -> ScalarBuffer<u32> {
+        let (key, count) = (move |value: i64| value.wrapping_sub(min) as u64, self.count as u64);
         match &self.keys {
-            Set::Hashed(numbers) => keys.iter().map(|key| numbers.get(key).copied().unwrap_or(ABSENT)).collect(),
+            Set::Dense => lanes::map(values, move |value| if key(value) < count { key(value) as u32 } else { ABSENT }),
+            Set::Hashed(numbers) => values.iter().map(|value| *numbers.get(&key(*value)).unwrap_or(&ABSENT)).collect(),
             Set::Bits { words, before } => {
-                let (words, before, last) = (&words[..], &before[..words.len()], words.len() - 1);
-                lanes::map(keys, move |key| {
-                    let (index, bit) = (last.min((key / 64) as usize), 1 << (key % 64));
-                    let rank = before[index] + (words[index] & (bit - 1)).count_ones();
-                    if words[index] & bit == 0 { ABSENT } else { rank }
-                })
+                let mut ranks = vec![0; values.len()];
+                count_bits(&mut ranks, values, min, words, before);
+                ranks.into()
             }
+        }
+    }
+
+    /// Likewise of keys.
+    pub fn of(&self, keys: &[u64]) -> ScalarBuffer<u32> {
+        // SAFETY: the two types have the same size and alignment, and any bits are a value of both.
+        self.of_distances(unsafe { std::slice::from_raw_parts(keys.as_ptr().cast(), keys.len()) }, 0)
+    }
+}
+
+// Only as arguments are the slices known to lie apart, without which no vector instruction may gather from one.
+
+vectorised! {
+    /// Moves each value's bit to the lowest place of its own word.
+    fn spread_bits(bits: &mut [u64], values: &[i64], min: i64, words: &[u64]) {
+        let Some(last) = words.len().checked_sub(1) else { return };
+        for (bits, value) in bits.iter_mut().zip(values) {
+            let key = value.wrapping_sub(min) as u64;
+            *bits = words[last.min((key / 64) as usize)] >> (key % 64);
+        }
+    }
+}
+
+vectorised! {
+    fn count_bits(ranks: &mut [u32], values: &[i64], min: i64, words: &[u64], before: &[u32]) {
+        let (before, Some(last)) = (&before[..words.len()], words.len().checked_sub(1)) else { return };
+        for (rank, value) in ranks.iter_mut().zip(values) {
+            let key = value.wrapping_sub(min) as u64;
+            let (index, bit) = (last.min((key / 64) as usize), 1 << (key % 64));
+            let number = before[index] + (words[index] & (bit - 1)).count_ones();
+            *rank = if words[index] & bit == 0 { ABSENT } else { number };
         }
     }
 }

@@ -56,6 +56,18 @@ fn blend_into<T: ArrowNativeType>(out: &mut [T], mask: &BooleanBuffer, other: La
         let word = word ^ flip;
         match other {
             _ if word == 0 => {}
+            // Vectors have no such elements, and a branch for each would often be mispredicted.
+            _ if size_of::<T>() > size_of::<u64>() => {
+                let mut word = word & u64::MAX >> (WORD - out.len());
+                while word != 0 {
+                    let bit = word.trailing_zeros() as usize;
+                    out[bit] = match other {
+                        Lane::Constant(value) => value,
+                        Lane::Each(values) => values[index * WORD + bit],
+                    };
+                    word &= word - 1;
+                }
+            }
             Lane::Constant(value) => {
                 for (bit, slot) in out.iter_mut().enumerate() {
                     *slot = if word >> (bit % WORD) & 1 == 1 { value } else { *slot };
@@ -118,6 +130,17 @@ vectorised! {
             (min, max) = (min.min(*value), max.max(*value));
         }
         (min, max)
+    }
+
+    /// Moves each row's bit to the lowest place of its own word. A row past `end` has the bit there.
+    ///
+    /// Only as arguments are the slices known to lie apart, without which no vector instruction may gather from one.
+    fn spread_bits(out: &mut [u32], rows: &[u32], words: &[u32], end: u32) {
+        let Some(last) = words.len().checked_sub(1) else { return };
+        for (out, row) in out.iter_mut().zip(rows) {
+            let place = end.min(*row);
+            *out = words[last.min((place / 32) as usize)] >> (place % 32);
+        }
     }
 
     /// The caller has ruled out overflow.
@@ -184,11 +207,7 @@ pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
     let (whole, rest) = bytes[..len.div_ceil(8)].split_at(len / 32 * 4);
     words.extend(whole.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)));
     words.push(rest.iter().rev().fold(0, |word, byte| word << 8 | u32::from(*byte)) & !(u32::MAX << (len % 32)));
-    let (words, end) = (&words[..], len as u32);
-    let picked = map(rows, move |row| {
-        let place = row.min(end);
-        // SAFETY: the words hold one bit more than `len`, which is unset. A check would keep the loop from vectors.
-        unsafe { words.get_unchecked((place / 32) as usize) >> (place % 32) }
-    });
+    let mut picked = vec![0; rows.len()];
+    spread_bits(&mut picked, rows, &words, len as u32);
     test(&picked, |bits| bits & 1 != 0)
 }
