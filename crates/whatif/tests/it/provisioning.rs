@@ -147,14 +147,17 @@ fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Res
     assert_eq!(larkspur.finest(&revenue(), &format!("{folded}; WHY NOT"))?, merged);
 
     larkspur.client.execute("SET merge_limit_terms = 0")?;
-    for allow in [folded, "DELETE FROM calls BY (call_id, seconds, started_at)"] {
+    // Each bound is less than a second copy of the finest terms would take.
+    for (allow, extra_bytes_max) in
+        [(folded, 900_000), ("DELETE FROM calls BY (call_id, seconds, started_at)", 2_000_000)]
+    {
         let mut size = |allow: &str| {
             let terms = larkspur.finest(&revenue(), allow)?;
             let bytes = larkspur.client.execute("SELECT bytes FROM whatif.captures")?;
             anyhow::Ok((terms, bytes.scalar().context("no capture")?.parse::<u64>()?))
         };
         let (alone, with) = (size(allow)?, size(&format!("{allow}; WHY NOT"))?);
-        assert!(with.0 == alone.0 && with.1 * 4 < alone.1 * 7, "{with:?} terms and bytes against {alone:?}");
+        assert!(with.0 == alone.0 && with.1 < alone.1 + extra_bytes_max, "{with:?} terms and bytes against {alone:?}");
     }
     Ok(())
 }
