@@ -13,6 +13,9 @@
 //! | `numbering`, `ranks`, `index` | from keys to small numbers, for dictionaries, groups and joins |
 //! | `join`, `aggregate`, `sort`, `run` | the operators |
 
+// Only x86 has a loop that reads a block's bits in place.
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+
 /// Compiles a loop for each width of vector instructions, and picks among them when the program runs.
 ///
 /// The body is a function of its own so that its closures demand no instructions: a closure that does cannot be inlined

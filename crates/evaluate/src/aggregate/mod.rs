@@ -173,11 +173,10 @@ fn add_up(
     context.claim(groups.slots(), 1 + general.len())?;
     if general.is_empty()
         && let Some(dimension) = groups.by_code()
-        && let Some(mut combs) = Combs::new(&frame, dimension, packed, &filters)
+        && let Some(combs) = Combs::new(&frame, dimension, packed, &filters)
     {
         context.trace.terms_combed += frame.rows as u64;
-        combs.add_all(context)?;
-        return Ok(combs.finish());
+        return combs.add_up(context);
     }
     let mut lanes = Lanes::new(packed, frame.rows);
     for (dimension, passing) in filters {

@@ -109,7 +109,11 @@ impl<'a> Block<'a> {
 
     /// Moves on to the next rows, or to the first. False if there are none.
     pub fn advance(&mut self) -> bool {
-        self.skip().then(|| self.unpack()).is_some()
+        let has_rows = self.skip();
+        if has_rows {
+            self.unpack();
+        }
+        has_rows
     }
 
     /// Likewise, but the rows can be read only as bits until they are [unpacked](Block::unpack).
@@ -149,7 +153,7 @@ impl<'a> Block<'a> {
         self.window(&self.codes, dimension)
     }
 
-    /// None if there is more to them.
+    /// None unless they are stored codes, with one test at most.
     #[inline(always)]
     pub fn code_bits(&self, dimension: usize) -> Option<CodeBits<'a>> {
         let (_, Values::Unpacked(frame, _)) = self.codes.iter().find(|(own, _)| *own == dimension)? else {

@@ -20,7 +20,9 @@ use crate::index::Index;
 use crate::integers::{self, Bounds, Integers};
 use crate::segment::{Arrived, Packed, StoredColumn};
 use crate::table::{Columns, Table};
-pub use block::{Block, CodeBits, Reads};
+#[cfg(target_arch = "x86_64")]
+pub use block::CodeBits;
+pub use block::{Block, Reads};
 use ranges::RangeTest;
 pub use scan::{Chunk, Scan};
 

@@ -15,15 +15,19 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use arrow::buffer::BooleanBuffer;
 use exact::{Vector, lanes};
 
+use super::bits::Bits;
 use super::column::StoredColumn;
-use super::packed::{BLOCK_ROWS, Packed, Packer};
+use super::packed::{BLOCK_ROWS, LANES, Packed, Packer};
 use super::prefetch;
 use super::reorder::{BUCKETS_MAX, Order, bucket_rows};
 
 /// The buckets of a place are asked for this many places before they are counted.
 const PLACES_AHEAD: usize = 3;
+/// With more runs than this to find in a bucket, it is quicker to look each of its ranks up among them.
+const RUNS_TRIED_MAX: usize = 48;
 
 #[derive(Debug)]
 pub struct Arrived {
@@ -126,21 +130,22 @@ impl Arrived {
         runs
     }
 
-    /// The rows with these runs of ranks, which are in order and have few ranks in all.
+    /// The rows with these runs of ranks, which are in order and each within a bucket.
     pub fn rows_ranked(&self, runs: &[Range<u32>]) -> Vec<u32> {
         let (ranks, size, mut rows) = (&self.order.ranks, bucket_rows(self.order.ranks.len()), vec![]);
-        let wanted: Vec<u32> = runs.iter().cloned().flatten().collect();
-        let start_of = |rank: &u32| *rank as usize / size * size;
-        let mut buckets = wanted.chunk_by(|a, b| start_of(a) == start_of(b)).peekable();
-        while let Some(wanted) = buckets.next() {
-            let (start, found) = (start_of(&wanted[0]), rows.len() + wanted.len());
+        let start_of = |run: &Range<u32>| run.start as usize / size * size;
+        let mut buckets = runs.chunk_by(|a, b| start_of(a) == start_of(b)).peekable();
+        while let Some(runs) = buckets.next() {
+            let all_found = rows.len() + runs.iter().map(Range::len).sum::<usize>();
             buckets.peek().inspect(|next| prefetch(ranks.bits_of(start_of(&next[0]), BLOCK_ROWS)));
-            for block in start / BLOCK_ROWS..ranks.blocks().len().min((start + size) / BLOCK_ROWS) {
-                if rows.len() >= found {
+            for start in (start_of(&runs[0])..ranks.len()).take(size).step_by(BLOCK_ROWS) {
+                if rows.len() >= all_found {
                     break;
                 }
-                prefetch(ranks.bits_of((block + 1) * BLOCK_ROWS, BLOCK_ROWS));
-                ranks.find(block, wanted, &mut rows);
+                prefetch(ranks.bits_of(start + BLOCK_ROWS, BLOCK_ROWS));
+                if let Some(found) = find(ranks, start, runs) {
+                    rows.extend(found.set_indices().map(|row| (start + row) as u32));
+                }
             }
         }
         rows
@@ -161,6 +166,28 @@ impl Arrived {
             (block * BLOCK_ROWS + before) as u32
         };
         self.column.take(&self.order.ranks.take(rows).into_iter().map(place).collect::<Vec<_>>())
+    }
+}
+
+/// Which rows of the block at `start` have a rank in these runs. None if plainly none has.
+fn find(ranks: &Packed, start: usize, runs: &[Range<u32>]) -> Option<BooleanBuffer> {
+    let read = || ranks.read_codes(start, BLOCK_ROWS.min(ranks.len() - start));
+    if runs.len() > RUNS_TRIED_MAX {
+        let run_of = |rank: u32| runs.get(runs.partition_point(|run| run.end <= rank));
+        return Some(lanes::test(&read(), |rank| run_of(rank).is_some_and(|run| run.start <= rank)));
+    }
+    let bits = ranks.bits(start / BLOCK_ROWS);
+    let present = runs.iter().filter(|run| bits.is_none_or(|bits| reaches(bits, run)));
+    let found = present.map(|&Range { start, end }| lanes::test(&read(), move |rank| (start..end).contains(&rank)));
+    found.reduce(|a, b| &a | &b)
+}
+
+vectorised! {
+    /// Whether any value lies in the run.
+    fn reaches(bits: Bits, run: &Range<u32>) -> bool {
+        let (low, mut nearest) = (run.start.wrapping_sub(bits.min as u32), [u32::MAX; LANES]);
+        bits.for_each(|row, distance| nearest[row % LANES] = nearest[row % LANES].min(distance.wrapping_sub(low)));
+        (nearest.into_iter().fold(u32::MAX, u32::min) as usize) < run.len()
     }
 }
 

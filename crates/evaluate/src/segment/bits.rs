@@ -42,14 +42,13 @@ impl<'a> Bits<'a> {
         (stripe(start), stripe(start + self.width.max(1) - 1), (start % 32) as u32)
     }
 
-    /// Such a row, by lane. In a damaged segment they may exceed the block's range.
+    /// Such a row, by lane. In a damaged segment a distance may exceed the block's range.
     #[inline(always)]
     fn distances(&self, row: usize) -> impl Fn(usize) -> u32 + use<> {
         // Copies, so that the compiler need not fear that writing the values changes them.
         let ((&low, &high, shift), mask) = (self.stripes_of(row), self.mask());
         move |lane| {
             let (low, high) = (word(&low, lane), word(&high, lane));
-            // The compiler knows this form as one shift of two words.
             (if shift == 0 { low } else { low >> shift | high << (32 - shift) }) & mask
         }
     }

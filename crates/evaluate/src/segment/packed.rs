@@ -25,8 +25,6 @@ pub(super) const LANES: usize = 32;
 pub const COMB_ROWS: usize = 32;
 /// Their first codes fill a stripe.
 pub const BLOCK_COMBS: usize = BLOCK_ROWS / COMB_ROWS;
-/// With more values than this to find in a block, it is quicker to look its own up among them.
-const SOUGHT_IN_TURN_MAX: usize = 16;
 /// One word of every lane. A block has one for each bit of its width.
 pub(super) const STRIPE_BYTES: usize = LANES * size_of::<u32>();
 /// Differences must be summed to be read, which is worth it only if they save this many bits a value.
@@ -218,30 +216,6 @@ impl Packed {
         Some(Between { bits: self.bits(index)?, low, span: high.wrapping_sub(low) })
     }
 
-    /// Appends those of a block's rows that have one of these codes, which ascend.
-    pub fn find(&self, index: usize, wanted: &[u32], rows: &mut Vec<u32>) {
-        let start = index * BLOCK_ROWS;
-        if let Some(bits) = self.bits(index)
-            && wanted.len() <= SOUGHT_IN_TURN_MAX
-            && !wanted.iter().any(|code| has_code(bits, *code))
-        {
-            return;
-        }
-        let codes = self.read_codes(start, BLOCK_ROWS.min(self.len - start));
-        let (first, last) = (wanted[0], wanted[wanted.len() - 1]);
-        let found = match wanted.len() {
-            ..=SOUGHT_IN_TURN_MAX => wanted
-                .iter()
-                .map(|&wanted| exact::lanes::test(&codes, move |code| code == wanted))
-                .reduce(|a, b| &a | &b)
-                .expect("some are wanted"),
-            _ => {
-                exact::lanes::test(&codes, |code| (first..=last).contains(&code) && wanted.binary_search(&code).is_ok())
-            }
-        };
-        rows.extend(found.set_indices().map(|row| (start + row) as u32));
-    }
-
     /// About those bits of a block that must be read to get as far as `value`.
     pub fn bits_up_to(&self, index: usize, value: i64) -> &[u8] {
         let block = &self.blocks()[index];
@@ -360,14 +334,6 @@ fn unpack_combs<T: Default + Clone>(stripes: &Plane, block: &Block, out: &mut Ve
         for (tooth, slot) in slots.iter_mut().enumerate() {
             *slot = value(first + tooth as i64);
         }
-    }
-}
-
-vectorised! {
-    fn has_code(bits: Bits, code: u32) -> bool {
-        let (wanted, mut nearest) = (code.wrapping_sub(bits.min as u32), [u32::MAX; LANES]);
-        bits.for_each(|place, distance| nearest[place % LANES] = nearest[place % LANES].min(distance ^ wanted));
-        nearest.into_iter().fold(u32::MAX, u32::min) == 0
     }
 }
 

@@ -18,15 +18,22 @@ use crate::frame::{Block, Frame};
 use crate::segment::{Ahead, BLOCK_COMBS, BLOCK_ROWS, COMB_ROWS, Packed};
 use crate::table::set_rows;
 
-/// Rows with the same slot are added up as vectors if there are this many on average.
+/// Left-over rows with the same slot are added up as vectors if there are this many on average.
 const RUN_ROWS_MIN: usize = 12;
 
 pub struct Combs<'a> {
     frame: &'a Frame,
     /// By row.
     slots: &'a Packed,
-    words: Vec<(Word, Vec<Sums>)>,
+    words: Vec<WordSums>,
     witness: Lane,
+}
+
+struct WordSums {
+    word: Word,
+    #[cfg(target_arch = "x86_64")]
+    in_place: Option<avx512::InPlace>,
+    sums: Vec<Sums>,
 }
 
 /// A lane, and its sums by slot.
@@ -34,7 +41,7 @@ type Sums = (Lane, Vec<i64>);
 
 impl<'a> Combs<'a> {
     /// Sums by a dimension's code, over the rows whose codes pass the filters. None unless the frame is combed by that
-    /// code, and each product has the filters in its own dimension.
+    /// code, and the filters can be made part of every factor.
     pub fn new(
         frame: &'a Frame,
         dimension: usize,
@@ -43,51 +50,56 @@ impl<'a> Combs<'a> {
     ) -> Option<Combs<'a>> {
         let slots = frame.stored_codes(dimension).filter(|codes| !frame.has_steps() && codes.is_mostly_combs())?;
         let bound = |linear: &Linear| linear.total().min(linear.peak().saturating_mul(BLOCK_COMBS as u128));
-        let Words { mut words, lanes, witness } = Words::new(sums, frame.rows, bound, |_, _| true);
-        for (dimension, passing) in filters {
-            words.iter_mut().try_for_each(|word| word.filter(*dimension, passing))?;
-        }
-        let mut words: Vec<_> = words.into_iter().map(|word| (word, vec![])).collect();
-        lanes
-            .iter()
-            .for_each(|lane| words[lane.word].1.push((*lane, Vec::with_capacity(frame.dimensions[dimension].1.rows))));
+        let Words { words, lanes, witness } = Words::new(sums, frame.rows, bound, |_, _| true);
+        let count = frame.dimensions[dimension].1.rows;
+        let word_sums = |(index, mut word): (usize, Word)| {
+            filters.iter().try_for_each(|(dimension, passing)| word.filter(*dimension, passing))?;
+            let own = lanes.iter().filter(|lane| lane.word == index);
+            Some(WordSums {
+                #[cfg(target_arch = "x86_64")]
+                in_place: avx512::InPlace::new(&word),
+                word,
+                sums: own.map(|lane| (*lane, Vec::with_capacity(count))).collect(),
+            })
+        };
+        let words = words.into_iter().enumerate().map(word_sums).collect::<Option<_>>()?;
         Some(Combs { frame, slots, words, witness: lanes[witness] })
     }
 
-    pub fn add_all(&mut self, context: &Context) -> Result<()> {
-        let reads = self.words.iter().flat_map(|(word, _)| word.reads()).collect();
+    /// The one pass over the frame.
+    pub fn add_up(mut self, context: &Context) -> Result<Added> {
+        let reads = self.words.iter().flat_map(|each| each.word.reads()).collect();
         let (mut block, mut ahead, mut values) = (Block::of_frame(self.frame, &reads), Ahead::default(), vec![]);
-        #[cfg(target_arch = "x86_64")]
-        let in_place: Vec<_> = self.words.iter().map(|(word, _)| avx512::InPlace::new(word)).collect();
         while block.skip() {
             context.check_cancel()?;
-            let (firsts, last_slot) = (self.slots.combs(block.index()), self.slots.blocks()[block.index()].max);
-            #[cfg(target_arch = "x86_64")]
-            let mut in_place = in_place.iter();
-            for (word, sums) in &mut self.words {
+            let index = block.index();
+            let (firsts, slots_end) = (self.slots.combs(index), self.slots.blocks()[index].max as usize + 1);
+            for each in &mut self.words {
                 // Slots are cleared only when they are about to be used, and so are still in the cache.
-                sums.iter_mut().for_each(|(_, sums)| sums.resize(sums.len().max(last_slot as usize + 1), 0));
+                each.sums.iter_mut().for_each(|(_, sums)| sums.resize(sums.len().max(slots_end), 0));
                 #[cfg(target_arch = "x86_64")]
-                if let (Some(Some(product)), Some(firsts)) = (in_place.next(), &firsts)
-                    && product.add(sums, firsts, &block).is_some()
+                if let (Some(product), Some(firsts)) = (&each.in_place, &firsts)
+                    && product.add(&mut each.sums, firsts, &block).is_some()
                 {
                     continue;
                 }
                 block.unpack();
-                block.look_ahead(&mut ahead);
-                let values = word.values(&block, &mut values);
-                match &firsts {
-                    Some(firsts) => add_combs(sums, firsts, values, &ahead),
-                    None => add_left_over(sums, &self.slots.read_codes(block.index() * BLOCK_ROWS, block.rows), values),
-                }
                 ahead.0.clear();
+                block.look_ahead(&mut ahead);
+                let values = each.word.values(&block, &mut values);
+                match &firsts {
+                    Some(firsts) => add_combs(&mut each.sums, firsts, values, &ahead),
+                    None => {
+                        add_left_over(&mut each.sums, &self.slots.read_codes(index * BLOCK_ROWS, block.rows), values)
+                    }
+                }
             }
         }
-        Ok(())
+        Ok(self.finish())
     }
 
-    pub fn finish(self) -> Added {
-        let sums: Vec<Sums> = self.words.into_iter().flat_map(|(_, sums)| sums).collect();
+    fn finish(self) -> Added {
+        let sums: Vec<Sums> = self.words.into_iter().flat_map(|each| each.sums).collect();
         let (_, counts) = sums.iter().find(|(lane, _)| *lane == self.witness).expect("the witness is a lane");
         let used = set_rows(&lanes::test(counts, |count| count != 0));
         let column = |(lane, sums): Sums| {
