@@ -4,6 +4,8 @@ import itertools
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 from . import workload
 from .record import UNSENT, now
@@ -12,6 +14,7 @@ from .session import DEFAULT_TIMEOUT_S, Session
 LOADERS, CAPTURERS = 2, 3
 KEPT_TABLES, KEPT_CAPTURES = 4, 6
 SETTLING_S = 60
+RUSHING_LOADERS, RUSHING_CAPTURERS = 6, 3
 
 # Enough that segments are mapped, not read whole, and that a capture is there to be interrupted.
 LARGE_ROWS = 400_000
@@ -35,6 +38,8 @@ class Clients:
         # Each capture that is worth asking about, and the table that it probably reads.
         self._captures = {}
         self._droppable = []
+        # What the last rush wrote to: tables, and captures with their table.
+        self._rushed_tables, self._rushed_captures = [], {}
         self._loaded, self._last_load_start = threading.Condition(), 0
 
     def start(self):
@@ -67,13 +72,88 @@ class Clients:
         with self._loaded:
             self._loaded.wait_for(lambda: self._last_load_start > since, timeout_s)
 
+    @contextmanager
+    def rush(self, nodes):
+        """More writers, who never pause, so that a fault finds some at every step of a commit.
+
+        Each keeps to a name and a node, and ends at its first failure. They are made ready on entry,
+        and begin when the function that is yielded is called.
+        """
+        writers = self._ready_rush(nodes)
+        begun, ended = threading.Event(), threading.Event()
+
+        def write(calls, node):
+            session = Session(self._addresses, self._recorder)
+            begun.wait()
+            for call in calls:
+                if ended.is_set() or not session.send(call, node).ok:
+                    return
+
+        with ThreadPoolExecutor(len(writers) + 1) as pool:
+            running = [pool.submit(write, *pair) for pair in zip(writers, itertools.cycle(nodes))]
+            try:
+                yield begun.set
+            finally:
+                ended.set()
+                begun.set()
+            for writer in running:
+                writer.result()
+
+    def _ready_rush(self, nodes):
+        """Clears the last rush away. Returns the statements of each writer of the next."""
+
+        def done(call):
+            return self._own.send(call, nodes[0]).ok
+
+        for table in self._rushed_tables:
+            done(workload.drop_table(table))
+        for name in self._rushed_captures:
+            done(workload.drop_capture(name))
+        self._rushed_tables, self._rushed_captures, writers = [], {}, []
+        rng, numbers = random.Random(self._name("rush")), range(workload.LOADS_PER_TABLE)
+        for placement in ["REPLICATED", "BY (sale_id)"] * (RUSHING_LOADERS // 2):
+            table = self._name("sales")
+            loads = [workload.load(table, n, workload.sales_rows(n, 4, rng), True) for n in numbers]
+            if done(workload.create_table(table, workload.SALES, placement)) and done(loads[0]):
+                self._rushed_tables.append(table)
+                writers.append(loads[1:])
+        for table in self._rushed_tables[:RUSHING_CAPTURERS]:
+            name = self._name("rushed")
+            calls = [
+                workload.drop_capture(name)
+                if n % 3 == 2
+                else workload.create_capture(name, next(self._serial), table, True, rng)
+                for n in numbers
+            ]
+            self._rushed_captures[name] = table
+            done(calls[0])
+            writers.append(calls[1:])
+        return writers
+
+    def look_at_rush(self, nodes):
+        """Reads all that the last rush wrote to, through all the nodes at once."""
+
+        def look(node, calls):
+            session = Session(self._addresses, self._recorder)
+            for call in calls:
+                if session.send(call, node).outcome in ("WI002", UNSENT):
+                    return
+
+        calls = [[*self._rush_reads(), workload.list_captures()] for _ in nodes]
+        with ThreadPoolExecutor(len(nodes)) as pool:
+            list(pool.map(look, nodes, calls))
+
+    def _rush_reads(self):
+        scenarios = [workload.what_if(*item, self._rng) for item in self._rushed_captures.items()]
+        return [*map(workload.scan, self._rushed_tables), *scenarios]
+
     def audit(self, nodes, final=False):
         """Reads back all that should be there, through each of the nodes."""
         for node in nodes:
             calls = [workload.scan(table) for table in [*self._tables, self._large]]
             calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
             calls += [workload.what_if("large", self._large, self._rng), workload.list_captures()]
-            for call in calls:
+            for call in calls + self._rush_reads():
                 call.facts["final"] = final
                 if self._own.send(call, node).outcome in ("WI002", UNSENT):
                     break

@@ -1,5 +1,6 @@
 """Stories made of faults. Each begins on a whole cluster, and says what the service owes in it."""
 
+import signal
 import time
 from contextlib import ExitStack
 
@@ -253,6 +254,110 @@ def _forget_among_four(stage, rng, forgetting, absence_s):
         time.sleep(absence_s)
 
 
+def shown_by_three_voters(stage, rng):
+    """The fourth voter is lost in the middle of commits, which so reach only three logs.
+
+    Readers look. Then one of the three forgets, and the other two stay away until they are given
+    up. Those writes may be gone, for nobody acknowledged them, but only if nobody was shown them.
+    """
+    _show_and_forget(stage, rng, restart=False)
+
+
+def shown_by_three_voters_after_a_restart(stage, rng):
+    """The same, but one of the three first restarts, and so knows only what the catalog says."""
+    _show_and_forget(stage, rng, restart=True)
+
+
+def _show_and_forget(stage, rng, restart):
+    voters = stage.cluster.voters()
+    if len(voters) < 5:
+        return stage.breach(f"the cluster calls itself whole with {len(voters)} voters")
+    three = rng.sample(voters[:3], 3)
+    forgetful, *witnesses = three
+    with ExitStack() as absent:
+        with ExitStack() as lagging:
+            with stage.rush(three) as begin:
+                forgetful.disk.back_up()
+                _lose_in_slow_commits(stage, rng, begin, stage.cluster.others(*three), lagging)
+                for _ in range(3):
+                    time.sleep(2)
+                    stage.look_at_rush(three)
+                if restart:
+                    with stage.inflict(faults.kill, rng.choice(three), rng):
+                        pass
+                    stage.await_catalog(three)
+                    stage.look_at_rush(three)
+                for node in witnesses:
+                    absent.enter_context(stage.inflict(faults.kill, node, rng))
+                forgetful.kill()
+            stage.swap_disk(forgetful, old=True)
+        forgetful.start()
+        time.sleep(45)
+
+
+def _lose_in_slow_commits(stage, rng, begin, victims, stack):
+    """A slow network draws out each step of a commit. The victims all stop at the same instant."""
+    nodes = stage.cluster.nodes
+    stage.phase(SAFE, nodes)
+    stage.note("delay everywhere", nodes)
+    with stage.cluster.network.delay(nodes, nodes):
+        begin()
+        time.sleep(rng.uniform(4, 8))
+        for node in victims:
+            node.signal(signal.SIGSTOP)
+    for node in victims:
+        fault = rng.choice([faults.kill, faults.pause, faults.power_loss])
+        stack.enter_context(stage.inflict(fault, node, rng))
+
+
+def two_voters_lost_in_commits(stage, rng):
+    """Those writes may stay in doubt, but what they write to has to be read as promptly as ever."""
+    _read_after_losses(stage, rng, None)
+
+
+def two_voters_lost_in_commits_then_a_restart(stage, rng):
+    """A third node goes and returns, and has to answer though it remembers no earlier version."""
+
+    def restart(rest):
+        with stage.inflict(rng.choice([faults.kill, faults.power_loss]), rng.choice(rest), rng):
+            time.sleep(1)
+
+    _read_after_losses(stage, rng, restart)
+
+
+def two_voters_lost_in_commits_then_a_blackout(stage, rng):
+    """All others go and return, so that nobody remembers."""
+
+    def restart(rest):
+        with ExitStack() as stack:
+            for node in rest:
+                stack.enter_context(stage.inflict(faults.power_loss, node, rng))
+
+    _read_after_losses(stage, rng, restart)
+
+
+def _read_after_losses(stage, rng, then):
+    lost = rng.sample(stage.cluster.voters(), 2)
+    rest = stage.cluster.others(*lost)
+    with ExitStack() as stack:
+        with stage.rush(rng.sample(stage.cluster.nodes, 5)) as begin:
+            _lose_in_slow_commits(stage, rng, begin, lost, stack)
+            stage.phase(PROMPT, lost)
+            for _ in range(4):
+                stage.look_at_rush(rest)
+                time.sleep(1)
+            if then:
+                stage.phase(SAFE, stage.cluster.nodes)
+                then(rest)
+                if stage.await_catalog(rest):
+                    stage.phase(ANSWERING, lost)
+                    stage.look_at_rush(rest)
+                    stage.phase(PROMPT, lost)
+                    stage.look_at_rush(rest)
+                    hold(rng)
+            stack.close()
+
+
 def quorum_lost_beside_a_learner(stage, rng):
     """Three voters restart while a fourth is being replaced, and its successor cannot vote yet."""
     leader, second, third, *_, replaced = stage.cluster.voters()
@@ -301,4 +406,17 @@ DECK = [
 ]
 # These are added where there are several cells.
 CELLS_DECK = [cell_cut_off, cell_down, two_down_in_every_cell]
-BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK}
+# A card more changes every shuffle. Lower seeds go without these, so that they play what they did.
+LATER_DECK_FROM_SEED = 400
+LATER_DECK = [
+    shown_by_three_voters,
+    shown_by_three_voters_after_a_restart,
+    two_voters_lost_in_commits,
+    two_voters_lost_in_commits_then_a_restart,
+    two_voters_lost_in_commits_then_a_blackout,
+]
+BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK + LATER_DECK}
+
+
+def deck_for(seed, cells):
+    return DECK + CELLS_DECK * (cells > 1) + LATER_DECK * (seed >= LATER_DECK_FROM_SEED)

@@ -23,7 +23,7 @@ class Stage:
         if not self.await_whole(self.cluster.nodes):
             return
         self._episode = f"start, with cells of {[len(cell) for cell in self.cluster.cells()]}"
-        deck = deck or episodes.DECK + episodes.CELLS_DECK * (len(self.cluster.cells()) > 1)
+        deck = deck or episodes.deck_for(seed, len(self.cluster.cells()))
         self.phase(CALM, [])
         self._clients.set_up()
         self._clients.start()
@@ -111,6 +111,22 @@ class Stage:
 
     def await_commit(self):
         self._clients.await_load(timeout_s=30)
+
+    def rush(self, nodes):
+        return self._clients.rush([node.index for node in nodes])
+
+    def look_at_rush(self, nodes):
+        self._clients.look_at_rush([node.index for node in nodes])
+
+    def await_catalog(self, nodes):
+        """Returns whether all the nodes came to serve, and to reach the catalog."""
+        deadline = now() + RECOVERY_S
+        while now() < deadline:
+            if all(ask(node.address, "SELECT * FROM whatif.health") for node in nodes):
+                return True
+            time.sleep(0.3)
+        self.breach(f"no catalog after {RECOVERY_S} s, with only two nodes down")
+        return False
 
     def await_learner(self, nodes):
         """Returns the instant that one of the nodes is a learner that has found its leader."""
