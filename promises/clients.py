@@ -70,7 +70,7 @@ class Clients:
         """Returns the instant that a load which is sent from now on has been acknowledged."""
         since = now()
         with self._loaded:
-            self._loaded.wait_for(lambda: self._last_load_start > since, timeout_s)
+            return self._loaded.wait_for(lambda: self._last_load_start > since, timeout_s)
 
     @contextmanager
     def rush(self, nodes):

@@ -70,6 +70,16 @@ def two_for_good_then_two_more(stage, rng):
             hold(rng)
 
 
+def one_of_two_returns(stage, rng):
+    """That has to be enough for writes, even on five nodes."""
+    away, returning = rng.sample(stage.cluster.voters(), 2)
+    stage.phase(PROMPT, [away, returning])
+    with stage.inflict(rng.choice(OUTAGES), away, rng):
+        with stage.inflict(rng.choice(OUTAGES), returning, rng):
+            hold(rng)
+        stage.expect_commit()
+
+
 def loss_while_a_node_retires(stage, rng):
     """Its shards and its vote are on their way to others. Then it joins again, as a new node."""
     losses = 2 if len(stage.cluster.nodes) > 5 else 1
@@ -409,6 +419,7 @@ CELLS_DECK = [cell_cut_off, cell_down, two_down_in_every_cell]
 # A card more changes every shuffle. Lower seeds go without these, so that they play what they did.
 LATER_DECK_FROM_SEED = 400
 LATER_DECK = [
+    one_of_two_returns,
     shown_by_three_voters,
     shown_by_three_voters_after_a_restart,
     two_voters_lost_in_commits,

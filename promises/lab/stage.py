@@ -112,6 +112,10 @@ class Stage:
     def await_commit(self):
         self._clients.await_load(timeout_s=30)
 
+    def expect_commit(self):
+        if not self._clients.await_load(RECOVERY_S):
+            self.breach(f"no load was acknowledged in {RECOVERY_S} s, with only one node down")
+
     def rush(self, nodes):
         return self._clients.rush([node.index for node in nodes])
 
