@@ -349,23 +349,22 @@ def two_voters_lost_in_commits_then_a_blackout(stage, rng):
 def _read_after_losses(stage, rng, then):
     lost = rng.sample(stage.cluster.voters(), 2)
     rest = stage.cluster.others(*lost)
-    with ExitStack() as stack:
-        with stage.rush(rng.sample(stage.cluster.nodes, 5)) as begin:
-            _lose_in_slow_commits(stage, rng, begin, lost, stack)
-            stage.phase(PROMPT, lost)
-            for _ in range(4):
+    with ExitStack() as stack, stage.rush(rng.sample(stage.cluster.nodes, 5)) as begin:
+        _lose_in_slow_commits(stage, rng, begin, lost, stack)
+        stage.phase(PROMPT, lost)
+        for _ in range(4):
+            stage.look_at_rush(rest)
+            time.sleep(1)
+        if then:
+            stage.phase(SAFE, stage.cluster.nodes)
+            then(rest)
+            if stage.await_catalog(rest):
+                stage.phase(ANSWERING, lost)
                 stage.look_at_rush(rest)
-                time.sleep(1)
-            if then:
-                stage.phase(SAFE, stage.cluster.nodes)
-                then(rest)
-                if stage.await_catalog(rest):
-                    stage.phase(ANSWERING, lost)
-                    stage.look_at_rush(rest)
-                    stage.phase(PROMPT, lost)
-                    stage.look_at_rush(rest)
-                    hold(rng)
-            stack.close()
+                stage.phase(PROMPT, lost)
+                stage.look_at_rush(rest)
+                hold(rng)
+        stack.close()
 
 
 def quorum_lost_beside_a_learner(stage, rng):
