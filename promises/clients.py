@@ -73,7 +73,7 @@ class Clients:
             return self._loaded.wait_for(lambda: self._last_load_start > since, timeout_s)
 
     @contextmanager
-    def rush(self, nodes):
+    def rush(self, nodes, timeout_s=DEFAULT_TIMEOUT_S):
         """More writers, who never pause, so that a fault finds some at every step of a commit.
 
         Each keeps to a name and a node, and ends at its first failure. They are made ready on entry,
@@ -86,7 +86,7 @@ class Clients:
             session = Session(self._addresses, self._recorder)
             begun.wait()
             for call in calls:
-                if ended.is_set() or not session.send(call, node).ok:
+                if ended.is_set() or not session.send(call, node, timeout_s).ok:
                     return
 
         with ThreadPoolExecutor(len(writers) + 1) as pool:

@@ -8,7 +8,8 @@ from ..record import ANSWERING, PROMPT, SAFE
 from . import faults
 from .faults import AILMENTS, OUTAGES
 
-PASSING = [faults.kill, faults.pause, faults.power_loss, faults.isolation]
+HALTS = [faults.kill, faults.pause, faults.power_loss]
+PASSING = [*HALTS, faults.isolation]
 
 
 def hold(rng):
@@ -305,7 +306,27 @@ def _show_and_forget(stage, rng, restart):
         time.sleep(45)
 
 
-def _lose_in_slow_commits(stage, rng, begin, victims, stack):
+def forgotten_under_living_writers(stage, rng):
+    """The three forget at once, and the writers live to finish commits that the catalog has lost."""
+    voters = stage.cluster.voters()
+    forgetful, *witnesses = rng.sample(voters[:3], 3)
+    writers = stage.cluster.others(*voters[:3])
+    with stage.rush(writers, timeout_s=20) as begin, ExitStack() as absent:
+        forgetful.disk.back_up()
+        with ExitStack() as lagging:
+            _lose_in_slow_commits(stage, rng, begin, voters[3:], lagging, [faults.pause])
+            time.sleep(0.7)
+            for node in witnesses:
+                absent.enter_context(stage.inflict(faults.kill, node, rng))
+            forgetful.kill()
+            stage.swap_disk(forgetful, old=True)
+            for node in voters[3:]:
+                node.signal_voter(signal.SIGKILL)
+        forgetful.start()
+        time.sleep(60)
+
+
+def _lose_in_slow_commits(stage, rng, begin, victims, stack, losses=HALTS):
     """A slow network draws out each step of a commit. The victims all stop at the same instant."""
     nodes = stage.cluster.nodes
     stage.phase(SAFE, nodes)
@@ -316,8 +337,7 @@ def _lose_in_slow_commits(stage, rng, begin, victims, stack):
         for node in victims:
             node.signal(signal.SIGSTOP)
     for node in victims:
-        fault = rng.choice([faults.kill, faults.pause, faults.power_loss])
-        stack.enter_context(stage.inflict(fault, node, rng))
+        stack.enter_context(stage.inflict(rng.choice(losses), node, rng))
 
 
 def two_voters_lost_in_commits(stage, rng):
@@ -419,6 +439,7 @@ CELLS_DECK = [cell_cut_off, cell_down, two_down_in_every_cell]
 LATER_DECK_FROM_SEED = 400
 LATER_DECK = [
     one_of_two_returns,
+    forgotten_under_living_writers,
     shown_by_three_voters,
     shown_by_three_voters_after_a_restart,
     two_voters_lost_in_commits,

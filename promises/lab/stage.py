@@ -116,8 +116,8 @@ class Stage:
         if not self._clients.await_load(RECOVERY_S):
             self.breach(f"no load was acknowledged in {RECOVERY_S} s, with only one node down")
 
-    def rush(self, nodes):
-        return self._clients.rush([node.index for node in nodes])
+    def rush(self, nodes, **patience):
+        return self._clients.rush([node.index for node in nodes], **patience)
 
     def look_at_rush(self, nodes):
         self._clients.look_at_rush([node.index for node in nodes])
