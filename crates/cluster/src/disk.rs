@@ -13,7 +13,7 @@ use crate::background::BACKGROUND;
 use crate::fetch::CHUNK_BYTES;
 use crate::{Error, Result, Segment};
 
-/// How long at a time verifying a segment gives way to readers, and how often.
+/// While there are readers, verifying a segment that none has asked for is put off by so long, at most so many times.
 const READERS_GAP: Duration = Duration::from_millis(20);
 const READERS_GAPS_MAX: usize = 25;
 
@@ -99,6 +99,7 @@ impl Receiver for SegmentWriter {
     }
 }
 
+/// Work on the store, [`paced`] by its bytes.
 async fn in_turn<T: Send + 'static>(
     store: &Store,
     bytes: u64,
@@ -108,6 +109,7 @@ async fn in_turn<T: Send + 'static>(
     paced(bytes, move || Ok(work(&store)?)).await
 }
 
+/// Work on the store that is little, or that a reader waits for.
 async fn at_once<T: Send + 'static>(
     store: &Store,
     work: impl FnOnce(&Store) -> io::Result<T> + Send + 'static,

@@ -84,6 +84,7 @@ impl<'a> Provision<'a> {
 
 impl Shelves<'_> {
     /// Lets this reader share its passes over the tables with these orders of others, which are to wait for the result.
+    /// A `wider` order shares the terms too, and a rider only the reading.
     pub fn expect(&mut self, wider: Vec<Wider>, riders: &[Order]) -> oneshot::Receiver<Ahead> {
         let (sender, receiver) = oneshot::channel();
         self.expected = Some((wider, sender));
@@ -136,10 +137,7 @@ impl Shelves<'_> {
     /// The riders that share the pass are then [`Shelves::ahead`].
     async fn store(&mut self, id: u32, plan: Plan, layouts: Layouts, whole: bool) -> Result<Materialized> {
         let mut stored = match self.run(id, plan.clone(), layouts.clone(), whole).await {
-            // It may be a rider's error, which its own reader should meet.
-            Err(error)
-                if !self.riders.is_empty() && (may_be_of_others(&error) || error.code == Code::OUT_OF_MEMORY) =>
-            {
+            Err(error) if !self.riders.is_empty() && may_be_of_others(&error) => {
                 self.riders.clear();
                 self.run(id, plan, layouts, whole).await?
             }
@@ -187,7 +185,7 @@ impl Shelves<'_> {
 
 /// Whether the error may come from rows that only another reader wants.
 fn may_be_of_others(error: &Error) -> bool {
-    error.code.is_about_data() || error.code == Code::OVER_BUDGET
+    error.code.is_about_data() || [Code::OVER_BUDGET, Code::OUT_OF_MEMORY].contains(&error.code)
 }
 
 fn reads_tables(plan: &Plan) -> bool {

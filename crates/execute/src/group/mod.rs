@@ -4,6 +4,8 @@
 //! additive aggregate hands its groups on, since whoever reads them merges them anyway, and any other writes them to
 //! one of several files by their hash. At the end each file holds all the parts of some groups, and is merged by
 //! this same step, which may split it again. `DISTINCT` aggregates have no parts, and fail if memory runs out.
+//!
+//! A table is a single one until it outgrows the processor's cache, and is then [`parted`].
 
 mod digits;
 mod merger;
@@ -271,6 +273,7 @@ impl Single {
     }
 }
 
+/// Of so many groups, whose `keys` are told by their numbers.
 fn sheets(
     count: usize,
     keys: impl Fn(Range<usize>) -> Vec<Vector>,

@@ -15,6 +15,7 @@ use arrow::buffer::ScalarBuffer;
 use exact::lanes::{self, prefetch};
 use exact::{Accumulator, Result, Vector};
 use foldhash::fast::RandomState;
+use itertools::Itertools;
 
 use super::digits::{Digits, LANES};
 use super::numbering::{Distinct, Numbering, decode, encode};
@@ -31,6 +32,7 @@ const SAMPLE_GROUPS: usize = 2 * SPREAD_MIN;
 const WAITING_BYTES_MIN: usize = 16 << 20;
 /// About how many rows are folded at once. Few of them should be of a group that another of them opens.
 const FOLD_ROWS: usize = 1024;
+const WORDS_A_CACHE_LINE: usize = 8;
 
 pub(super) struct Parted {
     keys: Vec<Digits>,
@@ -120,14 +122,15 @@ impl Parted {
 
     /// Folds each part only when its groups are asked for.
     pub fn into_sheets(mut self) -> Sheets {
-        let parted = self.take_parts().into_iter().enumerate().flat_map(move |(place, mut part)| {
-            let folded = self.fold(place, &mut part).and_then(|()| {
-                let keys = |numbers| decode(&self.keys, 0, &self.key_packing, &part.groups.packed, numbers);
-                Ok(Vec::from_iter(sheets(part.groups.len(), keys, part.accumulators)?.map(Ok)))
-            });
-            folded.unwrap_or_else(|error| vec![Err(error)])
-        });
-        Box::new(parted)
+        let (parts, shared) = (self.take_parts(), Arc::new(self));
+        let of_part = move |(place, mut part): (usize, Part)| {
+            shared.fold(place, &mut part)?;
+            let (Part { groups, accumulators }, shared) = (part, shared.clone());
+            let count = groups.len();
+            let keys = move |numbers| decode(&shared.keys, 0, &shared.key_packing, &groups.packed, numbers);
+            sheets(count, keys, accumulators)
+        };
+        Box::new(parts.into_iter().enumerate().map(of_part).flatten_ok())
     }
 
     fn groups_bytes(&self) -> usize {
@@ -155,7 +158,7 @@ impl Parted {
         for (at, rows) in self.waiting.iter().enumerate() {
             let (packing, next) = (&rows.packing, self.waiting.get(at + 1));
             if let Some(coming) = next.map(|next| next.of(place)) {
-                (0..coming.len()).step_by(8).for_each(|word| prefetch(coming, word));
+                (0..coming.len()).step_by(WORDS_A_CACHE_LINE).for_each(|word| prefetch(coming, word));
             }
             packed.extend_from_slice(rows.of(place));
             let count = packed.len() / packing.words;
@@ -178,9 +181,14 @@ fn deciding<'a>(sample: impl Iterator<Item = Lane<'a>>) -> Vec<usize> {
     let distinct = |lane: Lane| lane.values().iter().collect::<HashSet<_, RandomState>>().len();
     let mut lanes: Vec<(usize, usize)> = sample.map(distinct).zip(0..).collect();
     lanes.sort_unstable_by(|a, b| b.cmp(a));
-    let mut spread = 1;
-    lanes.retain(|(distinct, _)| (spread < SPREAD_MIN).then(|| spread *= distinct).is_some());
-    lanes.into_iter().map(|(_, lane)| lane).collect()
+    let (mut chosen, mut spread) = (vec![], 1);
+    for (distinct, lane) in lanes {
+        if spread < SPREAD_MIN && distinct > 1 {
+            chosen.push(lane);
+            spread *= distinct;
+        }
+    }
+    chosen
 }
 
 /// Each row's part. No seed is needed: rows that crowd into one part are merely as slow as in a single table.
