@@ -116,6 +116,7 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     };
     let hoisted: Vec<_> = aggregates.iter().map(hoist).collect();
     let read = hoisted.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).collect();
+    frame.cross_filters(&read, keys, context);
     let (frame, mut groups) = Groups::new(frame, keys, &read, context)?;
 
     let (mut packed, mut in_parts, mut general, mut constants) = (vec![], vec![], vec![], vec![]);

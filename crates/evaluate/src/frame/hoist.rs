@@ -13,12 +13,14 @@
 //! A dimension may hold rows that no term reaches, or that a `CASE` would have spared. So where computing fails, the
 //! expression is not hoisted: the rows that really reach it then decide whether there is an error.
 
+use std::collections::BTreeSet;
+
 use exact::{Column, Expr, Function, Type, Value, Vector};
 
 use super::ranges::RangeTest;
-use super::{Codes, Digit, Frame};
+use super::{Codes, Digit, Frame, Step};
 use crate::context::Context;
-use crate::table::{Dimension, Table};
+use crate::table::{Columns, Dimension, Table};
 
 /// Dimensions are crossed only if the result has this many times fewer rows than the frame.
 const CROSS_SAVING: usize = 8;
@@ -42,6 +44,31 @@ impl Frame {
         });
         self.fold_constants(&mut expr);
         expr
+    }
+
+    /// Crosses each condition that rows are filtered by with the one dimension that these factors lie in. The filter can
+    /// then be made part of the factors.
+    pub fn cross_filters(&mut self, factors: &Columns, keys: &Columns, context: &mut Context) {
+        let filtered = |step: &Step| if let Step::Filter(Expr::Column(column)) = step { Some(*column) } else { None };
+        for column in self.steps.iter().filter_map(filtered).collect::<Vec<_>>() {
+            let homes: BTreeSet<usize> = factors.iter().filter_map(|factor| self.dimension_of(*factor)).collect();
+            let (Some(&home), 1, Some(test)) = (homes.first(), homes.len(), self.dimension_of(column)) else {
+                continue;
+            };
+            let ((_, table), (Codes(digits), truths)) = (&self.dimensions[home], &self.dimensions[test]);
+            if home < test
+                && matches!(digits[..], [(Digit::Test(_), _)])
+                && !keys.iter().any(|key| table.has(*key) || truths.has(*key))
+                && self.may_cross(table.rows * truths.rows)
+            {
+                self.cross(home, test);
+                context.trace.crossed += 1;
+            }
+        }
+    }
+
+    fn may_cross(&self, rows: usize) -> bool {
+        rows <= CROSS_ROWS_MAX.min(self.rows / CROSS_SAVING)
     }
 
     fn fold_constants(&self, expr: &mut Expr) {
@@ -88,7 +115,7 @@ impl Frame {
         let worth_it = match (&dimensions[..], &digits[..]) {
             ([_], []) | ([], [(Digit::Test(_), _)]) => true,
             ([], _) => false,
-            _ => rows <= CROSS_ROWS_MAX.min(self.rows / CROSS_SAVING),
+            _ => self.may_cross(rows),
         };
         worth_it.then_some(())?;
 

@@ -107,6 +107,17 @@ fn sums_over_combs_beside_an_id_are_the_twins() {
 }
 
 #[test]
+fn a_filter_on_the_id_becomes_part_of_the_factors() {
+    let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(7), 20_001, 2000);
+    let columns = vec![(0, purchases.id), (1, purchases.owner), (2, purchases.size)];
+    let early = call(Function::Less, [purchases.id.into(), Expr::integer(40_000)]);
+    let sum = Aggregate::new(Fold::Sum, purchases.size.into(), false).unwrap();
+    let plan = Plan::Scan { source: Source::Terms(0), columns }.filter(vec![early]);
+    let plan = plan.aggregate(vec![purchases.owner], vec![(purchases.fresh.column(sum.ty), sum)]);
+    assert_eq!(purchases.check(&plan).terms_combed, 20_001);
+}
+
+#[test]
 fn a_few_owners_terms_are_picked_from_their_combs() {
     let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(6), 20_001, 2000);
     let columns = vec![(1, purchases.owner), (3, purchases.amount)];
