@@ -26,8 +26,8 @@ struct Corrector<'a> {
     before: Valuation<'a>,
     /// The classes of those changes.
     few: Classes,
-    /// The condition by which the changed terms were last picked.
-    picked: Expr,
+    /// The conditions by which the changed terms were last picked.
+    picked: Vec<Expr>,
     fresh: Fresh,
     is_used: bool,
 }
@@ -58,7 +58,7 @@ impl Polynomials {
         let residual = self.levels[coarse].residual.clone();
         let fresh = Fresh::after([&residual]);
         let mut corrector =
-            Corrector { polynomials: self, now: valuation, before, few, picked: true.into(), fresh, is_used: false };
+            Corrector { polynomials: self, now: valuation, before, few, picked: vec![], fresh, is_used: false };
         let plan = corrector.expand(residual)?;
         corrector.is_used.then(|| valuation.apply(plan)).transpose()
     }
@@ -91,7 +91,9 @@ impl Corrector<'_> {
         let unchanged = shelf.expand(plan.clone(), &self.before.touched(), &mut self.fresh)?;
         let unchanged = self.before.apply(unchanged)?.renumbered(&mut self.fresh);
         let mut changed = self.now.apply(changed)?;
-        assume(&mut changed, &self.picked);
+        for condition in self.picked.iter().filter(|condition| !condition.columns().is_empty()) {
+            assume(&mut changed, condition);
+        }
         let changed = changed.renumbered(&mut self.fresh);
         let inputs =
             vec![unchanged.extend(self.fresh.column(Type::Bool), true.into()), self.signed(changed, keys.len())?];
@@ -112,9 +114,12 @@ impl Corrector<'_> {
         let acts_here = self.acts_here(plan);
         match plan {
             Plan::Vary { input, vary } if acts_here => {
-                self.picked = self.picked(vary);
-                let is_worthwhile = !self.acts_in(input) && self.picks_few(input, self.picked.clone());
-                **input = self.doubled(input.take().filter(vec![self.picked.clone()]), vary, is_now);
+                let conditions = conjuncts(self.picked(vary));
+                // Both ends of a range have to be in one condition, for its terms to be found without a scan.
+                let by_columns = conditions.chunk_by(|a, b| a.columns() == b.columns());
+                self.picked = by_columns.map(|alike| Expr::all(alike.to_vec())).collect();
+                let is_worthwhile = !self.acts_in(input) && self.picks_few(input, conditions);
+                **input = self.doubled(input.take().filter(self.picked.clone()), vary, is_now);
                 is_worthwhile
             }
             Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Vary { input, .. } => {
@@ -134,14 +139,15 @@ impl Corrector<'_> {
     }
 
     /// Estimates take values to be spread evenly over their range. That holds for identifiers, and seldom otherwise.
-    fn picks_few(&self, rows: &Plan, mut condition: Expr) -> bool {
+    fn picks_few(&self, rows: &Plan, mut conditions: Vec<Expr>) -> bool {
         let shelf = &self.polynomials.shelf;
-        condition.replace(&mut |part| {
+        let mut forget_uneven = |part: &Expr| {
             use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
             let is_range = matches!(part, Expr::Call { function: Less | LessOrEqual | Greater | GreaterOrEqual, .. });
             (is_range && shelf.folds(rows, &part.columns())).then(|| true.into())
-        });
-        let picked = estimate_rows(&rows.clone().filter(vec![condition]), &shelf.sources);
+        };
+        conditions.iter_mut().for_each(|condition| condition.replace(&mut forget_uneven));
+        let picked = estimate_rows(&rows.clone().filter(conditions), &shelf.sources);
         picked <= (MAX_CHANGED_SHARE * estimate_rows(rows, &shelf.sources)).max(1.0)
     }
 
@@ -205,11 +211,21 @@ impl Corrector<'_> {
     }
 }
 
-/// Spares the operators above a filter from testing its condition again, and so from reading the columns for it. Tells
-/// whether the plan has that filter, whose rows no join may pad.
+fn conjuncts(condition: Expr) -> Vec<Expr> {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
+        condition => vec![condition],
+    }
+}
+
+/// Spares the operators above the topmost filter by a condition from testing it again, and so from reading its columns.
+/// Tells whether there is such a filter. No join may pad its rows.
 fn assume(plan: &mut Plan, condition: &Expr) -> bool {
+    if matches!(plan, Plan::Filter { conditions, .. } if conditions.contains(condition)) {
+        return true;
+    }
     if !plan.inputs_mut().into_iter().any(|input| assume(input, condition)) {
-        return matches!(plan, Plan::Filter { conditions, .. } if conditions.contains(condition));
+        return false;
     }
     plan.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut |part| (part == condition).then(|| true.into())));
     true
