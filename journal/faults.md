@@ -139,14 +139,20 @@ node that finds one on starting, or after a gap, waits for it. A write costs one
 
 **That was too strict at first.** The check's author attacked it with five nodes, two lost during a commit, and a third restarted
 6 s later (seed 403). The restart is a gap for everyone, so all refused that name until a fourth node came. A proposal that
-waits a second for voters is now *suspended* by a node that can vouch for it, and a suspended one is never doubted. If the third
+waits half a second for voters is now *suspended* by a node that can vouch for it, and a suspended one is never doubted. If the third
 loss comes before that, the name is still refused. By the table's second row, nothing could safely answer there.
+At first only voters suspended, after a second and by polling, and that took over 4.8 s once in six episodes. Now the writer does too.
+
+**A second reader found that the fix could lose a table**, before any run did. A writer that outlived the forgetting removed its
+record, which was all that kept its manifest from the collector, and the proposal then named nothing. Our test had always killed the
+writer. A proposal now protects its segments itself. The same reader saw that a voter which takes 1 to 2 s to answer would have a
+proposal suspended and resumed for ever, so the patience now grows.
 
 Two more holes turned up while we read the code for this. "In touch" was a voter's own word, up to a second old, and now it is a
 linearizable read from each. And a notice was kept until the catalog's revision passed it, though a catalog that has forgotten
 gives revisions out again.
 
-`simulation/forgetting.rs` loses the two voters at 200 different moments of a swap. It fails without the margin before the
+`simulation/forgetting.rs` loses the two voters at 400 different moments of a swap. It fails without the margin before the
 enactment (seed 2), and without the readers' doubt (seed 20).
 
 ## Changes to tests, reviewed

@@ -1,5 +1,6 @@
 //! How the cluster is, found out afresh each time: an operator acts on "all is well", so it is never stale.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +19,8 @@ use crate::{Error, Result, Segment};
 
 /// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
 const AUDIT_FOR: Duration = Duration::from_secs(2);
-/// A node that lacks no more than this may just have been passed over by some writes, so its copies are looked for.
-const LACKING_MAX: usize = 256;
+/// How many of the copies that it lacks, and of those that it keeps for others, a node lists: the newest.
+const LISTED_MAX: usize = 256;
 /// A lease, and a change of steward, with much to spare.
 const REMOVED_WITHIN: Duration = Duration::from_secs(60);
 /// The share of each disk that is left for spills, repair and the catalog.
@@ -32,8 +33,10 @@ pub(crate) struct Audit {
     free_bytes: u64,
     votes: bool,
     missing_copies: u64,
-    /// The first of those.
+    /// Some of those.
     lacking: Vec<Segment>,
+    /// Some of the copies that it has in place of others in its cell.
+    surplus: Vec<Segment>,
 }
 
 #[derive(Clone, Debug)]
@@ -65,25 +68,34 @@ impl Node {
     /// The names come from the lease, which has all that was acknowledged, so that the nodes need not all ask the catalog.
     pub async fn audit(self: &Arc<Self>, map: Revision) -> Result<Audit> {
         let view = if self.view().map_stamp < map { self.refresh().await? } else { self.view() };
+        let here = self.disk.list().await?;
         let mut audit = Audit {
-            stored_bytes: self.disk.list().await?.iter().map(|segment| segment.bytes()).sum(),
+            stored_bytes: here.iter().map(|segment| segment.bytes()).sum(),
             free_bytes: self.disk.free_bytes().await?,
             votes: self.catalog.voting().is_some_and(|voting| voting.votes_here),
             missing_copies: 1,
-            lacking: Vec::new(),
+            ..Audit::default()
         };
         let count = async {
             let names = self.bindings(record::NAMES).await?;
             let named = self.named(names.into_iter().filter_map(|(_, binding)| binding.version).collect()).await;
+            let cell = view.me.map(|me| view.map.members[&me].cell);
+            let is_near = |segment: &Segment| Some(view.map.cell_of(segment.home(view.map.shard_count()))) == cell;
             let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
-            let owed: Vec<_> = named.segments().filter(is_owed).collect();
+            let mut near: Vec<_> = named.segments().filter(is_near).collect();
+            near.sort_unstable_by_key(|segment| Reverse((segment.write(), *segment)));
+            let (owed, mut others): (Vec<_>, Vec<_>) = near.into_iter().partition(is_owed);
             audit.missing_copies = owed.len() as u64 + named.unread;
             for segment in owed {
                 if self.disk.holds(segment).await? {
                     audit.missing_copies -= 1;
-                } else if audit.lacking.len() < LACKING_MAX {
+                } else if audit.lacking.len() < LISTED_MAX {
                     audit.lacking.push(segment);
                 }
+            }
+            others.dedup();
+            for segment in others.into_iter().filter(|segment| here.binary_search(segment).is_ok()).take(LISTED_MAX) {
+                audit.surplus.extend(self.disk.holds(segment).await?.then_some(segment));
             }
             Ok::<_, Error>(())
         };
@@ -104,25 +116,27 @@ impl Node {
         let replies = self.ask_all(view, Request::Audit { map: view.map_stamp }).await.into_iter();
         let audit = |(node, reply)| if let Reply::Audit(audit) = reply { Some((node, audit)) } else { None };
         let mut audits: BTreeMap<_, _> = replies.filter_map(audit).collect();
-        let listed = audits.values().filter(|audit| audit.lacking.len() as u64 == audit.missing_copies);
-        let mut asked = BTreeMap::<_, Vec<_>>::new();
-        for &segment in listed.flat_map(|audit| &audit.lacking) {
-            let keepers = view.map.keepers(&segment).into_iter().filter(|keeper| audits.contains_key(keeper));
-            keepers.for_each(|keeper| asked.entry(keeper).or_default().push(segment));
-        }
-        let found = self.who_holds(view, asked, None, Patience::Ordinary.duration()).await;
-        let has_all = |segment: &&Segment| found.get(segment).is_some_and(|nodes| nodes.len() >= view.map.copies());
+        let mut surplus = BTreeMap::<Segment, usize>::new();
+        audits.values().flat_map(|audit| &audit.surplus).for_each(|segment| *surplus.entry(*segment).or_default() += 1);
         for audit in audits.values_mut() {
-            audit.missing_copies -= audit.lacking.iter().filter(has_all).count() as u64;
+            for segment in &audit.lacking {
+                if let Some(copies @ 1..) = surplus.get_mut(segment) {
+                    *copies -= 1;
+                    audit.missing_copies -= 1;
+                }
+            }
         }
         audits
     }
 
     pub async fn node_statuses(self: &Arc<Self>) -> Result<Vec<NodeStatus>> {
         let known = self.view();
-        let named = timeout(AUDIT_FOR, self.named(known.state.versions()));
-        let (view, audits, named) = tokio::join!(biased; self.refresh(), self.audits(&known), named);
-        let view = view?;
+        let fresh = async {
+            let view = self.refresh().await?;
+            Ok::<_, Error>((timeout(AUDIT_FOR, self.named(view.state.versions())).await, view))
+        };
+        let (fresh, audits) = tokio::join!(biased; fresh, self.audits(&known));
+        let (named, view) = fresh?;
         let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for node in named.iter().flat_map(|named| named.segments()).flat_map(|segment| view.map.holders_of(&segment)) {

@@ -39,6 +39,8 @@ pub(crate) struct Lease {
     cache: Mutex<Cache>,
     /// Keeps a permit when names or the map may have changed.
     pub changed: tokio::sync::Notify,
+    /// Keeps a permit when a beat has found proposals.
+    pub proposed: tokio::sync::Notify,
     beats_begun: AtomicU64,
     /// Held during a beat. The number of the last one that succeeded.
     beating: tokio::sync::Mutex<u64>,
@@ -92,8 +94,9 @@ impl Cache {
         }
     }
 
-    fn may_be_forgotten(&self) -> bool {
-        self.renewed.is_none_or(|renewed| renewed.elapsed() > FORGETS_AFTER.mul_f64(LEASE_USED))
+    /// `None` once the catalog has had time to forget what the view has.
+    fn remembered_until(&self) -> Option<Instant> {
+        Some(self.renewed? + FORGETS_AFTER.mul_f64(LEASE_USED)).filter(|until| Instant::now() < *until)
     }
 
     /// The proposals whose enactment others may have seen, though the catalog does not show it.
@@ -113,10 +116,10 @@ impl Node {
         self.lease.cache.lock().steward.clone()
     }
 
-    /// Whether this node can vouch that the catalog has forgotten nothing since it made this revision.
-    pub fn has_watched_since(&self, revision: Revision) -> bool {
+    /// Until when the catalog can have forgotten nothing since it made this revision, unless it may have already.
+    pub fn vouches_until(&self, revision: Revision) -> Option<Instant> {
         let cache = self.lease.cache.lock();
-        revision > cache.watched_from && !cache.may_be_forgotten()
+        cache.remembered_until().filter(|_| revision > cache.watched_from)
     }
 
     /// A key's value, with every change that was acknowledged before the call.
@@ -223,7 +226,7 @@ impl Node {
             }
             let outcome = self.catalog.transact(&std::mem::take(&mut transaction)).await?;
             let read = (with_state, with_map);
-            let may_be_forgotten = self.lease.cache.lock().may_be_forgotten();
+            let may_be_forgotten = self.lease.cache.lock().remembered_until().is_none();
             with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
             with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
             if read == (with_state, with_map) {
@@ -239,7 +242,11 @@ impl Node {
             view.me = view.map.find(&self.settings.address);
             self.catalog.follow(&view.map);
         }
+        let has_proposals = !view.state.proposals.is_empty();
         self.adopt(view, began, &outcome)?;
+        if has_proposals {
+            self.lease.proposed.notify_one();
+        }
         if with_state || with_map {
             self.repair.wake();
             self.lease.changed.notify_one();
@@ -257,7 +264,7 @@ impl Node {
         cache.steward = Some(StewardSeen { address, stamp, first, last: now });
         // Revisions alone would not do, since a catalog that has forgotten gives them out again.
         cache.notices.retain(|_, noticed| noticed.revision > view.revision && noticed.at >= began);
-        if cache.may_be_forgotten() {
+        if cache.remembered_until().is_none() {
             cache.watched_from = view.revision;
         }
         cache.renewed = Some(began);

@@ -120,8 +120,7 @@ impl Node {
 
     /// Bounds something that waits for the catalog.
     pub async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let unreachable = |_| Error::Unreachable("the catalog is unreachable".into());
-        timeout(self.unreachable_timeout(), work).await.map_err(unreachable)?
+        timeout(self.unreachable_timeout(), work).await.map_err(|_| catalog_is_unreachable())?
     }
 
     pub fn answer(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Reply> {
@@ -150,4 +149,8 @@ impl Node {
             Request::Retire(address) => self.retire(&address).await.map(|()| Reply::Done)?,
         })
     }
+}
+
+pub(crate) fn catalog_is_unreachable() -> Error {
+    Error::Unreachable("the catalog is unreachable".into())
 }

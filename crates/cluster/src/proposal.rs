@@ -29,16 +29,23 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::catalog::record::{self, Proposal};
 use crate::catalog::{Outcome, Read, Transaction};
-use crate::node::{Node, RETRY_AFTER};
+use crate::node::{Node, RETRY_AFTER, catalog_is_unreachable};
 use crate::placement::voters_for_a_change;
 use crate::view::KnownProposal;
 use crate::{Error, Result};
 
-const TEND_EVERY: Duration = Duration::from_millis(500);
-/// No step of tending takes longer, so a suspension is never sent into a catalog that has had time to forget.
-const SUSPEND_AFTER: Duration = Duration::from_secs(1);
+/// Four times as long after each resumption, so that a voter that is only slow does not have it suspended for ever.
+const SUSPEND_AFTER: Duration = Duration::from_millis(500);
+const RESUMPTIONS_COUNTED: u32 = 4;
+/// After this long, the proposals of the latest beat are taken up instead.
+const TEND_FOR: Duration = Duration::from_secs(3);
 /// What the voters' leader may take to give a voter up and let a learner catch up.
 const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
+
+enum Waited {
+    ForMargin,
+    InVain { suspend_by: Instant },
+}
 
 impl Node {
     /// Does what `swap` would do to a key, in two steps. The first also makes the changes of `meanwhile`.
@@ -48,7 +55,7 @@ impl Node {
         let Transaction { expected, changes, reads } = swap;
         let proposal_key = proposal_key(key);
         let propose = Transaction { expected, reads: reads.clone(), ..meanwhile }.expect(&proposal_key, 0);
-        let propose = propose.put(&proposal_key, &Proposal { changes, is_suspended: false });
+        let propose = propose.put(&proposal_key, &Proposal { changes, is_suspended: false, resumptions: 0 });
         let outcome = self.transact(&propose.read(Read::Key, &proposal_key)).await?;
         match outcome.found.get(&proposal_key) {
             Some(stored) => self.enact(key, KnownProposal::read(stored)?, reads).await,
@@ -58,49 +65,54 @@ impl Node {
 
     /// Returns an outcome in which the proposal has been enacted, by this node or another.
     pub async fn enact(&self, key: &str, mut known: KnownProposal, reads: Vec<Read>) -> Result<Outcome> {
-        let proposal_key = proposal_key(key);
+        let key = proposal_key(key);
         loop {
-            self.await_margin().await?;
-            let Proposal { changes, is_suspended } = known.proposal;
             let step = Transaction { reads: reads.clone(), ..Transaction::default() };
-            let step = if is_suspended {
-                step.put(&proposal_key, &Proposal { changes, is_suspended: false })
-            } else {
-                Transaction { changes, ..step }.set(&proposal_key, None)
+            let step = step.expect(&key, known.stamp).read(Read::Key, &key);
+            let outcome = match (self.await_margin_for(&known).await?, known.proposal) {
+                (Waited::InVain { suspend_by }, proposal) => {
+                    let suspend = step.put(&key, &Proposal { is_suspended: true, ..proposal });
+                    timeout_at(suspend_by, self.transact(&suspend)).await.map_err(|_| catalog_is_unreachable())??
+                }
+                (Waited::ForMargin, Proposal { is_suspended: true, changes, resumptions }) => {
+                    let resumed = Proposal { is_suspended: false, changes, resumptions: resumptions + 1 };
+                    self.transact(&step.put(&key, &resumed)).await?
+                }
+                (Waited::ForMargin, Proposal { changes, .. }) => {
+                    self.transact(&Transaction { changes, ..step }.set(&key, None)).await?
+                }
             };
-            let outcome =
-                self.transact(&step.expect(&proposal_key, known.stamp).read(Read::Key, &proposal_key)).await?;
-            match outcome.found.get(&proposal_key).filter(|stored| stored.created == known.created) {
+            match outcome.found.get(&key).filter(|stored| stored.created == known.created) {
                 Some(stored) => known = KnownProposal::read(stored)?,
                 None => return Ok(outcome),
             }
         }
     }
 
-    /// Looks after the proposals whose writers have died or lack voters. Some voter lives as long as the catalog does.
-    pub async fn tend_proposals(self: Arc<Self>) {
-        loop {
-            sleep(TEND_EVERY).await;
-            let state = self.view().state;
-            if state.proposals.is_empty() || self.catalog.voting().is_some_and(|voting| !voting.votes_here) {
-                continue;
-            }
-            let tending = state.proposals.iter().map(|(key, known)| self.tend(key, known.clone()));
-            if let Err(error) = try_join_all(tending).await.and(self.refresh().await) {
-                tracing::warn!(%error, "a change is still waiting to be made");
-            }
+    async fn await_margin_for(&self, known: &KnownProposal) -> Result<Waited> {
+        let in_vain = async {
+            sleep(SUSPEND_AFTER * 4u32.pow(known.proposal.resumptions.min(RESUMPTIONS_COUNTED))).await;
+            self.vouches_until(known.stamp).filter(|_| !known.proposal.is_suspended)
+        };
+        tokio::select! {
+            biased;
+            margin = self.await_margin() => margin.map(|()| Waited::ForMargin),
+            Some(suspend_by) = in_vain => Ok(Waited::InVain { suspend_by }),
         }
     }
 
-    async fn tend(&self, key: &str, known: KnownProposal) -> Result<()> {
-        if timeout(SUSPEND_AFTER, self.catalog.with_margin()).await.is_ok() {
-            timeout(SUSPEND_AFTER, self.enact(key, known, Vec::new())).await.ok().transpose()?;
-        } else if !known.proposal.is_suspended && self.has_watched_since(known.stamp) {
-            let (key, suspended) = (proposal_key(key), Proposal { is_suspended: true, ..known.proposal });
-            let suspend = Transaction::default().expect(&key, known.stamp).put(&key, &suspended);
-            timeout(SUSPEND_AFTER, self.transact(&suspend)).await.ok().transpose()?;
+    /// Looks after the proposals whose writers have died. Some voter lives as long as the catalog does.
+    pub async fn tend_proposals(self: Arc<Self>) {
+        loop {
+            self.lease.proposed.notified().await;
+            if self.catalog.voting().is_none_or(|voting| voting.votes_here) {
+                let state = self.view().state;
+                let enactments = state.proposals.iter().map(|(key, known)| self.enact(key, known.clone(), Vec::new()));
+                if !matches!(timeout(TEND_FOR, try_join_all(enactments)).await, Ok(Ok(_))) {
+                    tracing::warn!("a change is waiting for the catalog's voters");
+                }
+            }
         }
-        Ok(())
     }
 
     /// Returns once all that the catalog had at the call is in more logs than a bare quorum.

@@ -21,13 +21,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::catalog::Revision;
-use crate::catalog::record::WriteState;
 use crate::message::decode;
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::peers::Patience;
 use crate::placement::NodeId;
 use crate::snapshot::{Manifest, Version};
-use crate::view::{KnownWrite, View};
+use crate::view::View;
 use crate::{Place, Result, Segment, Shard, Snapshot};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
@@ -151,9 +150,8 @@ impl Node {
 
     /// Removes what nothing names, unless a manifest cannot be read.
     async fn collect(self: &Arc<Self>, view: &View, named: &BTreeSet<Segment>, here: &[Segment]) -> Result<bool> {
-        let is_running = |write: &&KnownWrite| matches!(write.record.state, WriteState::Running | WriteState::Proposed);
-        let running: BTreeSet<_> = view.state.writes.values().filter(is_running).map(|write| write.id).collect();
-        let is_open = |segment: &&Segment| segment.write().0 > view.revision || running.contains(&segment.write());
+        let open = view.state.open_writes()?;
+        let is_open = |segment: &&Segment| segment.write().0 > view.revision || open.contains(&segment.write());
         let mut garbage: BTreeSet<_> = here.iter().filter(|segment| !is_open(segment)).copied().collect();
         garbage.retain(|segment| !named.contains(segment));
         for (_, _, superseded) in &view.state.superseded {

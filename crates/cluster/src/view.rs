@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::catalog::record::{self, Proposal, Superseded, WriteRecord};
+use crate::catalog::record::{self, Proposal, Superseded, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Revision, Stored};
 use crate::message::decode;
 use crate::placement::{Map, NodeId};
 use crate::snapshot::{Version, Versions};
-use crate::{Result, WriteId};
+use crate::{Result, Segment, WriteId};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -96,6 +96,15 @@ impl State {
         }
         state.superseded.sort_by_key(|(stamp, ..)| *stamp);
         Ok(state)
+    }
+
+    /// The writes whose segments a name may yet take up. A proposal counts by itself, whatever became of its record.
+    pub fn open_writes(&self) -> Result<BTreeSet<WriteId>> {
+        let running = self.writes.values().filter(|write| write.record.state == WriteState::Running);
+        let changes = self.proposals.values().flat_map(|known| &known.proposal.changes);
+        let manifests = changes.filter(|(key, _)| key.starts_with(record::NAMES)).filter_map(|(_, to)| to.as_ref());
+        let proposed = manifests.map(|manifest| Ok(decode::<Segment>(manifest)?.write()));
+        running.map(|write| Ok(write.id)).chain(proposed).collect()
     }
 
     pub fn versions(&self) -> Vec<Arc<Version>> {

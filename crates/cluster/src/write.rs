@@ -141,7 +141,8 @@ impl Write {
             tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
         }
         let margin = UNREACHABLE_TIMEOUT.scope(self.timeout, self.node.await_margin()).await;
-        self.tidy(&Transaction::default().set(&self.key, None)).await;
+        let committed = Transaction::default().expect(&self.key, outcome.stamp(&self.key));
+        self.tidy(&committed.set(&self.key, None)).await;
         margin.map_err(unknown)
     }
 
@@ -163,7 +164,8 @@ impl Write {
         step("commit::secured");
         // Without it the outcome would be unknown, where now it is a refusal.
         node.await_margin().await?;
-        let _turn = node.writes.turn(&self.record.name).lock().await;
+        // Those before it may all be waiting for voters, and then they had better wait side by side.
+        let _turn = timeout(self.timeout, node.writes.turn(&self.record.name).lock()).await;
         for swaps in 0..SWAPS_MAX {
             let binding = node.fresh_binding(&name_key).await?;
             let stamp = binding.as_ref().map_or(0, |binding| binding.stamp);

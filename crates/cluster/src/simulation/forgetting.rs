@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::client::{NAMES, read, write};
 use super::world::World;
+use super::{HEALS_WITHIN, healthy, paused_runtime};
 use crate::catalog::{FORGETS_AFTER, record};
 
 const TABLE: &str = NAMES[0];
@@ -27,16 +28,17 @@ async fn near_the_swap(world: &World) {
     world.pass_time(0..50).await;
 }
 
-/// Five nodes, of which the writer has died, some seconds after two voters were lost during its write.
+/// Five nodes, some seconds after two voters were lost during a write. Every other seed lets its writer live.
 async fn interrupted_write(seed: u64, is_wild: bool) -> Arc<World> {
     let world = World::found_with(SeedableRng::seed_from_u64(seed), 5, is_wild).await;
-    let lose_voters = async {
-        near_the_swap(&world).await;
-        *world.laggards.lock() = Some(world.catalog.lock().clone());
-        world.pass_time(0..2000).await;
+    let writing = world.clone();
+    tokio::spawn(async move { write(&writing, WRITER, TABLE).await });
+    near_the_swap(&world).await;
+    *world.laggards.lock() = Some(world.catalog.lock().clone());
+    world.pass_time(0..2000).await;
+    if seed.is_multiple_of(2) {
         world.kill(WRITER);
-    };
-    tokio::join!(write(&world, WRITER, TABLE), lose_voters);
+    }
     sleep(Duration::from_secs(5)).await;
     world
 }
@@ -57,8 +59,10 @@ async fn forget(seed: u64) -> (bool, bool) {
     let keeps_it = |answer: &Vec<u64>| !was_seen || !answer.is_empty();
     assert!(answers(&world).await.iter().flatten().all(keeps_it), "seed {seed}: what was read is gone");
 
+    // Long enough for a writer to give up, and for garbage to be collected.
+    sleep(Duration::from_secs(60)).await;
     *world.laggards.lock() = None;
-    super::healthy(&world).await;
+    assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "seed {seed}: the cluster did not heal");
     let after = answers(&world).await;
     assert!(after.iter().all(|answer| answer.as_ref().is_some_and(keeps_it)), "seed {seed}: {after:?} in the end");
     (was_seen, is_undone)
@@ -66,7 +70,7 @@ async fn forget(seed: u64) -> (bool, bool) {
 
 #[test]
 fn what_was_read_outlives_a_catalog_that_forgets() {
-    let outcomes: Vec<_> = (0..200).map(|seed| super::paused_runtime().block_on(forget(seed))).collect();
+    let outcomes: Vec<_> = (0..400).map(|seed| paused_runtime().block_on(forget(seed))).collect();
     for case in [(false, false), (true, false), (true, true)] {
         assert!(outcomes.contains(&case), "no seed led to {case:?}");
     }
@@ -75,7 +79,7 @@ fn what_was_read_outlives_a_catalog_that_forgets() {
 #[test]
 fn a_bare_quorum_goes_on_answering_after_a_later_outage() {
     for seed in 0..100 {
-        super::paused_runtime().block_on(async {
+        paused_runtime().block_on(async {
             let world = interrupted_write(seed, false).await;
             world.cut_from_catalog(&world.nodes());
             sleep(FORGETS_AFTER).await;
