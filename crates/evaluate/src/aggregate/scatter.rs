@@ -77,7 +77,7 @@ impl Scatter<'_, '_> {
 }
 
 vectorised! {
-    pub fn all_below(numbers: &[u32], end: usize) -> bool {
+    fn all_below(numbers: &[u32], end: usize) -> bool {
         numbers.is_empty() || (numbers.iter().fold(0, |max, number| max.max(*number)) as usize) < end
     }
 }

@@ -6,7 +6,6 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
-mod scalar;
 
 use arrow::buffer::BooleanBuffer;
 use exact::{Column, Result, lanes};
@@ -87,11 +86,6 @@ impl<'a> Combs<'a> {
                 block.unpack();
                 ahead.0.clear();
                 block.look_ahead(&mut ahead);
-                if let (Some(firsts), [product]) = (&firsts, &each.word.products[..])
-                    && scalar::add(&mut each.sums, firsts, product, &block, &ahead).is_some()
-                {
-                    continue;
-                }
                 let values = each.word.values(&block, &mut values);
                 match &firsts {
                     Some(firsts) => add_combs(&mut each.sums, firsts, values, &ahead),
