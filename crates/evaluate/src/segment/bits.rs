@@ -42,24 +42,22 @@ impl<'a> Bits<'a> {
         (stripe(start), stripe(start + self.width.max(1) - 1), (start % 32) as u32)
     }
 
-    /// Such a row, by lane. In a damaged segment a distance may exceed the block's range.
-    #[inline(always)]
-    fn distances(&self, row: usize) -> impl Fn(usize) -> u32 + use<> {
-        // Copies, so that the compiler need not fear that writing the values changes them.
-        let ((&low, &high, shift), mask) = (self.stripes_of(row), self.mask());
-        move |lane| {
-            let (low, high) = (word(&low, lane), word(&high, lane));
-            (if shift == 0 { low } else { low >> shift | high << (32 - shift) }) & mask
-        }
-    }
-
-    /// Visits every distance, with its place in the block.
+    /// Visits every distance, with its place in the block. In a damaged segment it may exceed the block's range.
     #[inline(always)]
     pub fn for_each(&self, mut visit: impl FnMut(usize, u32)) {
+        let mask = self.mask();
         for row in 0..BLOCK_ROWS / LANES {
-            let distance = self.distances(row);
-            for lane in 0..LANES {
-                visit(row * LANES + lane, distance(lane));
+            // Copies, so that the compiler need not fear that writing the values changes them.
+            let (&low, high, shift) = self.stripes_of(row);
+            if shift as usize + self.width <= 32 {
+                for lane in 0..LANES {
+                    visit(row * LANES + lane, word(&low, lane) >> shift & mask);
+                }
+            } else {
+                let high = *high;
+                for lane in 0..LANES {
+                    visit(row * LANES + lane, (word(&low, lane) >> shift | word(&high, lane) << (32 - shift)) & mask);
+                }
             }
         }
     }
