@@ -7,7 +7,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `segment` | the bytes: bit-packed columns, and the encoder that finds the dimensions |
+//! | `segment` | the bytes: bit-packed columns, and the encoder that finds the dimensions and orders the terms |
 //! | `table` | factored rows in memory |
 //! | `frame` | factored rows with work still to be done on each, and the hoisting that shrinks that work |
 //! | `numbering`, `ranks`, `index` | from keys to small numbers, for dictionaries, groups and joins |

@@ -4,8 +4,8 @@
 //! total += coefficient × factors[code + test]
 //! ```
 //!
-//! Its parts each take about as long as the look-up alone, and so are nearly free beside it. The compiler does not find
-//! this loop by itself. Without AVX-512 the parts run one after the other, as they do for any less simple block.
+//! The look-ups set its pace, and the unpacking and the wait for memory are hidden behind them. The compiler does not
+//! find this loop by itself. Without AVX-512 the parts run one after the other, as they do for any less simple block.
 
 use std::arch::x86_64::*;
 
