@@ -78,7 +78,7 @@ We had guessed that sharing could save only the reading of the codes. The table 
 side, four scenarios share each cache miss, and cost 6.3 ms each in place of 15.9. It is still **not built**. The loop is
 about 15 of a scenario's 26 ms, so the gain would be at most a third, and only for scenarios that wait for the same
 segment at the same moment with sums of the same shape. It would need runs that can stop in the middle of a plan for one
-another. Small buckets gave about as much, to every scenario. Forty `touch_every_term` now take a node 1.05 s of its 2.
+another. Small buckets gave about as much, to every scenario, and [combs](#combs) later gave more.
 
 ## The order of terms
 
@@ -128,6 +128,84 @@ bytes a term, which the budget does not have.
 
 The fuzzer's tables are too small for buckets. So it was also run, for 2,000 cases, on a build that buckets every
 segment and keeps any column apart. It found no difference.
+
+### Combs
+
+**The problem.** Forty `touch_every_term` at once took 200 machines 2.97 s of their 2, and `everything` missed its 50× in about
+every second check. Half of either was the loop `sums[slot] += table[code]`, and another fifth the unpacking for it.
+
+From here on the machine is a 2.3 GHz Xeon with AVX-512, shared with other work (load averages of 30 to 300 on 32 cores). Times are a
+Python client's, asking one pinned node back to back: the least of 41, in ms, unless more is said.
+
+We first asked in C what any such loop could reach, with the codes in the cache. These loops were not kept.
+
+| The loop | ns a term |
+|---|--:|
+| Ours | 0.60 |
+| With both indices in one word, shifted beforehand | 0.53 |
+| With one word a slot, not two | 0.53 |
+| With no two additions to one slot in sight of each other | 0.51 |
+| Ours with two coefficients, as in `everything` | 1.05 |
+| **No slots: a vector gather, added to a register** | **0.20** |
+
+So polishing was worth an eighth, and only an order of terms that does without the store could do more. A shared pass would have helped only
+bursts. A second copy of the terms in memory, in such an order, would have taken 44 MB a capture on each node, and time at first use.
+Since d8da931 the *stored* order is such a one: 32 rows have 32 consecutive codes, and a block stores only the first of each 32
+(`segment/reorder.rs`). The id stays in its own order, and each row now has a rank that leads back to it.
+
+| | `everything` | `touch_every_term` |
+|---|--:|--:|
+| Buckets (9cee608) | 11.3 | 24.0 |
+| Combs, in passes: unpack, test, look up, add | 10.2 | 22.4 |
+| Looking up and adding in one loop, which also prefetches | 10.1 | 19.1 |
+| All in one loop, in portable Rust | 11.6 | 27.8 |
+| The same in AVX-512 intrinsics, with closures | 12.4 | 22.0 |
+| Without closures | 9.0 | 16.4 |
+| One funnel shift in place of two shifts (d8da931) | 7.9 | 15.2 |
+| Products in 32 bits, one pass for the bounds (7c0a54a) | 6.4 | 15.0 |
+| At d4f82d4 | 6.0 | 13.7 |
+
+Only the rows with a hash were committed. **The order alone gained almost nothing**, against our reckoning: as separate passes, each waited for
+memory by itself. Nor would the compiler make the one loop. It kept the codes on the stack, and it called the closures of `array::map`, which
+cannot take on a function's instructions. So this is the one kernel that is written in intrinsics.
+
+**Without AVX-512 there is little gain.** Built for AVX2 alone, the same machine takes 12.5 and 21.9. The old loop over the new order, built
+likewise, takes 13.2 and 27.8. A scalar loop with its totals in registers (8b3e21b, out again in 0db5d96) took 13.6 and 22.3 where the passes took 13.7 and 23.3. Nothing was timed on
+ARM or AMD.
+
+What it costs, and what else changed:
+
+| | 9cee608 | d4f82d4 |
+|---|--:|--:|
+| Bytes a call, `revenue_fine` | 5.2 | 5.8 |
+| Bytes a call, `revenue` | 1.5 | 1.2 |
+| Capturing `revenue_fine`, s and MiB (three runs; the second column is d8da931) | 1.9–2.3, 79–87 | 2.0–2.2, 80–83 |
+| `refund_listed_calls` | 3.6 | 3.2 |
+| `move_listed_customers` | 3.1 | 2.4 |
+| Forty `touch_every_term` on one core, s (five bursts; the second column is about 7c0a54a) | 1.02–1.25 | 0.63–0.97 |
+
+A listed id now costs a search of its bucket for its rank, and `refund_listed_calls` first rose to 4.5. It came back by not reading the ids of
+the picked terms at all, since the list that picked them is known to hold (2d34204). Listed customers are found a comb at a time.
+Segments from before d8da931 cannot be read, so captures must be made again.
+
+Tried, and no better than the noise: prefetching the blocks' directories; four copies of the slots for up to 400 of them; adding a pair of
+words as one SSE vector. Going through a coarser level only if it is four times smaller, not two, took a cluster node's `win_back_and_move` from
+4.2 to 3.3, and its `free_short_calls_and_move` from 14.0 to 14.7. It stays at two.
+
+The fuzzer's tables are too small for combs. `evaluate/tests/it/combs.rs` holds random sums over larger ones to the twin, and TPC-H at scale 0.1
+was held to PostgreSQL. A build that reorders every segment also passed 1,500 cases of the fuzzer.
+
+### Other scenarios on single calls
+
+Trying scenarios that Larkspur lacks, on `revenue_fine`, showed two gaps. The least of six:
+
+| | 9cee608 | 36a96a9 | Why |
+|---|--:|--:|---|
+| Delete a range of 1,000 ids | 31 | 2.8 | Its two ends were estimated as independent, so it was never corrected. |
+| 500 listed ids `AND seconds > 100` | 26 | 3.7 | The conjunction was one condition, which no zone map could answer. |
+| Delete a range of 100,000 ids | 31 | 21 | A scan would take 14. |
+| Delete 5,000 listed ids | 34 | **39** | Nearly every block of ids, and now of ranks too, is searched. |
+| Change the calls with even ids | 317 | 78 | The first such scenario still takes 200 to 400, to put the ids in the rows' order. |
 
 ## Bits, not bytes
 
