@@ -51,6 +51,8 @@ pub(crate) struct Staging {
 
 impl Staging {
     pub fn new(engine: Engine, write: WriteId) -> Staging {
+        // Only the task that took the order knows its statement's timeout, and the copying is left to others.
+        let engine = Engine { cluster: engine.cluster.with_timeout(engine.cluster.timeout()), ..engine };
         Staging { engine, write, in_flight: FuturesOrdered::new(), done: vec![] }
     }
 
