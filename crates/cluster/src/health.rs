@@ -39,6 +39,12 @@ pub(crate) struct Audit {
     surplus: Vec<Segment>,
 }
 
+impl Audit {
+    fn excuse(&mut self, mut is_elsewhere: impl FnMut(&Segment) -> bool) {
+        self.missing_copies -= self.lacking.extract_if(.., |segment| is_elsewhere(segment)).count() as u64;
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct NodeStatus {
     pub id: NodeId,
@@ -76,15 +82,19 @@ impl Node {
             missing_copies: 1,
             ..Audit::default()
         };
+        let cell = view.me.map(|me| view.map.members[&me].cell);
+        let home = |segment: &Segment| {
+            Some(segment.home(view.map.shard_count())).filter(|home| *home < view.map.shard_count())
+        };
+        let is_near = |segment: &Segment| home(segment).is_some_and(|home| Some(view.map.cell_of(home)) == cell);
+        let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
+        let mut others: Vec<_> = here.into_iter().filter(|segment| is_near(segment) && !is_owed(segment)).collect();
+        others.sort_unstable_by_key(|segment| Reverse(segment.write()));
         let count = async {
             let names = self.bindings(record::NAMES).await?;
             let named = self.named(names.into_iter().filter_map(|(_, binding)| binding.version).collect()).await;
-            let cell = view.me.map(|me| view.map.members[&me].cell);
-            let is_near = |segment: &Segment| Some(view.map.cell_of(segment.home(view.map.shard_count()))) == cell;
-            let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
-            let mut near: Vec<_> = named.segments().filter(is_near).collect();
-            near.sort_unstable_by_key(|segment| Reverse((segment.write(), *segment)));
-            let (owed, mut others): (Vec<_>, Vec<_>) = near.into_iter().partition(is_owed);
+            let mut owed: Vec<_> = named.segments().filter(is_owed).collect();
+            owed.sort_unstable_by_key(|segment| Reverse(segment.write()));
             audit.missing_copies = owed.len() as u64 + named.unread;
             for segment in owed {
                 if self.disk.holds(segment).await? {
@@ -93,8 +103,7 @@ impl Node {
                     audit.lacking.push(segment);
                 }
             }
-            others.dedup();
-            for segment in others.into_iter().filter(|segment| here.binary_search(segment).is_ok()).take(LISTED_MAX) {
+            for segment in others.into_iter().take(LISTED_MAX) {
                 audit.surplus.extend(self.disk.holds(segment).await?.then_some(segment));
             }
             Ok::<_, Error>(())
@@ -119,25 +128,30 @@ impl Node {
         let mut surplus = BTreeMap::<Segment, usize>::new();
         audits.values().flat_map(|audit| &audit.surplus).for_each(|segment| *surplus.entry(*segment).or_default() += 1);
         for audit in audits.values_mut() {
-            for segment in &audit.lacking {
-                if let Some(copies @ 1..) = surplus.get_mut(segment) {
-                    *copies -= 1;
-                    audit.missing_copies -= 1;
-                }
-            }
+            audit.excuse(|segment| surplus.get_mut(segment).filter(|left| **left > 0).map(|left| *left -= 1).is_some());
+        }
+        // A copy that moved home between two nodes' audits was in neither.
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        let listed = audits.values().filter(|audit| audit.lacking.len() as u64 == audit.missing_copies);
+        for &segment in listed.flat_map(|audit| &audit.lacking) {
+            let keepers = view.map.keepers(&segment).into_iter().filter(|keeper| audits.contains_key(keeper));
+            keepers.for_each(|keeper| asked.entry(keeper).or_default().push(segment));
+        }
+        let found = self.who_holds(view, asked, None, Patience::Ordinary.duration()).await;
+        for audit in audits.values_mut() {
+            audit.excuse(|segment| found.get(segment).is_some_and(|nodes| nodes.len() >= view.map.copies()));
         }
         audits
     }
 
     pub async fn node_statuses(self: &Arc<Self>) -> Result<Vec<NodeStatus>> {
         let known = self.view();
-        let fresh = async {
-            let view = self.refresh().await?;
-            Ok::<_, Error>((timeout(AUDIT_FOR, self.named(view.state.versions())).await, view))
-        };
-        let (fresh, audits) = tokio::join!(biased; fresh, self.audits(&known));
-        let (named, view) = fresh?;
+        let (view, audits) = tokio::join!(biased; self.refresh(), self.audits(&known));
+        let view = view?;
         let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
+        // Only what a silent node owes has to be counted here.
+        let versions = if audits.len() < view.map.members.len() { view.state.versions() } else { Vec::new() };
+        let named = timeout(AUDIT_FOR, self.named(versions)).await;
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for node in named.iter().flat_map(|named| named.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
             *owed.entry(*node).or_default() += 1;
