@@ -31,12 +31,19 @@ fn with_denials_apart(condition: Expr) -> Expr {
     match condition {
         Expr::Call { function: Function::And, args, .. } => Expr::all(args.into_iter().map(with_denials_apart)),
         Expr::Call { function: Function::Not, ref args, .. }
-            if let Expr::Call { function: Function::Or, args: denied, .. } = &args[0] =>
+            if let Expr::Call { function: Function::Or, args: denied, .. } = &args[0]
+                && !is_list_with_null(denied) =>
         {
             Expr::all(denied.iter().cloned().map(not).map(with_denials_apart))
         }
         other => other,
     }
+}
+
+/// We keep a list's NULL beside it. In PostgreSQL it is a member, and so cannot spare the value from being computed.
+fn is_list_with_null(alternatives: &[Expr]) -> bool {
+    matches!(alternatives[0], Expr::Call { function: Function::In(_), .. })
+        && alternatives.iter().any(|alternative| alternative.literal() == Some(&Value::Null))
 }
 
 /// In halves of a function call, which is what each member of an `IN` list counts for.
