@@ -142,11 +142,13 @@ node that finds one on starting, or after a gap, waits for it. A write costs one
 waits half a second for voters is now *suspended* by a node that can vouch for it, and a suspended one is never doubted. If the third
 loss comes before that, the name is still refused. By the table's second row, nothing could safely answer there.
 At first only voters suspended, after a second and by polling, and that took over 4.8 s once in six episodes. Now the writer does too.
+The same seed then failed at 8 s: the writer had looked for four voters, waited for two paused nodes to take its manifest, and only then
+proposed. It now looks last.
 
 **A second reader found that the fix could lose a table**, before any run did. A writer that outlived the forgetting removed its
 record, which was all that kept its manifest from the collector, and the proposal then named nothing. Our test had always killed the
 writer. A proposal now protects its segments itself. The same reader saw that a voter which takes 1 to 2 s to answer would have a
-proposal suspended and resumed for ever, so the patience now grows.
+proposal suspended and resumed for ever, so a resumed one gets more patience.
 
 Two more holes turned up while we read the code for this. "In touch" was a voter's own word, up to a second old, and now it is a
 linearizable read from each. And a notice was kept until the catalog's revision passed it, though a catalog that has forgotten

@@ -34,9 +34,9 @@ use crate::placement::voters_for_a_change;
 use crate::view::KnownProposal;
 use crate::{Error, Result};
 
-/// Four times as long after each resumption, so that a voter that is only slow does not have it suspended for ever.
 const SUSPEND_AFTER: Duration = Duration::from_millis(500);
-const RESUMPTIONS_COUNTED: u32 = 4;
+/// Longer than a voter may take to answer, so that one that is only slow does not have a proposal suspended for ever.
+const SUSPEND_AGAIN_AFTER: Duration = Duration::from_millis(2500);
 /// After this long, the proposals of the latest beat are taken up instead.
 const TEND_FOR: Duration = Duration::from_secs(3);
 /// What the voters' leader may take to give a voter up and let a learner catch up.
@@ -55,7 +55,7 @@ impl Node {
         let Transaction { expected, changes, reads } = swap;
         let proposal_key = proposal_key(key);
         let propose = Transaction { expected, reads: reads.clone(), ..meanwhile }.expect(&proposal_key, 0);
-        let propose = propose.put(&proposal_key, &Proposal { changes, is_suspended: false, resumptions: 0 });
+        let propose = propose.put(&proposal_key, &Proposal { changes, is_suspended: false, was_resumed: false });
         let outcome = self.transact(&propose.read(Read::Key, &proposal_key)).await?;
         match outcome.found.get(&proposal_key) {
             Some(stored) => self.enact(key, KnownProposal::read(stored)?, reads).await,
@@ -74,8 +74,8 @@ impl Node {
                     let suspend = step.put(&key, &Proposal { is_suspended: true, ..proposal });
                     timeout_at(suspend_by, self.transact(&suspend)).await.map_err(|_| catalog_is_unreachable())??
                 }
-                (Waited::ForMargin, Proposal { is_suspended: true, changes, resumptions }) => {
-                    let resumed = Proposal { is_suspended: false, changes, resumptions: resumptions + 1 };
+                (Waited::ForMargin, Proposal { is_suspended: true, changes, .. }) => {
+                    let resumed = Proposal { is_suspended: false, changes, was_resumed: true };
                     self.transact(&step.put(&key, &resumed)).await?
                 }
                 (Waited::ForMargin, Proposal { changes, .. }) => {
@@ -91,7 +91,7 @@ impl Node {
 
     async fn await_margin_for(&self, known: &KnownProposal) -> Result<Waited> {
         let in_vain = async {
-            sleep(SUSPEND_AFTER * 4u32.pow(known.proposal.resumptions.min(RESUMPTIONS_COUNTED))).await;
+            sleep(if known.proposal.was_resumed { SUSPEND_AGAIN_AFTER } else { SUSPEND_AFTER }).await;
             self.vouches_until(known.stamp).filter(|_| !known.proposal.is_suspended)
         };
         tokio::select! {

@@ -162,8 +162,6 @@ impl Write {
         step("commit::staged");
         node.secure(&staged).await?;
         step("commit::secured");
-        // Without it the outcome would be unknown, where now it is a refusal.
-        node.await_margin().await?;
         // Those before it may all be waiting for voters, and then they had better wait side by side.
         let _turn = timeout(self.timeout, node.writes.turn(&self.record.name).lock()).await;
         for swaps in 0..SWAPS_MAX {
@@ -184,6 +182,8 @@ impl Write {
             step("commit::manifest");
             let swap = self.leave_running(WriteState::Committed).expect(&name_key, stamp);
             let swap = supersede(swap, &self.record.name, current.as_ref(), carried).put(&name_key, &manifest.segment);
+            // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
+            node.await_margin().await?;
             *swap_sent = true;
             let outcome = node.swap(&name_key, swap, self.leave_running(WriteState::Proposed)).await?;
             match self.state(&outcome)? {
@@ -266,6 +266,7 @@ impl Node {
             let outcome = match self.snapshot_of(binding).await? {
                 Some(current) => {
                     allow(&current)?;
+                    self.await_margin().await?;
                     let swap = supersede(reading.clone().expect(&key, stamp), name, Some(&current), false);
                     self.swap(&key, swap.set(&key, None), Transaction::default()).await.map_err(unknown)?
                 }
@@ -286,12 +287,12 @@ impl Node {
     pub async fn set_value(self: &Arc<Self>, key: &str, value: Option<Bytes>) -> Result<()> {
         check_size(key, value.as_deref().unwrap_or_default())?;
         let full_key = format!("{}{key}", record::VALUES);
-        self.await_margin().await?;
         let mut stamp = self.fresh_binding(&full_key).await?.map_or(0, |binding| binding.stamp);
         for _ in 0..SWAPS_MAX {
             // The condition keeps a delayed copy of this transaction from undoing a later one.
             let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
             let swap = swap.read(Read::Key, &full_key).read(Read::Stamp, record::MAP);
+            self.await_margin().await?;
             let outcome = self.swap(&full_key, swap, Transaction::default()).await.map_err(unknown)?;
             if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
                 self.announce(&full_key, &outcome).await;

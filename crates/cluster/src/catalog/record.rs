@@ -72,7 +72,7 @@ pub enum WriteState {
 pub struct Proposal {
     pub changes: Vec<(String, Option<Bytes>)>,
     pub is_suspended: bool,
-    pub resumptions: u32,
+    pub was_resumed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
