@@ -251,6 +251,7 @@ What stands in the way of the median is not the evaluator. DuckDB runs most of T
 2.4 ms. A scenario over a few dozen terms takes 0.5 ms back to back, but 1.5 ms after a pause of 50 ms. A fifth of that
 is the client. The rest is spread thinly over parsing, binding, planning, logging and waking threads, and no function of
 ours has 2% of it. Telling the allocator never to give memory back made no difference that we could see.
+[short-path.md](short-path.md) goes on from here.
 
 Variants of Larkspur's revenue at b4d65b4, in ms. The budget is in the heading.
 

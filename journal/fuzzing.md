@@ -30,6 +30,8 @@ scenarios had no difference and 0.22% of captures were refused. One of those cas
 
 Five nodes, `--nodes 5 --seed 10000 --cases 1500`, a little before c1f49da landed: 29,920 scenarios and no difference.
 
+One node, `--cases 2500` from seeds 500000 (at e79ad05) and 600000 (at f6d23d9): bugs 12 and 13, which 9cee608 has too, and no other difference.
+
 ## The bugs
 
 | | Found | What was wrong | Script |
@@ -44,6 +46,8 @@ Five nodes, `--nodes 5 --seed 10000 --cases 1500`, a little before c1f49da lande
 | 8, 9 | 100515, 101685 | Our copy of PostgreSQL's costs left out casts of integers, and took `NOT IN` for one conjunct. e40e29c. | `cost_of_conjuncts` |
 | 10 | 103033 | `nullif` of a NULL parameter was not folded, so a division beside it ran. e40e29c. | `nullif_of_a_null_parameter` |
 | 11 | 104163 | `IN ((SELECT …), x)` was a syntax error. e40e29c. | `list_led_by_a_subquery` |
+| 12 | 601882 | The NULL of `x / y NOT IN (NULL, 1)` was taken for a cheaper conjunct, so a statement that divides by zero passed. 98a32a2. | `failing_value_before_a_list_with_null` |
+| 13 | 601608 | **Not fixed.** A scalar subquery of several rows in `HAVING` raised `21000` though there was no group to test. PostgreSQL gives no rows. | |
 
 The generator changed between them, so a seed replays its bug only at the commit before the fix.
 

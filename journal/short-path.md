@@ -86,5 +86,12 @@ commit also has the first of [the combs](evaluation.md), which are for long scan
 | `q10.values`, ms | 4.7, 4.8, 4.1 | 2.9, 3.3, 2.5 |
 | `q3.filters`, ms, which nothing here helps | 2.8, 3.2, 3.0 | 2.8, 4.0, 2.6 |
 
-**The target is met, with little to spare.** We had hoped for 70×. That would need about 0.75 ms for the smallest scenarios, half of which
-is spent outside the node.
+In the second run of 2d34204, Larkspur's `everything` had 39× of its 50×; it had 60× and 71× in the others, and 41×, 64× and 44× before.
+
+On the Xeon, once it was idle, 93ed84e gave 50.7× (four side by side), 49.5× and 52.8×. One run of 9cee608 between the last two gave 40.5×. The
+median of the 30 scenarios with under 5,000 terms was 1.35, 1.30 and 1.21 ms, against 1.53.
+
+**So the median is on the line, and one run in six missed it.** We had hoped for 70×. That would need about 0.75 ms for the smallest
+scenarios, half of which an empty statement takes. Short of that, the median rises only as large scenarios get small levels. `q13.rows` inserts
+two customers and joins 1.6 million terms, because orders are not counted beforehand under a left join whose left side can grow. And `q12.joins`
+indexes all orders anew each time, though they do not change.
