@@ -10,7 +10,9 @@ taskset -c 0 whatif node --data /tmp/costs --sql 127.0.0.1:5432 &
 whatif-bench setup --addresses 127.0.0.1:5432 --calls 15000000 --costs    # it works on a cluster too
 ```
 
-## Where it stands
+## Where it stood
+
+The latest figures are [further down](#what-those-two-changes-came-to).
 
 That command at be939bf; medians of five, with the extremes.
 
@@ -81,7 +83,7 @@ Variables that do not fold are a wider query in the same sense (be939bf). The fi
 (2.2 to 2.4 s against 2.0) and took 95 MiB: it gave the customers' columns new names, so they were no longer deferred, and each
 call carried its region's text. With that mended `revenue_fine` takes 1.5 s against 1.9, and 79 MB against 113.
 
-The clues still have a pass of their own, which is most of what `WHY NOT` adds. They need keys that no term has.
+The clues need keys that no term has, so they share only the reading (below).
 
 ## Looking rows up
 
@@ -129,7 +131,88 @@ smaller. Asking for slots and keys a pass ahead (796b86d) took the lookups from 
 decoding to 1.5 times, twice; the wall clock could not tell. `min` and `max` are a seventh of `rated` with `WHY NOT`, and mispredicted
 branches were suspected. Without branches they took 365 ms against 336, so that was dropped.
 
+## Where the time went on real machines
+
+There a capture took 4.9 to 6.7 times its query, and about twice what six local nodes with TLS needed. Idle waits were suspected:
+stages in a row, and copies held to two chunks in flight. Twelve machines, sampled every half second before the changes below, showed otherwise.
+It is one run, and the sampling itself took a tenth of each core.
+
+| Seconds | `revenue`, with `WHY NOT` | `revenue_fine` | `rated`, with `WHY NOT` |
+|---|--:|--:|--:|
+| Until committed; the plain query | 12.8; 3.7 | 9.5; 2.6 | 9.0; 1.8 |
+| … of which after the passes over the calls | 1.7 | 1.2 | 0.4 |
+| Idle: the slowest machine; the median | 1.0; 5.6 | 0.3; 2.5 | 0.3; 3.4 |
+| Our own code, least and most | 3.1 to 7.6 | 2.1 to 3.1 | 2.1 to 5.5 |
+| The median machine's kernel for us, its interrupts, its tunnel and its host | 1.4 | 3.3 | 0.9 |
+| Waiting for the disk | 0 | 0 | 0 |
+
+- **The slowest machine is hardly ever idle,** and the same work took some machines 2.5 times as long as others. That spread is the
+  largest part. It is widest for the two captures that group, probably because they missed the cache and the plain query does not.
+- **Copies cost processor time, not waits.** For `revenue_fine` a node sends 160 MB and receives as much. Locally that is 0.5 s, of which
+  TLS and hashing are 0.05 s each. There it is over 3 s, nearly all outside our code. Only fewer bytes would help. Having each holder
+  make its own copy from its tables would send nothing, but triples 1.7 s of computing, and was not built.
+- **Levels in a row** are about an eighth. Overlapping them might gain half of that, and was not built.
+
+## Folding a part at a time
+
+Beyond 100,000 groups that are met in no order, rows are now packed with their arguments, dealt into 64 parts, and folded a part at a time
+(f84f084, `execute/src/group/parted.rs`). A waiting row of `revenue` takes 8 bytes, which is no more than its share of the old table.
+The part depends on the customer's keys alone, so terms leave in an order that suits their segment. Rows that come in the order of their groups stay in one table.
+
+- In profiles of `revenue` on a busy machine, finding groups and adding to them fell from about 900 ms to 380, and finding customers from 230 to 40.
+  The first was of a node among six, whose shards are larger, so this flatters.
+- **Wrong guess:** that the lookup had a loop for each width of key, as its source said. The compiler had made one of the four (05d00b2).
+- `revenue` then peaked at 80 to 93 MiB, and the waiting rows were blamed. The peak came later, among the levels. With a release after a node's merge it is 69 to 76 (a4598c9).
+- With no memory given back at all, `revenue` now stays at 70 MiB and saves about 0.1 s. But `revenue_fine` takes 101 MiB in place of 79, so the releases stay.
+- The fuzzers' tables are too small to be parted. A build that parted every table at once, in batches of two rows, crashed in 3 of 700 cases:
+  an aggregate that had met no row had no state to deal out (fdccea5).
+
+## One pass for terms, variables and clues
+
+A table's variables and the clues for `WHY NOT` each had a pass of their own, which decoded the calls again. Those that have few terms now
+*ride* on the pass for the terms: the columns are decoded once, and each batch goes to every plan (ff67b98, `engine/src/dataflow/pass.rs`).
+That saves about 0.2 s of `revenue` in the profile. If such a pass fails, it is run again without riders, so that each error is met by its own reader.
+Terms that are merged as they are made take no riders yet.
+
+## What those two changes came to
+
+9cee608 against f415de5, in turn, on a quiet AMD EPYC of 32 cores: `whatif-bench setup --costs --copies 1` on one pinned node, and on eight with TLS and
+three copies. All three runs are given. Between these commits the segments' layout changed too ([evaluation.md](evaluation.md)).
+
+| Seconds | Plain query, before | after | Capture, before | after | With `WHY NOT`, before | after |
+|---|---|---|---|---|---|---|
+| One node, `revenue` | 1.00, 0.83, 0.90 | 0.79, 0.81, 0.84 | 2.33, 2.14, 2.61 | 1.62, 1.68, 1.75 | 3.94, 3.57, 4.14 | 2.69, 3.05, 2.92 |
+| … `revenue_fine` | 0.84, 0.81, 1.06 | 0.78, 0.79, 0.84 | 1.66, 1.61, 1.91 | 1.81, 1.75, 1.85 | | |
+| … `rated` | 0.66, 0.72, 1.01 | 0.67, 0.72, 0.66 | 1.00, 1.10, 1.17 | 1.00, 1.06, 1.02 | 2.40, 2.31, 2.93 | 2.09, 2.35, 2.21 |
+| … `invoices` | 0.52, 0.53, 0.56 | 0.47, 0.55, 0.50 | 1.00, 0.96, 1.04 | 0.81, 0.87, 0.85 | | |
+| Eight nodes, `revenue` | 1.05, 1.15, 1.55 | 0.99, 1.47, 1.20 | 3.47, 3.04, 4.51 | 2.22, 3.17, 2.52 | 6.33, 5.44, 6.52 | 3.52, 5.31, 5.03 |
+| … `revenue_fine` | 1.06, 1.33, 1.45 | 0.89, 1.77, 1.14 | 3.66, 3.15, 3.20 | 2.82, 3.71, 2.96 | | |
+| … `rated` | 1.16, 0.95, 1.04 | 0.92, 1.03, 0.91 | 1.86, 2.00, 2.17 | 1.48, 1.87, 1.39 | 3.94, 3.81, 4.90 | 2.83, 4.13, 3.32 |
+| … `invoices` | 1.12, 0.97, 1.02 | 0.61, 0.81, 0.77 | 1.94, 1.92, 2.10 | 1.32, 1.70, 1.46 | | |
+
+`revenue` went from between 2.3 and 2.9 times its query to 2.1 on one node, and from between 2.7 and 3.3 to between 2.1 and 2.2 on eight. `revenue_fine` has no groups and
+gained nothing: on one node it went from 2.0 times to 2.2, and its profile shows the new layout's sorting. On eight it was over three times in one run, before and after.
+
+**On a cluster the target for memory is missed.** Peak heap in MiB on those eight nodes, just restarted, with one node and then the coordinator:
+
+| | Plain query | Capture, before | after |
+|---|---|---|---|
+| `revenue`, with `WHY NOT` | 32 to 37 | 112 to 127; 127 to 147 | 106 to 127; 125 to 130 |
+| `revenue_fine` | 32 to 37 | 128 to 134; 130 to 146 | 135 to 155; 138 to 151 |
+
+That is 3.0 to 3.7 times, and 3.7 to 4.4. A node there has four shards and not eight, so each is twice as large, and it holds copies in transit.
+How much each of these adds was not measured. `whatif-bench setup` reports the heaps of up to twelve nodes. They keep what a load has freed, so restart
+them first, and give `--keep-tables`.
+
+## A plain query that was slower than its capture
+
+`time_of_use` joins on `extract(hour FROM read_at)::integer`. A field had ten digits, so the cast might fail, and a key that might fail is used only
+for want of another. Each reading was thus joined to 24 hours, and then filtered. A field of a moment has eight digits at most (b3ecfa1):
+3,475 ms became 671, though on another machine. DuckDB takes about 330.
+
 ## Not solved
 
 A capture whose scenarios can change a selective filter must read rows that the plain query drops, and TPC-H's captures take
 up to 15 times their queries (`docs/speed.md`). `blocks` of the electricity tariff takes 5 times.
+None of the changes above moved them much: `q11`, `q12`, `q14` and `q18` still took 7 to 12 times. They store 12 to 51 MB each, and no item in
+their profile stands out but the statistics of each stored column, which hash every decimal and text.
