@@ -157,6 +157,16 @@ gives revisions out again.
 `simulation/forgetting.rs` loses the two voters at 400 different moments of a swap. It fails without the margin before the
 enactment (seed 2), and without the readers' doubt (seed 20).
 
+## 8. Health cried wolf on a busy cluster
+
+**Seen** with seed 350: 50 nodes on 12 saturated cores never all said 0 in one pass. We had put it down to starvation. It was that, and
+three faults of ours. A holder that was slow had been passed over for a substitute, and health counted its copy as missing, though there
+were three. Every node asked the catalog before it answered. And the asker's own call to the catalog came before the survey, not beside it.
+
+A node now audits by its lease, and lists what it lacks and what it keeps for others. Matching those two lists alone (d70c072) brought false
+counts back, since a copy can move home between two nodes' audits, so what is still missing is asked for once more. Health must still hear
+from *every* node, where a scenario can pass over the slow ones, so on a starved machine it remains the slowest read.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written

@@ -20,6 +20,31 @@ cannot help asks the cell, and then everyone.
 new write counted on the same bytes. With the write's number (a catalog revision) in the name, garbage stays garbage,
 and a collector needs neither a lock nor a fresh view. The cost is that equal content is not shared between writes.
 
+## Levelling work
+
+**The problem.** With four shards each, the busiest of 200 machines still used 1.6 times the median's CPU time, because like machines
+differ in speed. Spare orders hide that from one scan, but not from forty, nor from a capture.
+
+| Way | Why not, or why |
+|---|---|
+| Each relay picks the holder with the shorter queue | Not built. A relay sees only its own orders, and a cell has a dozen relays. |
+| Time a fixed loop on each node | Not built. It would miss large shards, and nodes with other duties. |
+| Trade a shard's first two ranks by the CPU time that nodes report | Built (e3445d9). No data moves, and the second copy is open already. |
+
+Twelve machines, a new cluster for each run, in turn. "Even" is bc44894 with levelling never due ([raw](../scale/results/12-levelling)).
+
+| Rounds 1, 2, 3 | Even | Levelled |
+|---|---|---|
+| The four captures, s | 33.3, 34.8, 40.8 | 29.7, 30.6, 31.3 |
+| The four plain queries, s | 9.1, 9.7, 11.5 | 7.0, 8.5, 9.8 |
+| Scenarios that fan out, from four analysts: median, ms | 66, 67, 73 | 58, 65, 71 |
+| … p99 | 156, 157, 172 | 132, 178, 176 |
+| Forty full scans, longest, s | 2.75, 2.78, cut off | 2.70, 2.69, 3.30 |
+| Busiest node's CPU time against the median | 1.28, 1.09, 1.56 | 1.07, 1.26, 1.33 |
+
+Captures and reruns gain a tenth or more in every round. Scenarios gain nothing that we can tell from noise, and lost in some rounds.
+A machine's speed also changes from minute to minute, which a slow average cannot follow. On 200 machines the busiest used 1.2 times the median.
+
 ## What went wrong
 
 The simulation found these:

@@ -74,6 +74,15 @@ Leaving a third of the core idle during a capture might avoid them, at a third o
 Senders of different sizes stopped at about 7,500 requests a second while the nodes were nearly idle, and we
 blamed their network. The driver freed each answer while it held a lock. Two senders now reach 24,500.
 
+## 8. Machines of one kind are not of one speed
+
+On 12 machines the same share of one capture took from 2.9 to 8.0 CPU-seconds, and everything waits for the slowest. Slow nodes now hand
+work to their shards' second holders ([placement.md](placement.md#levelling-work)).
+
+**Wrong guess:** that this, and scans that are 40% cheaper on a quiet core, would bring forty full scans under 2 s. On the next 200 machines
+they took 3.4 s, and each cost a node 44 ms of CPU where it had cost 40. Those machines were slower at everything, but we had not put
+the older commit on them, so we do not know what the two changes gained there. Nor was a node profiled. Both should come first next time.
+
 ## The run on 1,000 machines did not happen
 
 We grew the 200 machines by 794 in one step, with the baseline's and the hot key's runs still under way on the first 200.
@@ -97,4 +106,4 @@ On paper, in the order in which we expect it:
 4. **The slowest machine.** A capture waits for it, and with 10,000 some are always failing.
 5. **The tree** holds: 28 districts of 28 cells, and about 120 warm links a node.
 
-Shuffles have broken already, at 200.
+Shuffles are at their limit already: on 200 machines one needed four attempts.
