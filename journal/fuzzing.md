@@ -47,7 +47,7 @@ One node, `--cases 2500` from seeds 500000 (at e79ad05) and 600000 (at f6d23d9):
 | 10 | 103033 | `nullif` of a NULL parameter was not folded, so a division beside it ran. e40e29c. | `nullif_of_a_null_parameter` |
 | 11 | 104163 | `IN ((SELECT …), x)` was a syntax error. e40e29c. | `list_led_by_a_subquery` |
 | 12 | 601882 | The NULL of `x / y NOT IN (NULL, 1)` was taken for a cheaper conjunct, so a statement that divides by zero passed. 98a32a2. | `failing_value_before_a_list_with_null` |
-| 13 | 601608 | **Not fixed.** A scalar subquery of several rows in `HAVING` raised `21000` though there was no group to test. PostgreSQL gives no rows. | |
+| 13 | 601608 | A scalar subquery of several rows was a join's key, and so raised `21000` though there was no group to test. | `scalar_subquery_beside_no_rows` |
 
 The generator changed between them, so a seed replays its bug only at the commit before the fix.
 

@@ -12,7 +12,7 @@ use super::Optimizer;
 use super::conditions::reads_only;
 use super::region::{Action, Item, Region};
 use crate::estimate::Estimate;
-use crate::{JoinKind, Plan, estimate_rows};
+use crate::{JoinKind, Plan, Source, Sources, estimate_rows};
 
 /// The largest input is streamed, unless it is thought to have shrunk this many times below the other side. To build
 /// on it by mistake costs far more than to stream it by mistake.
@@ -284,13 +284,15 @@ impl<'a> Forest<'a> {
     fn join(&mut self, left: usize, right: usize) {
         let pair = Trees::from([left, right]);
         let (mut on, mut hashed) = (vec![], false);
-        // A key is computed for every row, matched or not, so one that can fail is taken only for want of another.
+        // A key is computed for every row, matched or not, so one that can fail is taken only for want of another,
+        // and not to join a single row.
+        let needs_key = !pair.iter().any(|tree| has_one_row_at_most(&self.trees[tree].plan, self.optimizer.sources));
         for risk in [false, true] {
             for item in 0..self.states.len() {
                 let survey = self.survey();
                 let Some(condition) = self.condition(item) else { continue };
                 let is_key = self.key(condition, left, &survey).is_some();
-                let belongs = survey[item] == (pair.clone(), risk) && (!risk || (is_key && !hashed));
+                let belongs = survey[item] == (pair.clone(), risk) && (!risk || (is_key && needs_key && !hashed));
                 if belongs && self.prepare(item, right) {
                     on.push(self.take_condition(item, left));
                     hashed |= is_key;
@@ -304,5 +306,17 @@ impl<'a> Forest<'a> {
         tree.plan = tree.plan.take().join(JoinKind::Inner, built.plan, on);
         tree.estimate = Estimate::of(&tree.plan, sources);
         tree.weight = tree.weight.max(built.weight);
+    }
+}
+
+/// A total, or the terms in which a capture keeps one.
+fn has_one_row_at_most(plan: &Plan, sources: &Sources) -> bool {
+    match plan {
+        Plan::Aggregate { keys, .. } => keys.is_empty(),
+        Plan::Scan { source: Source::Terms(_), .. } => estimate_rows(plan, sources) <= 1.0,
+        Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => {
+            has_one_row_at_most(input, sources)
+        }
+        _ => false,
     }
 }

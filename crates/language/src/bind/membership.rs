@@ -140,6 +140,10 @@ impl Binder<'_> {
                 other => others.push(other),
             }
         }
+        // Two NULLs are a list to PostgreSQL as well, so it computes the value.
+        if listable && constants.is_empty() && others.iter().filter(|it| it.literal().is_some()).count() > 1 {
+            constants.push(Value::Null);
+        }
         let mut matches = Vec::new();
         for other in others {
             matches.push(Expr::call(comparison.clone(), vec![self.copy_expr(&value)?, other])?);
