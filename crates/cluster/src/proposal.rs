@@ -13,8 +13,9 @@
 //! was never seen, and an enactment that is forgotten leaves its proposal behind, to be enacted again.
 //!
 //! Readers answer the old way while a proposal waits, which they must if two nodes are down. That would be wrong beside
-//! a forgotten enactment. But the catalog forgets only after [`FORGETS_AFTER`] without a leader, so a node *doubts* just
-//! those proposals that it finds on starting or after such a gap, and has them enacted before it answers for their keys.
+//! a forgotten enactment. But unless all three disks that knew are spoilt, the catalog forgets only after
+//! [`FORGETS_AFTER`] without a leader. So a node *doubts* just those proposals that it finds on starting or after such a
+//! gap, and has them enacted before it answers for their keys.
 //!
 //! Five nodes with two down could not do that. So a proposal that waits for voters is *suspended*, by a node that has
 //! no doubt of it. It has then never been enacted, and is not until four voters know that it is suspended no more.

@@ -288,11 +288,11 @@ impl Node {
         check_size(key, value.as_deref().unwrap_or_default())?;
         let full_key = format!("{}{key}", record::VALUES);
         let mut stamp = self.fresh_binding(&full_key).await?.map_or(0, |binding| binding.stamp);
-        for _ in 0..SWAPS_MAX {
+        for swaps in 0..SWAPS_MAX {
             // The condition keeps a delayed copy of this transaction from undoing a later one.
             let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
             let swap = swap.read(Read::Key, &full_key).read(Read::Stamp, record::MAP);
-            self.await_margin().await?;
+            self.await_margin().await.map_err(|error| if swaps > 0 { unknown(error) } else { error })?;
             let outcome = self.swap(&full_key, swap, Transaction::default()).await.map_err(unknown)?;
             if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
                 self.announce(&full_key, &outcome).await;
