@@ -51,6 +51,11 @@ impl Leader {
             return Ok(true);
         }
 
+        // A leader that has just lost its quorum does not know it yet. Its removal of a stopped voter would wait in the
+        // log, and take effect by that very voter's vote when it resumes.
+        if roster.voters().filter(|seat| works(seat)).count() <= roster.voters().count() / 2 {
+            return Ok(true);
+        }
         let map = voter.known.lock().map.clone();
         let wanted = voters_wanted(map.as_ref().map_or(voter.peering.founders, |map| map.node_count()));
         let retires = |seat: &Seat| {
