@@ -167,6 +167,18 @@ A node now audits by its lease, and lists what it lacks and what it keeps for ot
 counts back, since a copy can move home between two nodes' audits, so what is still missing is asked for once more. Health must still hear
 from *every* node, where a scenario can pass over the slow ones, so on a starved machine it remains the slowest read.
 
+## 9. A leader that had lost its quorum removed the voter that would have restored it
+
+**Seen** once (seed 403 at 93ed84e). Five nodes, two down, and a third restarted within 1.3 s. The leader had not yet stepped down, saw a
+stopped voter, and proposed to remove its seat. That waited in the log until the same voter resumed and voted for it, which left two of
+four. A leader now changes no seat unless a quorum of voters has just said that it works.
+
+## 10. Five waits in a row
+
+**Seen** in one of 100,000 simulated runs (seed 26661), where a read took 2.1 s. The two dead nodes were the reader's first two relays,
+a holder, and the first two nodes through which a new manifest enters their cell. Each cost 450 ms, found out by a different node. After
+one silent door a node now goes to the manifest's holders.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written

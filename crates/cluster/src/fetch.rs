@@ -94,7 +94,9 @@ impl Node {
         let cell = view.me.filter(|_| segment.place() == Place::Whole).map(|me| view.map.members[&me].cell);
         if let Some(cell) = cell.filter(away).filter(|_| !self.unreachable_timeout().is_zero()) {
             let doors = self.likeliest_first(&view.map, view.map.cell(cell, segment.0.scatter()));
-            for door in doors.into_iter().take(CANDIDATES_MAX).map(|door| view.map.address(door)) {
+            // After one that was silent the holders are asked, since a reader cannot wait for a second.
+            let is_early = |_: &NodeId| began.elapsed() < Patience::Short.duration();
+            for door in doors.into_iter().take(CANDIDATES_MAX).take_while(is_early).map(|door| view.map.address(door)) {
                 let keep = Request::Keep { segment, sources: Vec::new(), content: None };
                 if let Ok(reply) = self.ask(door, keep, Patience::Short.duration()).await {
                     sources.extend(matches!(reply, Reply::Done).then(|| door.to_owned()));
