@@ -170,8 +170,23 @@ memory by itself. Nor would the compiler make the one loop. It kept the codes on
 cannot take on a function's instructions. So this is the one kernel that is written in intrinsics.
 
 **Without AVX-512 there is little gain.** Built for AVX2 alone, the same machine takes 12.5 and 21.9. The old loop over the new order, built
-likewise, takes 13.2 and 27.8. A scalar loop with its totals in registers (8b3e21b, out again in 0db5d96) took 13.6 and 22.3 where the passes took 13.7 and 23.3. Nothing was timed on
-ARM or AMD.
+likewise, takes 13.2 and 27.8. A scalar loop with its totals in registers (8b3e21b, out again in 0db5d96) took 13.6 and 22.3 where the passes took 13.7 and 23.3. Nothing was timed on ARM.
+
+A fresh AMD EPYC without AVX-512 agrees. It ran `python -m speed run --jobs 2 --only revenue.everything revenue_fine` and then five bursts of
+forty, on the two commits in turn. These are medians in ms, asked cold. The whole machine was slower for the middle runs, DuckDB too.
+
+| | 9cee608, three runs | 93ed84e, three runs |
+|---|--:|--:|
+| `everything` | 15.4, 24.9, 20.6 | 13.8, 22.7, 21.3 |
+| … times quicker than DuckDB, of 50 | 59, 77, 61 | 74, 61, **46** |
+| `touch_every_term` | 28.9, 57.0, 31.6 | 26.7, 42.2, 24.0 |
+| `move_listed_customers` | 4.5, 8.1, 7.5 | 3.5, 5.4, 4.1 |
+| `win_back_and_move` | 5.4, 9.8, 7.7 | 6.3, 6.1, 5.1 |
+| `refund_listed_calls` | 4.8, 6.3, 6.6 | 6.0, 6.7, 4.8 |
+| Forty `touch_every_term` on one core, s | 1.14, 1.71, 1.22 | 1.04, 1.28, 0.92 |
+
+**On that processor `everything` can still miss its target.** In the last run it took 21 ms while all else was quick, as it had at 1a481f3, and
+we do not know why. A loop like the one for AVX-512, written for AVX2 and tuned on such a machine, is the next thing to try.
 
 What it costs, and what else changed:
 
