@@ -179,6 +179,10 @@ four. A leader now changes no seat unless a quorum of voters has just said that 
 a holder, and the first two nodes through which a new manifest enters their cell. Each cost 450 ms, found out by a different node. After
 one silent door a node now goes to the manifest's holders.
 
+Seed 74069 took 2.03 s without any door: the two dead relays were also two holders of one shard, and the third relay found each of them
+silent anew. An order now tells which nodes were silent before it. Telling only the relay was not enough, as a new holder was
+fetching from the same two. Such chains are shorter now, not bounded: each link is 450 ms, and five would break the 2 s.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written

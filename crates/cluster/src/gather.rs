@@ -59,6 +59,8 @@ pub(crate) struct Order {
     /// Set wherever there are relays.
     lingers: Option<GatherId>,
     statement: Option<StatementId>,
+    /// The nodes that were silent when asked for these shards, so that the next need not find that out again.
+    suspects: Vec<String>,
 }
 
 /// A [`Part`] on its way between nodes.
@@ -109,6 +111,8 @@ struct Gather<'a> {
     asks: Role,
     /// Only the coordinator needs them.
     districts: Vec<Vec<Cell>>,
+    /// Those of its own order, which it passes on.
+    suspects: Vec<String>,
     lingers: Option<GatherId>,
 }
 
@@ -152,7 +156,17 @@ impl Node {
         };
         let leash = asks.gathers().then(|| self.leash(pace));
         let lingers = leash.as_ref().map(|leash| leash.id);
-        let gather = Gather { node: self, view, task, encoded: OnceLock::new(), pace, asks, districts, lingers };
+        let gather = Gather {
+            node: self,
+            view,
+            task,
+            encoded: OnceLock::new(),
+            pace,
+            asks,
+            districts,
+            suspects: Vec::new(),
+            lingers,
+        };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
@@ -174,6 +188,7 @@ impl Node {
 
     async fn obey(self: &Arc<Self>, order: Order) -> Result<Reply> {
         let Order { role, pace, .. } = order;
+        order.suspects.iter().filter(|address| **address != self.settings.address).for_each(|it| self.suspect(it));
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
         let Some(_turn) = self.accept(role, &order.shards).await else { return Ok(Reply::Declined) };
         let lingers = order.lingers.filter(|_| !role.gathers()).map(|id| (id, order.shards.clone()));
@@ -193,10 +208,10 @@ impl Node {
     }
 
     async fn carry_out(self: Arc<Self>, handler: Arc<dyn Handler>, order: Order) -> Result<Ran> {
-        let Order { task, shards, pace, role, lingers, .. } = order;
+        let Order { task, shards, pace, role, lingers, suspects, .. } = order;
         let (encoded, task) = (OnceLock::from(Ok(task.clone())), handler.decode(task).await?);
         let (asks, districts) = (role.next(), Vec::new());
-        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, asks, districts, lingers };
+        let gather = Gather { node: &self, view: self.view(), task, encoded, pace, asks, districts, suspects, lingers };
         let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
@@ -314,7 +329,10 @@ impl Gather<'_> {
         history: History,
         lagging: &CancellationToken,
     ) -> Result<Part> {
-        let mut order = pin!(self.send(node, role, &shards));
+        let suspects = history.tried.iter().filter(|&&tried| self.node.doubt(&self.view.map, tried) > 0);
+        let suspects =
+            suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
+        let mut order = pin!(self.send(node, role, &shards, suspects));
         let spare = async {
             lagging.cancelled().await;
             let tried = [&history.tried[..], &[node]].concat();
@@ -418,7 +436,7 @@ impl Gather<'_> {
         Err(error)
     }
 
-    async fn send(&self, node: NodeId, role: Role, shards: &[Shard]) -> Result<Part, Miss> {
+    async fn send(&self, node: NodeId, role: Role, shards: &[Shard], suspects: Vec<String>) -> Result<Part, Miss> {
         let address = self.view.map.address(node);
         // A task that finds something unreachable has waited for it already.
         let blame = |error| match error {
@@ -439,6 +457,7 @@ impl Gather<'_> {
             timeout: self.node.unreachable_timeout(),
             lingers: self.lingers,
             statement: StatementId::current(),
+            suspects,
         };
         match self.node.call(address, Request::Run(order)).await.map_err(Miss::Here)? {
             Reply::Ran(Ran { receipts, outputs }) => {

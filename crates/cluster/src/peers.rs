@@ -121,7 +121,7 @@ impl Node {
         }
     }
 
-    fn suspect(self: &Arc<Self>, address: &str) {
+    pub fn suspect(self: &Arc<Self>, address: &str) {
         let (node, peer, address) = (self.clone(), self.peers.get(address), address.to_owned());
         if peer.suspect.swap(true, Relaxed) {
             return;
