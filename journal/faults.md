@@ -183,6 +183,12 @@ Seed 74069 took 2.03 s without any door: the two dead relays were also two holde
 silent anew. An order now tells which nodes were silent before it. Telling only the relay was not enough, as a new holder was
 fetching from the same two. Such chains are shorter now, not bounded: each link is 450 ms, and five would break the 2 s.
 
+## 11. A retiring node left with a copy that a write was counting on
+
+**Seen** in simulated seed 7233, once the last fix had shifted its timing: a commit on two copies. A retiring node waited only for writes
+that had begun before it was told to go. But a node whose map is a beat old still gave it a later write's copy, the writer confirmed that, and
+the node left before the swap. It now waits for every write of which it has a segment.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written

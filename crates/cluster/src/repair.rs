@@ -27,7 +27,7 @@ use crate::peers::Patience;
 use crate::placement::NodeId;
 use crate::snapshot::{Manifest, Version};
 use crate::view::View;
-use crate::{Place, Result, Segment, Shard, Snapshot};
+use crate::{Place, Result, Segment, Shard, Snapshot, WriteId};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
 const PASS_EVERY: Duration = Duration::from_secs(30);
@@ -114,8 +114,11 @@ impl Node {
         self.note_whole_shards(view, me, &missing);
 
         let retiring = view.map.members[&me].retiring;
-        // What is superseded or not yet committed is not moved, but waited for. Later writes put no copies here.
-        let is_read = here.iter().any(|segment| segment.write().0 <= view.map_stamp && !named.contains(segment));
+        // What is superseded or not yet committed is not moved, but waited for. Later writes put copies here only
+        // from a node that has yet to see the map, and those too are counted on.
+        let open = view.state.open_writes()?;
+        let is_awaited = |write: WriteId| write.0 <= view.map_stamp || write.0 > view.revision || open.contains(&write);
+        let is_read = here.iter().any(|segment| is_awaited(segment.write()) && !named.contains(segment));
         let surplus =
             here.into_iter().filter(|segment| named.contains(segment) && owed.binary_search(segment).is_err());
         let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Whole).collect();
