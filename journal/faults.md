@@ -157,6 +157,11 @@ gives revisions out again.
 `simulation/forgetting.rs` loses the two voters at 400 different moments of a swap. It fails without the margin before the
 enactment (seed 2), and without the readers' doubt (seed 20).
 
+**Aiming at it from outside.** Killing the fourth voter under nine more writers missed the window in three runs of three. With 40 to 160 ms of
+delay on every link, and all victims stopped at one instant, `shown_by_three_voters` caught f201bf8 in both runs (seeds 401 and 402, five and
+seven nodes): a capture that readers had seen replaced answered the old way again, and another was gone. Both seeds pass at 93ed84e, as does 303.
+`forgotten_under_living_writers` aims at the second reader's bug, and missed it in six runs at 2d34204.
+
 ## 8. Health cried wolf on a busy cluster
 
 **Seen** with seed 350: 50 nodes on 12 saturated cores never all said 0 in one pass. We had put it down to starvation. It was that, and
@@ -167,9 +172,14 @@ A node now audits by its lease, and lists what it lacks and what it keeps for ot
 counts back, since a copy can move home between two nodes' audits, so what is still missing is asked for once more. Health must still hear
 from *every* node, where a scenario can pass over the slow ones, so on a starved machine it remains the slowest read.
 
+How we knew: 50 idle nodes use 0.1 core, and answer in 22 to 54 ms. Under the check's load health took 1.9 s in the median, and a scenario 0.3 s.
+Listing all disks each second showed 283 of 7,282 new segments with a copy away from their holders, while all nodes were up. The seed was run
+unchanged after each fix. It failed at f201bf8, bc44894 and d70c072 on 8 cores, the last two shared with another run, and passed at 93ed84e on its first 12.
+On those 8 cores two captures at d70c072 also took over 60 s, and writes with a timeout of 2 s were refused, so the pass owes something to the cores.
+
 ## 9. A leader that had lost its quorum removed the voter that would have restored it
 
-**Seen** once (seed 403 at 93ed84e). Five nodes, two down, and a third restarted within 1.3 s. The leader had not yet stepped down, saw a
+**Seen** three times in 1,479 faults at 93ed84e (seeds 403, 501 and 512). In the first there were five nodes, two down, and a third restarted within 1.3 s. The leader had not yet stepped down, saw a
 stopped voter, and proposed to remove its seat. That waited in the log until the same voter resumed and voted for it, which left two of
 four. A leader now changes no seat unless a quorum of voters has just said that it works.
 
@@ -215,6 +225,7 @@ neither them nor the code under test.
 | cd6324d, that test freezes one node before it kills the other | As strict: the same faults and assertions, and both now meet the load. |
 | 8d542bf, the check on five nodes with two gone (see below) | Stricter, and right by the interface. |
 | 994cb7c, the planted voter also removes the margin of a fourth voter | **Proved less:** with two bugs planted, nothing shows that the check would catch the one. It is one bug again, and `two_of_four_forget` catches it with the margin in place, on seven nodes. |
+| The planted shard counted twice, fitted to the gather's moved code | The same bug, in the same branch. |
 
 ## Mistakes of the check
 
