@@ -199,6 +199,17 @@ fetching from the same two. Such chains are shorter now, not bounded: each link 
 that had begun before it was told to go. But a node whose map is a beat old still gave it a later write's copy, the writer confirmed that, and
 the node left before the swap. It now waits for every write of which it has a segment.
 
+## 12. Refused before a timeout that was longer than the default (fixed in f415de5)
+
+**Seen** once (seed 435), in the first episode to *raise* `unreachable_timeout`: with 20 s, a capture was refused after 18. Copies were made by a task
+that did not inherit the statement's timeout. The same seed passes.
+
+## 13. One scenario waited 4.4 s (cause unknown)
+
+**Seen** once in 36,086 scenarios with two nodes down at 93ed84e (seed 508, twelve nodes). One voter was paused and one lost power, in the midst of commits
+over a slow network. Half a second later a scenario began that took 4.4 s, and was right. Its node logged nothing. It may have been one of bug 10's chains.
+The seed passed at 60dd672, but a seed does not fix the timing.
+
 ## Changes to tests, reviewed
 
 A test that was changed after it failed has to be as strict as before. These were read by someone who had written
