@@ -6,7 +6,7 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
 use rand::prelude::*;
 
 use crate::twin::{self, Tables};
-use crate::{Rows, group, rows, run, sorted, stored};
+use crate::{Rows, call, group, rows, run, sorted, stored};
 
 /// Purchases by owners of whom some buy far more than others.
 struct Purchases {
@@ -19,10 +19,6 @@ struct Purchases {
     amount: Column,
     /// Its blocks are wider than 32 bits.
     weight: Column,
-}
-
-fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
-    Expr::call(function, args.into()).unwrap()
 }
 
 impl Purchases {

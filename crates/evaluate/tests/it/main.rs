@@ -10,9 +10,13 @@ use std::sync::atomic::AtomicBool;
 
 use algebra::Plan;
 use evaluate::{Answer, Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
-use exact::{Result, Type, Value, Vector};
+use exact::{Expr, Function, Result, Type, Value, Vector};
 
 type Rows = Vec<Vec<Value>>;
+
+fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
+    Expr::call(function, args.into()).unwrap()
+}
 
 fn batch(rows: &[Vec<Value>], types: &[Type]) -> Batch {
     let column = |(position, ty): (usize, &Type)| {

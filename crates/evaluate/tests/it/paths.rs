@@ -8,7 +8,7 @@ use exact::{Aggregate, Code, Column, Expr, Fold, Function, Numeric, Result, Type
 use rand::prelude::*;
 
 use crate::twin::{self, Tables};
-use crate::{Rows, group, rows, run, sorted, stored};
+use crate::{Rows, call, group, rows, run, sorted, stored};
 
 const ORDERS: usize = 20_000;
 
@@ -22,10 +22,6 @@ struct Shop {
     product: Column,
     size: Column,
     amount: Column,
-}
-
-fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
-    Expr::call(function, args.into()).unwrap()
 }
 
 impl Shop {
