@@ -1,6 +1,10 @@
 //! The inputs that `SWEEP` and `SEEK` vary: `$f FROM 0.7 TO 0.9 STEP 0.01`, or `$plan IN (3, 7)`.
+//!
+//! A statement reads an input as it would read that value written as a literal. So a value's type is its own, and what
+//! a sweep gives at one point does not depend on which other points it has.
 
 use exact::{Code, Error, Numeric, Result, Type, Value};
+use itertools::Itertools;
 
 use crate::Name;
 
@@ -13,14 +17,10 @@ pub struct Axis {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Extent {
-    List(Vec<Value>, Type),
+    /// The values, each with its own type, and the type that they all fit.
+    List(Vec<(Value, Type)>, Type),
     /// Whole numbers if all three are written as integers.
-    Range {
-        from: Numeric,
-        to: Numeric,
-        step: Option<Numeric>,
-        is_whole: bool,
-    },
+    Range { from: Numeric, to: Numeric, step: Option<Numeric>, is_whole: bool },
 }
 
 /// An input's value at one point. A statement reads it as `$name`, as it would read a literal.
@@ -31,10 +31,11 @@ pub struct Coordinate {
     pub ty: Type,
 }
 
-/// An axis's values, which all have one type. A range may have far too many to list.
+/// An axis's values. A range may have far too many to list.
 #[derive(Clone, Debug)]
 pub struct Ticks {
     pub name: String,
+    /// Of the column in which the values are shown.
     pub ty: Type,
     pub count: u64,
     values: Spacing,
@@ -42,7 +43,7 @@ pub struct Ticks {
 
 #[derive(Clone, Debug)]
 enum Spacing {
-    Listed(Vec<Value>),
+    Listed(Vec<(Value, Type)>),
     /// In units of the type's last place.
     Even {
         first: i128,
@@ -90,13 +91,36 @@ impl Axis {
 
 impl Ticks {
     pub fn at(&self, index: u64) -> Coordinate {
-        let value = match &self.values {
+        let (value, ty) = match &self.values {
             Spacing::Listed(values) => values[index as usize].clone(),
             Spacing::Even { first, step } => match first + step * i128::from(index) {
-                digits if self.ty.is_integer() => Value::Int(digits as i64),
-                digits => Value::Numeric(Numeric::new(digits, self.ty.scale())),
+                digits if !self.ty.is_integer() => (Value::Numeric(Numeric::new(digits, self.ty.scale())), self.ty),
+                digits if i32::try_from(digits).is_ok() => (Value::Int(digits as i64), Type::Int4),
+                digits => (Value::Int(digits as i64), Type::Int8),
             },
         };
-        Coordinate { name: self.name.clone(), value, ty: self.ty }
+        // Numerics of any precision compute alike, and points of one type can share a plan.
+        Coordinate {
+            name: self.name.clone(),
+            value,
+            ty: if ty.is_numeric() && self.ty.is_numeric() { self.ty } else { ty },
+        }
+    }
+
+    /// One value of each type that its values have.
+    pub fn one_of_each_type(&self) -> Vec<Coordinate> {
+        let indexes = match &self.values {
+            Spacing::Listed(_) => (0..self.count).collect(),
+            // Between two `bigint`s there may be `integer`s, but they give no wider a result.
+            Spacing::Even { .. } => vec![0, self.count - 1],
+        };
+        indexes.into_iter().map(|index| self.at(index)).unique_by(|coordinate| coordinate.ty).collect()
+    }
+
+    /// Whether integers are listed beside fractions, which divide differently.
+    pub fn mixes_integers_and_fractions(&self) -> bool {
+        let has_integer =
+            matches!(&self.values, Spacing::Listed(values) if values.iter().any(|(_, ty)| ty.is_integer()));
+        has_integer && !self.ty.is_integer()
     }
 }

@@ -154,9 +154,26 @@ pub(crate) fn start(span: Span) -> u32 {
     span.start.column as u32
 }
 
+/// Whether the expression is just `$input`.
+pub(crate) fn is_input(expr: &ast::Expr, input: &str) -> bool {
+    matches!(expr, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. })
+        if name[1..].eq_ignore_ascii_case(input))
+}
+
+pub(crate) fn reads_input(syntax: &impl Visit, input: &str) -> bool {
+    let look =
+        |expr: &ast::Expr| if is_input(expr, input) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    ast::visit_expressions(syntax, look).is_break()
+}
+
 impl Select {
     pub(crate) fn of(tree: impl Into<Arc<ast::Query>>) -> Select {
         Select(Form::Tree(tree.into()))
+    }
+
+    /// Whether `$input` is written anywhere in it.
+    pub fn reads_input(&self, input: &str) -> bool {
+        matches!(&self.0, Form::Tree(tree) if reads_input(tree.as_ref(), input))
     }
 
     /// See [`crate::Statement::relations`].

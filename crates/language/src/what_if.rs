@@ -8,7 +8,7 @@ use std::sync::Arc;
 use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
-use crate::syntax::{Step, Verb};
+use crate::syntax::{Step, Verb, is_input, reads_input};
 use crate::{Change, Declaration, Edit, Name, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
@@ -46,6 +46,33 @@ impl WhatIf {
             Arc::new(Step { position: *position, target, scenario: Some(name.clone()), ..step })
         });
         Ok(WhatIf(self.0[..place].iter().cloned().chain(moved).chain(self.0[place + 1..].iter().cloned()).collect()))
+    }
+
+    /// With a last statement that gives the parameter `$input` the value of the input of that name, unless one of its
+    /// own already sets it from that input.
+    pub fn setting_parameter_to(&self, input: &Name) -> WhatIf {
+        if self.0.iter().rfind(|step| step.sets(input)).is_some_and(|step| step.reads_input(&input.text)) {
+            return self.clone();
+        }
+        let value = ast::Expr::value(ast::Value::Placeholder(format!("${}", input.text)));
+        let step = Step {
+            text: format!("SET {value} = {value}"),
+            position: input.position,
+            target: input.clone(),
+            alias: None,
+            verb: Verb::Set(Some(value)),
+            scenario: None,
+        };
+        WhatIf(self.0.iter().cloned().chain([Arc::new(step)]).collect())
+    }
+
+    /// Whether `$input` is read by a statement that bears on one of these captures, and that no later one overrides.
+    pub fn reads_input(&self, input: &str, asked: &[&Declaration]) -> bool {
+        self.0.iter().enumerate().any(|(place, step)| {
+            let is_overridden =
+                self.0[place + 1..].iter().any(|later| later.sets(&step.target) && step.sets(&step.target));
+            step.reads_input(input) && !is_overridden && asked.iter().any(|own| step.is_known_to(own))
+        })
     }
 
     /// The places of the number column, or parameter, that is given the input `$name` just as it is.
@@ -87,6 +114,21 @@ impl Step {
         }
     }
 
+    fn sets(&self, parameter: &Name) -> bool {
+        matches!(self.verb, Verb::Set(_)) && self.target.text == parameter.text
+    }
+
+    fn reads_input(&self, input: &str) -> bool {
+        match &self.verb {
+            Verb::Update { set, condition } => {
+                set.iter().any(|(_, value)| reads_input(value, input)) || reads_input(condition, input)
+            }
+            Verb::Delete { condition: value } | Verb::Set(value) => reads_input(value, input),
+            Verb::Insert(insert) => reads_input(insert.rows.as_ref(), input),
+            Verb::Scenario => false,
+        }
+    }
+
     fn outline(&self, table: &Table) -> Option<Change> {
         let (edit, written): (_, Vec<_>) = match &self.verb {
             Verb::Update { set, condition } => {
@@ -104,10 +146,7 @@ impl Step {
     }
 
     fn type_assigned(&self, input: &str, declaration: &Declaration) -> Option<Type> {
-        let is_input = |value: &Option<ast::Expr>| {
-            matches!(value, Some(ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }))
-                if name[1..].eq_ignore_ascii_case(input))
-        };
+        let is_input = |value: &Option<ast::Expr>| value.as_ref().is_some_and(|value| is_input(value, input));
         match &self.verb {
             Verb::Set(value) if is_input(value) => {
                 declaration.parameters.iter().find(|parameter| parameter.name == self.target.text).map(|own| own.ty)

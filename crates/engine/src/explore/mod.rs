@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result, Value};
 use futures::TryStreamExt;
-use language::{Axis, Binder, Coordinate, Exploration, Field, Select, Ticks, WhatIf};
+use itertools::Itertools;
+use language::{Axis, Binder, Coordinate, Exploration, Field, Name, Select, Ticks, WhatIf};
 
 use crate::call::Call;
 use crate::catalog::Scope;
@@ -40,6 +41,7 @@ pub(crate) async fn answer(
 ) -> Result<Rows> {
     let what_if = what_if.cloned().unwrap_or_default();
     let fields = describe(&mut call.binder(scope), scope, &what_if, how, select)?;
+    let what_if = with_inputs(scope, what_if, axes_of(how), select)?;
     let subject = Subject { call: call.clone(), scope: scope.clone(), what_if, select: select.clone() };
     let batches = match how {
         Exploration::Compare { keys, is_stepwise } => {
@@ -59,24 +61,62 @@ pub(crate) fn describe(
     how: &Exploration,
     select: &Select,
 ) -> Result<Vec<Field>> {
-    let axes = match how {
-        Exploration::Compare { .. } => &[][..],
-        Exploration::Sweep(axes) => axes,
-        Exploration::Seek { axis, target } => {
-            seek::check_number(&binder.query(target)?.fields)?;
-            std::slice::from_ref(axis)
-        }
-    };
+    if let Exploration::Seek { target, .. } = how {
+        seek::check_number(&binder.query(target)?.fields)?;
+    }
+    let axes = axes_of(how);
+    let what_if = &with_inputs(scope, what_if.clone(), axes, select)?;
     let ticks = ticks(scope, what_if, axes)?;
+    if matches!(how, Exploration::Sweep(_)) {
+        sweep::count_points(&ticks)?;
+    }
     binder.move_to(ticks.iter().map(|ticks| ticks.at(0)).collect());
-    let own = binder.query(select)?.fields;
+    let mut own = binder.query(select)?.fields;
     ask::scenarios(binder, scope, Some(what_if))?;
+    // Points may differ in type, and each column must hold its values at all of them.
+    for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product().skip(1) {
+        binder.move_to(point);
+        for (field, there) in own.iter_mut().zip(binder.query(select)?.fields) {
+            let differs =
+                || Error::new(Code::TYPE_MISMATCH, format!("\"{}\" differs in type between points", there.name));
+            field.ty = field.ty.common(there.ty).ok_or_else(differs)?;
+        }
+    }
     let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field { name, ty });
     match how {
         Exploration::Compare { keys, is_stepwise } => compare::fields(&own, keys.as_deref(), *is_stepwise),
         Exploration::Sweep(_) => Ok(inputs.chain(own).collect()),
         Exploration::Seek { .. } => seek::check_number(&own).map(|()| seek::fields(inputs)),
     }
+}
+
+fn axes_of(how: &Exploration) -> &[Axis] {
+    match how {
+        Exploration::Compare { .. } => &[],
+        Exploration::Sweep(axes) => axes,
+        Exploration::Seek { axis, .. } => std::slice::from_ref(axis),
+    }
+}
+
+/// The scenario in which each input that has a parameter's name sets it. An input that nothing reads is an error, since
+/// a flat line would pass for an answer.
+fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Select) -> Result<WhatIf> {
+    let read = select.relations();
+    let asked = scope.captures().filter(|(name, ..)| read.contains(*name));
+    let asked: Vec<_> = asked.map(|(.., capture)| &capture.declaration).collect();
+    let is_parameter = |name: &Name| asked.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text);
+    for Axis { name, .. } in axes.iter().filter(|axis| is_parameter(&axis.name)) {
+        what_if = what_if.setting_parameter_to(name);
+    }
+    for Axis { name, .. } in axes {
+        if !what_if.reads_input(&name.text, &asked) && !select.reads_input(&name.text) {
+            what_if.check_known(&asked)?;
+            return Err(Error::new(Code::UNKNOWN_PARAMETER, format!("nothing uses the input ${}", name.text))
+                .with_hint("Use it in a statement or in the SELECT, or give it the name of a capture's parameter.")
+                .at(name.position));
+        }
+    }
+    Ok(what_if)
 }
 
 fn ticks(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {

@@ -40,7 +40,9 @@ pub(super) async fn answer(
     let scope = &subject.scope;
     let is_alone = scope.stored.len() == 1 && scope.views.is_empty();
     let Some((name, found, capture)) = scope.captures().next().filter(|_| is_alone) else { return Ok(None) };
-    if points.len() < POINTS_MIN || !subject.call.settings.fast_paths() {
+    let has_column_types =
+        |point: &Vec<Coordinate>| point.iter().zip(fields).all(|(input, field)| input.ty == field.ty);
+    if points.len() < POINTS_MIN || !points.iter().all(has_column_types) || !subject.call.settings.fast_paths() {
         return Ok(None);
     }
     match (Together { subject, found, capture, points }).answer(Source::Named(name.clone()), fields).await {

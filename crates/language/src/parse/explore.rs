@@ -76,8 +76,7 @@ impl Reader<'_> {
                 Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text))
                     .at(name.position)
             })?;
-            let values = members.iter().map(|(value, own)| value.cast(*own, ty)).collect::<Result<_>>()?;
-            return Ok(Axis { name, extent: Extent::List(values, ty) });
+            return Ok(Axis { name, extent: Extent::List(members, ty) });
         }
         let mut is_whole = true;
         let from = self.number_after("from", &mut is_whole)?;

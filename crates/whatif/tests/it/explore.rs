@@ -206,7 +206,13 @@ fn a_sweep_in_one_plan_equals_its_points_asked_one_by_one() {
     let captures = ["revenue", "revenue_fine", "rated"];
     for (scenario, select, capture) in itertools::iproduct!(scenarios, selects, captures) {
         let select = select.replace("{}", capture).replace("{key}", if capture == "rated" { "kind" } else { "region" });
-        let sql = format!("WHAT IF ({scenario}) SWEEP $f IN (0.50, 0.75, 1.25), $n FROM 0 TO 3 {select}");
+        let axes = match ["$f", "$n"].map(|input| scenario.contains(input) || select.contains(input)) {
+            [true, true] => "$f IN (0.50, 0.75, 1.25), $n FROM 0 TO 3",
+            [true, false] => "$f IN (0.50, 0.75, 1.25, 0.10, 0.20, 0.30, 0.40, 1.00)",
+            [false, true] => "$n IN (0, 1, 2, 3, 3, 2, 1, 0)",
+            [false, false] => "$min_seconds FROM 1 TO 8",
+        };
+        let sql = format!("WHAT IF ({scenario}) SWEEP {axes} {select}");
         let [quick, plain] =
             ["on", "off"].map(|switch| connection.run(&format!("SET fast_paths = {switch}; {sql}")).unwrap());
         match (quick, plain) {
