@@ -1,25 +1,23 @@
 //! The handle through which the engine uses the cluster.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use store::{Blocks, Seal, SegmentWriter};
+use store::SegmentWriter;
 use tonic::service::Routes;
 use tonic::transport::Channel;
 
 use crate::catalog::record;
-use crate::disk::{Disk, blocking, paced};
-use crate::fetch::unreachable;
+use crate::disk::blocking;
 use crate::node::{Node, UNREACHABLE_TIMEOUT};
 use crate::peers::Patience;
 use crate::placement::losses_survived;
 use crate::start::Machine;
 use crate::{
-    Complete, Config, Handler, Health, NodeStatus, Pace, Place, Result, Segment, Shard, Snapshot, Staged, Task, Write,
-    WriteId, WriteStatus,
+    Complete, Config, Handler, Health, NodeStatus, Pace, Place, Result, Segment, SegmentFile, Shard, Snapshot, Staged,
+    Task, Write, WriteId, WriteStatus,
 };
 
 /// This node's handle on the cluster.
@@ -195,40 +193,14 @@ impl Cluster {
         self.timed(self.node.stage_bytes(write, place, content)).await
     }
 
-    /// A segment's content, verified and aligned to 64 bytes; fetched first if need be. Costs one `stat` when warm.
+    /// A verified copy of a segment, aligned to 64 bytes. Each call reads it anew, from another node if need be.
     pub async fn read(&self, segment: &Segment) -> Result<Bytes> {
         self.timed(self.node.read(*segment)).await
     }
 
-    /// A verified local file with the segment; fetched first if need be.
-    pub async fn path(&self, segment: &Segment) -> Result<PathBuf> {
-        let (segment, store) = (*segment, &self.machine.store);
-        self.node.repair.lend(segment);
-        if !store.holds(segment).await? {
-            self.timed(self.node.bring(segment)).await?;
-        }
-        store.path(&segment.0)?.ok_or_else(|| unreachable(segment))
-    }
-
-    /// Has `verify` check what a reader wants of a local file that has not been verified whole, as after a restart. None if
-    /// there is no such file, or if `verify` gives up: then [`Cluster::path`] is the way.
-    pub async fn seal_in_part(
-        &self,
-        segment: &Segment,
-        verify: impl FnOnce(&mut Blocks) -> Option<()> + Send + 'static,
-    ) -> Result<Option<Seal>> {
-        let (segment, store) = (*segment, self.machine.store.clone());
-        if store.is_verified(&segment.0) {
-            return Ok(None);
-        }
-        self.node.repair.lend(segment);
-        let verified = |mut blocks| verify(&mut blocks).map(|()| blocks.into_seal());
-        paced(segment.bytes(), move || Ok(store.blocks(&segment.0).and_then(verified))).await
-    }
-
-    /// Take it right after [`Cluster::read`] or [`Cluster::path`], and trust what was read only if it stays intact.
-    pub fn seal(&self, segment: &Segment) -> Seal {
-        self.machine.store.seal(&segment.0)
+    /// A segment, for reading ranges of it. It is fetched now if it is not here, but holds no file until it is read.
+    pub async fn open_segment(&self, segment: &Segment) -> Result<SegmentFile> {
+        SegmentFile::new(self.node.clone(), self.machine.clone(), *segment, self.timeout()).await
     }
 
     /// Runs a task for each of these shards on a node that holds it. Dropping the future cancels it everywhere.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use store::{SegmentWriter, Store};
-use tokio::task::JoinHandle;
+use tokio::task::JoinError;
 
 use crate::background::BACKGROUND;
 use crate::fetch::CHUNK_BYTES;
@@ -51,9 +51,9 @@ impl Disk for Store {
             if segment.bytes() >= CHUNK_BYTES && store.has_file(&segment.0) {
                 (0..READERS_GAPS_MAX).take_while(|_| store.has_readers()).for_each(|_| std::thread::sleep(READERS_GAP));
             }
-            store.path(&segment.0)
+            Ok(store.is_verified(&segment.0) || Store::scrub(store, &segment.0)?)
         };
-        Ok(in_turn(self, segment.bytes(), verify).await?.is_some())
+        in_turn(self, segment.bytes(), verify).await
     }
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
@@ -61,14 +61,13 @@ impl Disk for Store {
     }
 
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
-        match self.cached(&segment.0) {
-            Some(content) => Ok(Some(content)),
-            None => at_once(self, move |store| Store::read(store, &segment.0)).await,
-        }
+        at_once(self, move |store| Store::read(store, &segment.0)).await
     }
 
     async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>> {
-        in_turn(self, segment.bytes(), move |store| Store::read_range(store, &segment.0, offset, most_bytes)).await
+        let range = offset..segment.bytes().min(offset.saturating_add(most_bytes));
+        let read = move |store: &Store| store.reader(&segment.0)?.map_or(Ok(None), |reader| reader.read(range));
+        in_turn(self, segment.bytes(), read).await
     }
 
     async fn receive(&self) -> Result<Box<dyn Receiver>> {
@@ -130,7 +129,7 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T>
     joined(tokio::task::spawn_blocking(work)).await
 }
 
-async fn joined<T>(work: JoinHandle<Result<T>>) -> Result<T> {
+pub(crate) async fn joined<T>(work: impl Future<Output = Result<Result<T>, JoinError>>) -> Result<T> {
     match work.await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use store::SegmentId;
+use store::{Aligned, SegmentId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -30,10 +30,8 @@ pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 3;
 /// The same for all the large segments of shards together. Whatever an analyst sends queues behind these.
 const BULK_CHUNKS_IN_FLIGHT: usize = 2;
-/// With a full disk, a segment up to this size is read into memory. Otherwise the node could not read
-/// the manifests that tell it what to remove.
-const IN_MEMORY_BYTES_MAX: u64 = 64 << 20;
-const ALIGNMENT: usize = 64;
+/// How often a reader fetches a copy that is damaged or shed again before it can be read.
+pub(crate) const FETCHES_A_READ_MAX: usize = 3;
 
 pub(crate) struct Fetches {
     /// For each segment that is being fetched, so that it is fetched once.
@@ -66,25 +64,29 @@ struct Download {
     offset: u64,
     /// Without one, the bytes go to `memory`.
     receiver: Option<Box<dyn Receiver>>,
-    memory: Vec<u8>,
+    memory: Aligned,
     /// Whether a node that should have had it has said that it does not.
     was_declined: bool,
 }
 
 impl Node {
     pub async fn read(self: &Arc<Self>, segment: Segment) -> Result<Bytes> {
-        if let Some(content) = self.disk.read(segment).await? {
-            return Ok(content);
+        for _ in 0..FETCHES_A_READ_MAX {
+            if let Some(content) = self.disk.read(segment).await? {
+                return Ok(content);
+            }
+            match Box::pin(self.bring(segment)).await {
+                Err(Error::DiskFull(_)) => break,
+                brought => brought?,
+            }
         }
-        match Box::pin(self.bring(segment)).await {
-            Ok(()) => self.disk.read(segment).await?.ok_or_else(|| unreachable(segment)),
-            Err(Error::DiskFull(_)) if segment.bytes() <= IN_MEMORY_BYTES_MAX => Box::pin(self.borrow(segment)).await,
-            Err(error) => Err(error),
-        }
+        // This disk cannot keep a copy, or keep it intact.
+        Box::pin(self.borrow(segment)).await
     }
 
     pub async fn read_chunk(&self, segment: Segment, offset: u64) -> Result<Reply> {
-        Ok(self.disk.read_range(segment, offset, CHUNK_BYTES).await?.map_or(Reply::Declined, Reply::Chunk))
+        let chunk = self.disk.read_range(segment, offset, CHUNK_BYTES).await?;
+        Ok(chunk.map_or(Reply::Declined, Reply::Chunk))
     }
 
     /// Fetches a segment for a reader. What every node will want enters each cell once, through one node.
@@ -115,19 +117,18 @@ impl Node {
             return Ok(());
         }
         let receiver = Some(self.disk.receive().await?);
-        let mut download = Download { segment, offset: 0, receiver, memory: Vec::new(), was_declined: false };
+        let mut download =
+            Download { segment, offset: 0, receiver, memory: Aligned::with_capacity(0), was_declined: false };
         self.download(&mut download, &hints, deadline).await?;
         download.receiver.expect("a download keeps its receiver").finish(segment).await
     }
 
     /// Reads a segment from other nodes without keeping it.
     async fn borrow(self: &Arc<Self>, segment: Segment) -> Result<Bytes> {
-        let mut memory = Vec::<u8>::with_capacity(segment.bytes() as usize + ALIGNMENT);
-        let padding = memory.as_ptr().align_offset(ALIGNMENT);
-        memory.resize(padding, 0);
+        let memory = Aligned::with_capacity(segment.bytes() as usize);
         let mut download = Download { segment, offset: 0, receiver: None, memory, was_declined: false };
         self.download(&mut download, &[], Instant::now() + self.unreachable_timeout()).await?;
-        let content = Bytes::from(download.memory).slice(padding..);
+        let content = Bytes::from(download.memory);
         let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
         is_intact.then_some(content).ok_or_else(|| unreachable(segment))
     }
@@ -189,7 +190,7 @@ impl Node {
                 download.offset += CHUNK_BYTES;
                 match download.receiver.take() {
                     Some(receiver) => download.receiver = Some(receiver.append(chunk).await?),
-                    None => download.memory.extend_from_slice(&chunk),
+                    None => download.memory.extend(&chunk),
                 }
             }
             if download.offset >= segment.bytes() {
@@ -200,6 +201,6 @@ impl Node {
     }
 }
 
-pub(crate) fn unreachable(segment: Segment) -> Error {
+fn unreachable(segment: Segment) -> Error {
     Error::Unreachable(format!("no intact copy of {segment} is reachable"))
 }

@@ -38,15 +38,12 @@ const REPAIR_BYTES_A_SECOND: f64 = 48e6;
 const SCRUB_BYTES_A_SECOND: f64 = 8e6;
 const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 const FETCHES_MAX: usize = 4;
-/// A file whose path a reader was given is not shed for so long, since the reader may open it late.
-const LENT_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Repair {
     wanted: Notify,
     /// The shards of which this node held every segment at the last pass.
     whole_shards: Mutex<BTreeSet<Shard>>,
-    lent: Mutex<BTreeMap<Segment, Instant>>,
     shedding: RwLock<()>,
     /// Set once the node knows which shards it has.
     pub begun: CancellationToken,
@@ -62,10 +59,6 @@ impl Repair {
     pub fn has_all_of(&self, shards: &[Shard]) -> bool {
         let whole = self.whole_shards.lock();
         shards.iter().all(|shard| whole.contains(shard))
-    }
-
-    pub fn lend(&self, segment: Segment) {
-        self.lent.lock().insert(segment, Instant::now());
     }
 }
 
@@ -224,13 +217,12 @@ impl Node {
         let found = self.who_holds(view, asked, Some(view.map_stamp), Patience::Ordinary.duration()).await;
         let safe = found.iter().filter(|(segment, nodes)| nodes.len() == view.map.holders_of(segment).len());
         let safe: Vec<_> = safe.map(|(segment, _)| *segment).collect();
-        self.repair.lent.lock().retain(|_, since| since.elapsed() < LENT_FOR);
         for segment in &safe {
             let _shedding = self.repair.shedding.write().await;
             if self.view().map_stamp != view.map_stamp {
                 return Ok(false);
             }
-            if segment.place() != Place::Whole && !self.repair.lent.lock().contains_key(segment) {
+            if segment.place() != Place::Whole {
                 self.disk.remove(*segment).await?;
             }
         }
@@ -250,7 +242,7 @@ impl Node {
         Ok(held)
     }
 
-    /// Reads every segment again, slowly, to find damage that left the file's length and time stamp alone.
+    /// Reads every segment again, slowly, to find damage where nobody reads.
     pub async fn keep_scrubbing(self: Arc<Self>) {
         loop {
             sleep(SCRUB_PAUSE).await;

@@ -36,11 +36,6 @@ pub struct WriteId(pub(crate) u64);
 pub struct Segment(pub(crate) SegmentId);
 
 impl Segment {
-    /// Whether reading it maps its file, so that the content needs a [`Seal`](crate::Seal).
-    pub fn is_mapped(&self) -> bool {
-        self.0.is_mapped()
-    }
-
     pub fn place(&self) -> Place {
         if self.0.tag == Place::Whole.tag() { Place::Whole } else { Place::Shard(self.0.tag) }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use nix::time::ClockId;
 use parking_lot::Mutex;
 use store::Store;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -35,6 +36,8 @@ const FIRST_PASS_WAIT: Duration = Duration::from_secs(1);
 /// What a node has that its simulation has not.
 pub(crate) struct Machine {
     pub store: Store,
+    /// The runtime that runs the network.
+    pub runtime: Handle,
     pub links: Arc<Links>,
     /// For calls to what is mounted.
     pub bulk_links: Arc<Links>,
@@ -58,8 +61,17 @@ impl Machine {
         }
         let (store, stop) = (Store::open(&data.join("store"))?, CancellationToken::new());
         let bulk_links = links.for_bulk();
-        let mut machine =
-            Machine { store, links, bulk_links, mounted: Arc::default(), embedded: None, voter: None, stop, lock };
+        let mut machine = Machine {
+            store,
+            runtime: Handle::current(),
+            links,
+            bulk_links,
+            mounted: Arc::default(),
+            embedded: None,
+            voter: None,
+            stop,
+            lock,
+        };
         let catalog = machine.open_catalog(&config, &settings)?;
         let disk = Arc::new(machine.store.clone());
         let node = Node::new(settings, catalog, machine.links.clone(), disk, machine.stop.clone());
@@ -137,7 +149,7 @@ fn settings(config: &Config) -> Result<Settings> {
 }
 
 fn busy_for() -> Duration {
-    let cores = tokio::runtime::Handle::current().metrics().num_workers();
+    let cores = Handle::current().metrics().num_workers();
     ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from) / cores as u32
 }
 

@@ -96,7 +96,7 @@ impl Engine {
     /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
         let cores = (options.memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
-        // The shares leave an eighth for the program, its connections, and what is not counted.
+        // Each share is a ceiling for one use. They add up to more than the whole, since they are seldom reached together.
         let share = |sixteenths: usize| options.memory_bytes / 16 * sixteenths;
         // A node that was killed may have left spilled rows behind.
         if options.scratch.exists() {
@@ -108,7 +108,7 @@ impl Engine {
             network: Handle::current(),
             general: execute::Executor::new(share(5), &options.scratch)?,
             transit: Budget::new(share(4)),
-            open_terms: OpenTerms::new(share(3)),
+            open_terms: OpenTerms::new(share(6)),
             loads: Loads::new(cores, share(2)),
             shuffles: Queue::new("queries that move rows between shards", MAX_SHUFFLES, MAX_WAITING_SHUFFLES),
             stand_ins: StandIns::new(share(4)),

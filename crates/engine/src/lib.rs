@@ -19,7 +19,6 @@ mod outcome;
 mod query;
 mod relation;
 mod scenarios;
-mod seals;
 mod session;
 mod settings;
 mod staging;

@@ -3,8 +3,7 @@
 //! In a large cluster most scenarios are the first that their node sees for a capture, so the first must be as quick as
 //! any. Whenever names change, each node therefore opens what it would need of each capture: the whole relations, and
 //! the terms of the shards for which it is asked first, or second when the first lags. (Its other copies are verified
-//! by the cluster's repair.) It also lets go of what no capture lists any more, since an open segment keeps its memory
-//! and its space on disk.
+//! by the cluster's repair.) It also lets go of what no capture lists any more, since an open segment keeps its memory.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -94,8 +93,7 @@ fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
 
 async fn open(engine: &Engine, segments: Vec<Segment>) -> Result<()> {
     for segment in segments {
-        let content = engine.cluster.read(&segment).await.map_err(from_cluster)?;
-        if let Some(terms) = engine.node.open_terms.get_if_room(segment, content)? {
+        if let Some(terms) = engine.node.open_terms.get_if_room(&engine.cluster, segment).await? {
             // Not on the bulk lane, where a scenario that needs the same terms would wait for a starved thread.
             engine.node.lanes.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
         }

@@ -34,7 +34,7 @@ use futures::{StreamExt, TryStreamExt};
 pub use crate::abandon::until_abandoned;
 use crate::failure::ours;
 pub use crate::group::Merger;
-pub use crate::input::{Input, Inputs, Scan};
+pub use crate::input::{File, Input, Inputs, Scan};
 use crate::lower::Lowering;
 pub use crate::shuffle::{Addressed, Ends, Shuffle, Shuffler};
 

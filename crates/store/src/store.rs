@@ -2,33 +2,25 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufReader, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
-use crate::blocks::BlockHasher;
-use crate::{Blocks, SegmentId, SegmentWriter};
+use crate::checksums::{BlockHasher, Checksums};
+use crate::reader::{Aligned, Content};
+use crate::{SegmentId, SegmentReader, SegmentWriter};
 
-/// Shorter segments are read into memory, because a process may have only some 65,000 mappings.
-const MAP_FROM_BYTES: u64 = 64 << 10;
-/// Shorter segments are always verified whole.
-const CHECKS_FROM_BYTES: u64 = 1 << 20;
-const SCRUB_BUFFER_BYTES: usize = 256 << 10;
+/// Shorter segments have no checksums for their blocks, and are always read whole.
+const CHECKSUMS_FROM_BYTES: u64 = 1 << 20;
+/// So much is hashed at a time, while it is still in the processor's cache.
+const BUFFER_BYTES: usize = 256 << 10;
 /// How many damaged files are kept for an operator to look at.
 const QUARANTINED_MAX: usize = 8;
-
-impl SegmentId {
-    /// Whether what [`Store::read`] gives is the file itself, and so changes if that is damaged.
-    pub fn is_mapped(&self) -> bool {
-        self.bytes >= MAP_FROM_BYTES
-    }
-}
 
 /// The segments in one folder. A missing or damaged segment is `None`; errors are the disk's.
 #[derive(Clone)]
@@ -38,45 +30,11 @@ struct Folders {
     segments: PathBuf,
     unfinished: PathBuf,
     quarantine: PathBuf,
-    checks: PathBuf,
-    verified: Mutex<HashMap<SegmentId, Verified>>,
-    /// The segments that [`Store::read`] is busy with. Many may want one at once, and only the first should verify it.
-    reading: Mutex<HashMap<SegmentId, Weak<Mutex<()>>>>,
-}
-
-struct Verified {
-    stamp: Stamp,
-    content: Option<Bytes>,
-    /// Shared with the segment's seals, since a file that is missing may also just have been removed.
-    quarantined: Arc<AtomicBool>,
-}
-
-impl Verified {
-    fn new(stamp: Stamp) -> Verified {
-        Verified { stamp, content: None, quarantined: Arc::default() }
-    }
-}
-
-/// Tells afterwards whether a verified file stayed as it was while it was being read.
-pub struct Seal {
-    file: PathBuf,
-    verified: Option<(Stamp, Arc<AtomicBool>)>,
-}
-
-impl Seal {
-    pub fn path(&self) -> &Path {
-        &self.file
-    }
-
-    /// Costs one `stat`.
-    pub fn is_intact(&self) -> bool {
-        let Some((stamp, quarantined)) = &self.verified else { return false };
-        match found(fs::metadata(&self.file)) {
-            Ok(Some(file)) => Stamp::of(&file) == *stamp,
-            Ok(None) => !quarantined.load(Ordering::SeqCst),
-            Err(_) => false,
-        }
-    }
+    checksums: PathBuf,
+    /// The files that this process has written or read whole, and so counts as good copies. No read relies on this.
+    verified: Mutex<HashMap<SegmentId, Stamp>>,
+    /// Has a clone for each [`Store::read`] that is under way.
+    readers: Arc<()>,
 }
 
 /// Changes when a file is replaced or written to.
@@ -98,16 +56,16 @@ impl Store {
     pub fn open(folder: &Path) -> io::Result<Store> {
         fs::create_dir_all(folder)?;
         let folder = folder.canonicalize()?;
-        let [segments, unfinished, quarantine, checks] =
+        let [segments, unfinished, quarantine, checksums] =
             ["segments", "unfinished", "quarantine", "checks"].map(|name| folder.join(name));
         found(fs::remove_dir_all(&unfinished))?;
-        for path in [&segments, &unfinished, &quarantine, &checks] {
+        for path in [&segments, &unfinished, &quarantine, &checksums] {
             fs::create_dir_all(path)?;
         }
-        for entry in fs::read_dir(&checks)? {
+        for entry in fs::read_dir(&checksums)? {
             let name = entry?.file_name();
             if !segments.join(&name).exists() {
-                fs::remove_file(checks.join(name))?;
+                fs::remove_file(checksums.join(name))?;
             }
         }
         // An earlier process may have died between renaming a segment and syncing its folder, and any
@@ -118,17 +76,25 @@ impl Store {
                 folder => folder?.sync_all()?,
             }
         }
-        let (verified, reading) = Default::default();
-        Ok(Store(Arc::new(Folders { segments, unfinished, quarantine, checks, verified, reading })))
+        let folders = Folders {
+            segments,
+            unfinished,
+            quarantine,
+            checksums,
+            verified: Mutex::default(),
+            readers: Arc::default(),
+        };
+        Ok(Store(Arc::new(folders)))
     }
 
+    /// Begins a new segment.
     pub fn writer(&self) -> io::Result<SegmentWriter> {
         Ok(SegmentWriter::new(self.clone(), NamedTempFile::new_in(&self.0.unfinished)?))
     }
 
     /// Whether the segment is known to be here, synced and intact. Costs one `stat`.
     pub fn is_verified(&self, id: &SegmentId) -> bool {
-        let stamp = self.0.verified.lock().get(id).map(|verified| verified.stamp);
+        let stamp = self.0.verified.lock().get(id).copied();
         stamp.is_some_and(|stamp| self.still_has(id, stamp))
     }
 
@@ -137,94 +103,70 @@ impl Store {
         self.file(id).exists()
     }
 
-    /// The segment's file, verified.
-    pub fn path(&self, id: &SegmentId) -> io::Result<Option<PathBuf>> {
-        Ok((self.is_verified(id) || self.scrub(id)?).then(|| self.file(id)))
-    }
-
-    /// The segment's file, to be verified in part. None if that cannot be done, for whatever reason.
-    pub fn blocks(&self, id: &SegmentId) -> Option<Blocks> {
-        let (checks, file) = (fs::read(self.checks_file(id)).ok()?, File::open(self.file(id)).ok()?);
-        let stamp = Some(Stamp::of(&file.metadata().ok()?)).filter(|stamp| stamp.bytes == id.bytes)?;
-        // Nothing would tell this seal of a quarantine, so it takes any removal for one.
-        let seal = Seal { file: self.file(id), verified: Some((stamp, Arc::new(true.into()))) };
-        Blocks::new(id, file, seal, &checks)
-    }
-
     /// Whether someone waits for [`Store::read`].
     pub fn has_readers(&self) -> bool {
-        self.0.reading.lock().values().any(|turn| turn.strong_count() > 0)
+        Arc::strong_count(&self.0.readers) > 1
     }
 
-    /// To be taken right after [`Store::path`] or [`Store::read`], whose bytes go on coming from the file.
-    pub fn seal(&self, id: &SegmentId) -> Seal {
-        let verified = self.0.verified.lock().get(id).map(|known| (known.stamp, known.quarantined.clone()));
-        Seal { file: self.file(id), verified }
-    }
-
-    /// The segment's content, if it has been read before and its file is unchanged. Costs one `stat`.
-    pub fn cached(&self, id: &SegmentId) -> Option<Bytes> {
-        let known = self.0.verified.lock().get(id).and_then(|known| Some((known.stamp, known.content.clone()?)));
-        known.and_then(|(stamp, content)| self.still_has(id, stamp).then_some(content))
-    }
-
-    /// The segment's content, verified, and aligned to 64 bytes.
+    /// A verified copy of the whole segment, aligned to 64 bytes. Each call reads the file anew.
     pub fn read(&self, id: &SegmentId) -> io::Result<Option<Bytes>> {
-        let turn = {
-            let mut reading = self.0.reading.lock();
-            reading.retain(|_, turn| turn.strong_count() > 0);
-            let turn = reading.get(id).and_then(Weak::upgrade).unwrap_or_default();
-            reading.insert(*id, Arc::downgrade(&turn));
-            turn
-        };
-        let _turn = turn.lock();
-        if let Some(content) = self.cached(id) {
-            return Ok(Some(content));
-        }
-        let Some(file) = self.open_verified(id)? else { return Ok(None) };
-        let content = if id.is_mapped() {
-            // SAFETY: we never write to or shorten a published segment, and removing it leaves the mapping whole.
-            Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? })
-        } else {
-            read_aligned(&file, id.bytes as usize)?
-        };
-        let stamp = Stamp::of(&file.metadata()?);
-        match self.0.verified.lock().get_mut(id) {
-            Some(verified) if verified.stamp == stamp => Ok(Some(verified.content.get_or_insert(content).clone())),
-            _ => Ok(None),
-        }
+        let _reading = self.0.readers.clone();
+        let mut content = Aligned::with_capacity(id.bytes as usize);
+        let verified = self.verify(id, |piece| content.extend(piece))?;
+        Ok(verified.map(|_| content.into()))
     }
 
-    /// At most `most_bytes` of the segment from `offset`, verified, without keeping them in memory.
-    pub fn read_range(&self, id: &SegmentId, offset: u64, most_bytes: u64) -> io::Result<Option<Bytes>> {
-        let Some(file) = self.open_verified(id)? else { return Ok(None) };
-        let mut range = vec![0; id.bytes.saturating_sub(offset).min(most_bytes) as usize];
-        file.read_exact_at(&mut range, offset)?;
-        Ok(Some(range.into()))
+    /// Opens a segment for reading ranges of it.
+    pub fn reader(&self, id: &SegmentId) -> io::Result<Option<SegmentReader>> {
+        let content = if id.bytes < CHECKSUMS_FROM_BYTES {
+            self.read(id)?.map(Content::Verified)
+        } else {
+            let file = found(File::open(self.file(id)))?;
+            file.zip(self.checksums(id)?).map(|(file, checksums)| Content::OnDisk(file, checksums))
+        };
+        Ok(content.map(|content| SegmentReader::new(self.clone(), *id, content)))
     }
 
     /// Reads the whole file again and tells whether it is intact. If not, it is moved aside.
     pub fn scrub(&self, id: &SegmentId) -> io::Result<bool> {
+        Ok(self.verify(id, |_| ())?.is_some())
+    }
+
+    fn checksums(&self, id: &SegmentId) -> io::Result<Option<Checksums>> {
+        match fs::read(self.checksums_file(id)).ok().and_then(|stored| Checksums::of(id, &stored)) {
+            Some(checksums) => Ok(Some(checksums)),
+            None => {
+                Ok(self.verify(id, |_| ())?.and_then(|hasher| Checksums::of(id, hasher.checksums().as_flattened())))
+            }
+        }
+    }
+
+    /// Hashes the whole file, and shows `see` each piece that it hashes. None if the file is missing or damaged.
+    fn verify(&self, id: &SegmentId, mut see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
         let Some(file) = found(File::open(self.file(id)))? else {
             self.0.verified.lock().remove(id);
-            return Ok(false);
+            return Ok(None);
         };
         let stamp = Stamp::of(&file.metadata()?);
-        let mut content = BufReader::with_capacity(SCRUB_BUFFER_BYTES, (&file).take(id.bytes + 1));
+        let mut content = BufReader::with_capacity(BUFFER_BYTES.min(id.bytes as usize), (&file).take(id.bytes));
         let mut hasher = BlockHasher::default();
-        let hash = io::copy(&mut content, &mut hasher).map(|_| hasher.hash());
-        if !hash.as_ref().is_ok_and(|hash| *hash == id.hash) {
-            tracing::error!(segment = %id, error = ?hash.err(), "a segment is damaged, and is moved to quarantine");
-            self.quarantine(id, stamp)?;
-            return Ok(false);
+        // A read that fails leaves the hash short, and so counts as damage.
+        while let Ok(piece @ [_, ..]) = content.fill_buf() {
+            hasher.update(piece);
+            see(piece);
+            let bytes = piece.len();
+            content.consume(bytes);
         }
-        if self.0.verified.lock().get(id).is_none_or(|verified| verified.stamp != stamp) {
+        if stamp.bytes != id.bytes || hasher.hash() != id.hash {
+            return self.quarantine(id, &file).map(|()| None);
+        }
+        if self.0.verified.lock().get(id) != Some(&stamp) {
             // Its writer may not have synced the name yet, and a verified copy is counted on as durable.
             self.sync_names()?;
-            self.0.verified.lock().insert(*id, Verified::new(stamp));
+            self.0.verified.lock().insert(*id, stamp);
         }
-        self.keep_checks(id, &hasher);
-        Ok(true)
+        self.keep_checksums(id, &hasher);
+        Ok(Some(hasher))
     }
 
     /// Every segment that has a file, verified or not.
@@ -241,9 +183,10 @@ impl Store {
     pub fn remove(&self, id: &SegmentId) -> io::Result<()> {
         let removed = found(fs::remove_file(self.file(id)));
         self.0.verified.lock().remove(id);
-        removed.and(found(fs::remove_file(self.checks_file(id)))).map(drop)
+        removed.and(found(fs::remove_file(self.checksums_file(id)))).map(drop)
     }
 
+    /// What is left of the disk that holds the store.
     pub fn free_bytes(&self) -> io::Result<u64> {
         let disk = nix::sys::statvfs::statvfs(&self.0.segments)?;
         Ok(disk.blocks_available() as u64 * disk.fragment_size() as u64)
@@ -256,37 +199,40 @@ impl Store {
         }
         let file = file.persist(self.file(id))?;
         self.sync_names()?;
-        self.0.verified.lock().insert(*id, Verified::new(Stamp::of(&file.metadata()?)));
+        self.0.verified.lock().insert(*id, Stamp::of(&file.metadata()?));
         Ok(())
     }
 
-    /// For a hasher that has been given the segment. Without its checks it is only slower to verify.
-    pub(crate) fn keep_checks(&self, id: &SegmentId, hasher: &BlockHasher) {
-        let (file, checks) = (self.checks_file(id), hasher.checks().into_flattened());
-        if id.bytes >= CHECKS_FROM_BYTES
-            && !fs::read(&file).is_ok_and(|kept| kept == checks)
-            && let Err(error) = fs::write(&file, checks)
+    /// For a hasher that has been given the segment. Without its checksums it is only slower to open.
+    pub(crate) fn keep_checksums(&self, id: &SegmentId, hasher: &BlockHasher) {
+        let file = self.checksums_file(id);
+        let checksums = hasher.checksums().into_flattened();
+        if id.bytes >= CHECKSUMS_FROM_BYTES
+            && !fs::read(&file).is_ok_and(|kept| kept == checksums)
+            && let Err(error) = fs::write(&file, checksums)
         {
-            tracing::warn!(segment = %id, %error, "a segment's checks could not be kept");
+            tracing::warn!(segment = %id, %error, "a segment's checksums could not be kept");
         }
     }
 
-    fn quarantine(&self, id: &SegmentId, damaged: Stamp) -> io::Result<()> {
-        if let Some(known) = self.0.verified.lock().remove(id) {
-            known.quarantined.store(true, Ordering::SeqCst);
-        }
+    /// Moves a segment's file aside, if it is still the one that was found to be damaged.
+    pub(crate) fn quarantine(&self, id: &SegmentId, damaged: &File) -> io::Result<()> {
+        tracing::error!(segment = %id, "a segment is damaged, and is moved to quarantine");
+        metrics::counter!("whatif_damaged_segments_total").increment(1);
+        self.0.verified.lock().remove(id);
         for older in fs::read_dir(&self.0.quarantine)?.skip(QUARANTINED_MAX - 1) {
             found(fs::remove_file(older?.path()))?;
         }
         // A good copy may have taken its place while it was being read.
-        if self.still_has(id, damaged) {
-            found(fs::rename(self.file(id), self.0.quarantine.join(id.to_string())))?;
+        let inode = damaged.metadata()?.ino();
+        if fs::metadata(self.file(id)).is_ok_and(|file| file.ino() == inode) {
+            match found(fs::rename(self.file(id), self.0.quarantine.join(id.to_string()))) {
+                Ok(_) => {}
+                // On a full disk there may be no room for the new name.
+                Err(_) => self.remove(id)?,
+            }
         }
         Ok(())
-    }
-
-    fn open_verified(&self, id: &SegmentId) -> io::Result<Option<File>> {
-        self.path(id)?.map_or(Ok(None), |path| found(File::open(path)))
     }
 
     fn still_has(&self, id: &SegmentId, stamp: Stamp) -> bool {
@@ -301,17 +247,9 @@ impl Store {
         self.0.segments.join(id.to_string())
     }
 
-    fn checks_file(&self, id: &SegmentId) -> PathBuf {
-        self.0.checks.join(id.to_string())
+    fn checksums_file(&self, id: &SegmentId) -> PathBuf {
+        self.0.checksums.join(id.to_string())
     }
-}
-
-fn read_aligned(file: &File, bytes: usize) -> io::Result<Bytes> {
-    const ALIGNMENT: usize = 64;
-    let mut buffer = vec![0; bytes + ALIGNMENT];
-    let start = buffer.as_ptr().align_offset(ALIGNMENT);
-    file.read_exact_at(&mut buffer[start..start + bytes], 0)?;
-    Ok(Bytes::from(buffer).slice(start..start + bytes))
 }
 
 fn found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

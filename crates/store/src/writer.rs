@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use tempfile::NamedTempFile;
 
-use crate::blocks::BlockHasher;
+use crate::checksums::BlockHasher;
 use crate::{SegmentId, Store};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -21,6 +21,7 @@ impl SegmentWriter {
         SegmentWriter { store, file: BufWriter::with_capacity(BUFFER_BYTES, file), hasher: BlockHasher::default() }
     }
 
+    /// How long the segment is so far.
     pub fn written_bytes(&self) -> u64 {
         self.hasher.count()
     }
@@ -40,7 +41,7 @@ impl SegmentWriter {
         let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
         file.as_file().sync_all()?;
         self.store.publish(id, file)?;
-        self.store.keep_checks(id, &self.hasher);
+        self.store.keep_checksums(id, &self.hasher);
         Ok(())
     }
 

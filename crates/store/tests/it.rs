@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use proptest::prelude::*;
 use store::{SegmentId, Store};
@@ -10,6 +12,10 @@ fn put(store: &Store, content: &[u8]) -> SegmentId {
     let mut writer = store.writer().unwrap();
     writer.write_all(content).unwrap();
     writer.finish(7, u32::MAX).unwrap()
+}
+
+fn file(folder: &Path, id: &SegmentId) -> PathBuf {
+    folder.join("segments").join(id.to_string())
 }
 
 fn counting(bytes: usize) -> Vec<u8> {
@@ -48,37 +54,34 @@ fn a_copy_with_other_content_is_refused() {
 }
 
 #[test]
-fn a_seal_tells_damage_from_removal() {
+fn what_has_been_read_is_beyond_the_reach_of_damage() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path()).unwrap();
-    let [damaged, removed] = [b"this", b"that"].map(|content| put(&store, content));
-    let seals = [&damaged, &removed].map(|id| store.seal(id));
-    assert!(seals.iter().all(|seal| seal.is_intact()));
-
-    fs::write(store.path(&damaged).unwrap().unwrap(), "thi").unwrap();
-    store.remove(&removed).unwrap();
-    assert!(!seals[0].is_intact() && seals[1].is_intact());
-    assert!(!store.scrub(&damaged).unwrap());
-    assert!(!seals[0].is_intact());
+    let content = counting(1 << 20);
+    let id = put(&store, &content);
+    let read = store.read(&id).unwrap().unwrap();
+    fs::File::options().write(true).open(file(folder.path(), &id)).unwrap().write_at(b"rot", 1000).unwrap();
+    assert!(read == content);
+    assert_eq!(store.read(&id).unwrap(), None);
 }
 
 #[test]
-fn damaged_checks_are_not_believed_but_made_again() {
+fn damaged_checksums_are_not_believed_but_made_again() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path()).unwrap();
     let id = put(&store, &counting(1 << 20));
     let file = folder.path().join("checks").join(id.to_string());
-    let checks = fs::read(&file).unwrap();
-    for damaged in [&[][..], &checks[32..], &[&[!checks[0]], &checks[1..]].concat()] {
+    let checksums = fs::read(&file).unwrap();
+    for damaged in [&[][..], &checksums[32..], &[&[!checksums[0]], &checksums[1..]].concat()] {
         fs::write(&file, damaged).unwrap();
-        assert!(store.blocks(&id).is_none());
-        assert!(store.scrub(&id).unwrap() && store.blocks(&id).is_some());
+        assert_eq!(store.reader(&id).unwrap().unwrap().read(0..8).unwrap().unwrap(), counting(8));
+        assert_eq!(fs::read(&file).unwrap(), checksums);
     }
-    let seal = store.blocks(&id).unwrap().into_seal();
-    fs::write(seal.path(), "cut off").unwrap();
-    assert!(!seal.is_intact() && store.blocks(&id).is_none());
+    let reader = store.reader(&id).unwrap().unwrap();
     store.remove(&id).unwrap();
-    assert!(!seal.is_intact() && !file.exists());
+    assert!(!file.exists());
+    assert_eq!(reader.read(0..8).unwrap().unwrap(), counting(8));
+    assert!(reader.read(0..id.bytes + 1).is_err());
 }
 
 proptest! {
@@ -98,14 +101,15 @@ proptest! {
         let folder = tempfile::tempdir().unwrap();
         let (store, content) = (Store::open(folder.path()).unwrap(), counting(bytes));
         let (id, at, wanted) = (put(&store, &content), at % bytes, start % bytes..bytes.min(start % bytes + len));
-        let mut damaged = content.clone();
-        damaged[at] ^= 1;
-        fs::write(store.path(&id).unwrap().unwrap(), damaged).unwrap();
+        let reader = store.reader(&id).unwrap().unwrap();
+        let read = || reader.read(wanted.start as u64..wanted.end as u64).unwrap();
+        prop_assert!(read().as_deref() == Some(&content[wanted.clone()]));
 
-        let mut blocks = Store::open(folder.path()).unwrap().blocks(&id).unwrap();
+        let file = fs::File::options().write(true).open(file(folder.path(), &id)).unwrap();
+        file.write_at(&[content[at] ^ 1], at as u64).unwrap();
         let is_spared = !(wanted.start >> 16..=(wanted.end - 1) >> 16).contains(&(at >> 16));
-        let read = blocks.read(wanted.start as u64..wanted.end as u64);
-        prop_assert!(read.as_deref() == is_spared.then(|| &content[wanted]));
+        prop_assert!(read().as_deref() == is_spared.then(|| &content[wanted.clone()]));
+        prop_assert_eq!(store.has_file(&id), is_spared);
     }
 
     #[test]
@@ -115,7 +119,7 @@ proptest! {
         let id = put(&store, &content);
         let (mut damaged, at) = (content.clone(), at % content.len());
         if cut { damaged.truncate(at) } else { damaged[at] ^= 1 }
-        fs::write(store.path(&id).unwrap().unwrap(), damaged).unwrap();
+        fs::write(file(folder.path(), &id), damaged).unwrap();
 
         let store = Store::open(folder.path()).unwrap();
         prop_assert_eq!(store.read(&id).unwrap(), None);

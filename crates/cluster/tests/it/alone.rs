@@ -70,8 +70,9 @@ async fn a_damaged_segment_is_refused_and_shows_in_health() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = open(folder.path()).await;
     append(&cluster, "numbers", 1).await.unwrap();
-    let segment = cluster.lookup("numbers").await.unwrap().unwrap().segments()[3];
-    std::fs::write(cluster.path(&segment).await.unwrap(), "damaged").unwrap();
+    let mut files = std::fs::read_dir(folder.path().join("store/segments")).unwrap().map(|file| file.unwrap());
+    let of_shard_3 = files.find(|file| file.file_name().to_string_lossy().split('-').nth(1) == Some("3"));
+    std::fs::write(of_shard_3.unwrap().path(), "damaged").unwrap();
     assert!(matches!(sum(&cluster, "numbers").await, Err(Error::Unreachable(reason)) if reason.contains("shard 3")));
     assert_eq!(cluster.health().await.unwrap().under_replicated, 1);
 }

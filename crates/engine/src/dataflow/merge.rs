@@ -12,7 +12,6 @@ use cluster::{Pace, Shard};
 use evaluate::{Encoder, Layout, Terms};
 use exact::Result;
 use execute::Merger;
-use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -150,7 +149,8 @@ impl cluster::Task for MergeTask {
 
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Parts>> {
         let runs = shards.chunks(self.step.shards_a_run(shards.len()));
-        try_join_all(runs.map(|shards| self.run_together(shards))).await.map_err(to_cluster)
+        let runs = stream::iter(Vec::from_iter(runs.map(|shards| self.run_together(shards))));
+        runs.buffered(self.step.runs_at_once()).try_collect().await.map_err(to_cluster)
     }
 
     async fn combine(&self, parts: Vec<Parts>) -> cluster::Result<Vec<Parts>> {

@@ -27,6 +27,7 @@ mod shuffle;
 mod stand_in;
 mod step;
 mod store;
+mod table_file;
 mod wire;
 
 use std::sync::Arc;

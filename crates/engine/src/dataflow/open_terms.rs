@@ -1,13 +1,20 @@
-//! Segments of terms that stay open between scenarios, with the dictionaries that they have decoded.
+//! Segments of terms that stay in memory between scenarios, with the dictionaries that they have decoded.
+//!
+//! Each is a copy that was verified as it came from the disk, so nothing that happens to its file can reach an answer, and
+//! a scenario pays for no check. When they do not all fit, the least recently used are dropped, and are read and
+//! verified again when they are next wanted.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use cluster::Segment;
+use cluster::{Cluster, Segment};
 use evaluate::Terms;
 use exact::Result;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::errors::from_cluster;
 
 /// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
@@ -21,13 +28,20 @@ pub(crate) struct OpenTerms {
 struct State {
     open: HashMap<Segment, Open>,
     bytes: usize,
+    /// Many scenarios may want a segment at once, and only the first should read it.
+    opening: HashMap<Segment, Weak<OnceCell<Terms>>>,
 }
 
 struct Open {
-    content: Bytes,
     terms: Terms,
     bytes: usize,
     used: Instant,
+}
+
+/// Reads and verifies a segment of terms, for the caller alone.
+pub(super) async fn read_terms(cluster: &Cluster, segment: Segment) -> Result<Terms> {
+    metrics::counter!("whatif_terms_read_bytes_total").increment(segment.bytes());
+    Terms::open(cluster.read(&segment).await.map_err(from_cluster)?)
 }
 
 impl OpenTerms {
@@ -35,45 +49,50 @@ impl OpenTerms {
         OpenTerms { limit_bytes, state: Mutex::default() }
     }
 
-    /// `content` is what the store has just verified. If it is not what was opened, the file has been replaced.
-    pub fn get(&self, segment: Segment, content: Bytes) -> Result<Terms> {
-        let now = Instant::now();
-        let mut state = self.state.lock();
-        if let Some(open) = state.open.get_mut(&segment).filter(|open| open.content.as_ptr() == content.as_ptr()) {
-            open.used = now;
-            return Ok(open.terms.clone());
-        }
-        let terms = Terms::open(content.clone())?;
-        let open = Open { content, terms: terms.clone(), bytes: terms.size_bytes(), used: now };
-        state.bytes += open.bytes;
-        state.bytes -= state.open.insert(segment, open).map_or(0, |replaced| replaced.bytes);
-        if state.bytes > self.limit_bytes {
-            state.trim(self.roomy_bytes());
-        }
-        Ok(terms)
-    }
-
-    /// A segment that is open from a verified copy in memory, and so cannot be harmed by what happens to its file.
-    pub fn in_memory(&self, segment: &Segment) -> Option<Terms> {
-        let mut state = self.state.lock();
-        let open = state.open.get_mut(segment).filter(|_| !segment.is_mapped())?;
-        open.used = Instant::now();
-        Some(open.terms.clone())
+    pub async fn get(&self, cluster: &Cluster, segment: Segment) -> Result<Terms> {
+        let opening = {
+            let mut state = self.state.lock();
+            if let Some(open) = state.open.get_mut(&segment) {
+                open.used = Instant::now();
+                return Ok(open.terms.clone());
+            }
+            state.opening.retain(|_, opening| opening.strong_count() > 0);
+            let opening = state.opening.get(&segment).and_then(Weak::upgrade).unwrap_or_default();
+            state.opening.insert(segment, Arc::downgrade(&opening));
+            opening
+        };
+        let open = async || read_terms(cluster, segment).await.inspect(|terms| self.keep(segment, terms));
+        Box::pin(opening.get_or_try_init(open)).await.cloned()
     }
 
     /// For a segment that nobody has asked for yet, and which must not push out one that somebody has.
-    pub fn get_if_room(&self, segment: Segment, content: Bytes) -> Result<Option<Terms>> {
-        let has_room = self.state.lock().bytes < self.roomy_bytes();
-        has_room.then(|| self.get(segment, content)).transpose()
+    pub async fn get_if_room(&self, cluster: &Cluster, segment: Segment) -> Result<Option<Terms>> {
+        let bytes = self.state.lock().bytes as u64 + segment.bytes();
+        if self.could_hold(bytes) { self.get(cluster, segment).await.map(Some) } else { Ok(None) }
     }
 
-    fn roomy_bytes(&self) -> usize {
-        self.limit_bytes / 8 * 7
+    /// Whether so many bytes of segments would stay open together.
+    pub fn could_hold(&self, bytes: u64) -> bool {
+        bytes <= self.roomy_bytes() as u64
     }
 
     /// Closes the segments that are neither `listed` nor in use.
     pub fn close_others(&self, listed: &HashSet<Segment>) {
         self.state.lock().retain(|segment, open| listed.contains(segment) || open.used.elapsed() < MAX_IDLE);
+    }
+
+    fn keep(&self, segment: Segment, terms: &Terms) {
+        let bytes = segment.bytes() as usize + terms.size_bytes();
+        let mut state = self.state.lock();
+        let replaced = state.open.insert(segment, Open { terms: terms.clone(), bytes, used: Instant::now() });
+        state.bytes = state.bytes + bytes - replaced.map_or(0, |replaced| replaced.bytes);
+        if state.bytes > self.limit_bytes {
+            state.trim(self.roomy_bytes());
+        }
+    }
+
+    fn roomy_bytes(&self) -> usize {
+        self.limit_bytes / 8 * 7
     }
 }
 

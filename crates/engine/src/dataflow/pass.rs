@@ -68,7 +68,6 @@ pub(super) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn
     Ok((feed(batches, feeds).boxed(), rows))
 }
 
-/// Reads to the end even if no plan wants more, since only there does it show whether the files were intact.
 async fn feed(mut batches: execute::Batches, feeds: Vec<mpsc::Sender<RecordBatch>>) -> Result<()> {
     while let Some(batch) = batches.try_next().await? {
         for feed in &feeds {

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use cluster::Shard;
 use evaluate::{Part, Trace};
 use exact::{Result, Type};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +122,8 @@ impl cluster::Task for ShardTask {
     }
 
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
-        try_join_all(shards.chunks(self.step.shards_a_run(shards.len())).map(|shards| self.run_together(shards))).await
+        let runs = shards.chunks(self.step.shards_a_run(shards.len())).map(|shards| self.run_together(shards));
+        stream::iter(Vec::from_iter(runs)).buffered(self.step.runs_at_once()).try_collect().await
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {

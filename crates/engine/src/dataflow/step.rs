@@ -1,7 +1,6 @@
 //! One run of one stage, on this node.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
@@ -14,13 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
 use super::deferred::LOOKUP_ROWS_MAX;
+use super::open_terms::read_terms;
+use super::table_file::TableFile;
 use super::wire::{Packed, compacted, from_arrow, to_arrow};
 use super::{Executor, Input, Inputs, facts};
 use crate::catalog::Found;
 use crate::errors::from_cluster;
 use crate::lanes::{Lane, Priority, Turn};
 use crate::relation::{Format, Relation};
-use crate::seals::Seals;
 use crate::{Batch, Batches, Engine};
 
 /// How many rows each executor gets through on one node in about ten milliseconds.
@@ -29,8 +29,6 @@ const INTERACTIVE_GENERAL_ROWS: u64 = 50_000;
 const BATCH_ROWS: usize = 8192;
 /// How many segments are fetched or verified at once.
 const OPENING: usize = 8;
-/// How often a stage is run while files keep being damaged under it.
-const READINGS_MAX: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct Step {
@@ -45,7 +43,7 @@ pub(super) struct Step {
 /// A source's rows, within an executor's reach.
 enum Opened {
     Parts(Vec<Part>),
-    Parquet(Vec<PathBuf>),
+    Parquet(Vec<Arc<dyn execute::File>>),
     Scan(execute::Scan),
 }
 
@@ -140,9 +138,27 @@ impl Step {
     pub fn shards_a_run(&self, shards: usize) -> usize {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
+            _ if self.reads_terms_anew(shards) => 1,
             (Executor::Fast, _) if !self.is_better_by_shard(shards) => shards.div_ceil(self.engine.node.cores).max(1),
             _ => 1,
         }
+    }
+
+    /// Whether the terms of so many shards will not stay open, so that each run must hold a copy of its own.
+    fn reads_terms_anew(&self, shards: usize) -> bool {
+        let Engine { cluster, node, .. } = &self.engine;
+        self.inputs.values().any(|input| {
+            let terms = input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_whole());
+            terms.is_some_and(|terms| {
+                let bytes_here = terms.bytes() / u64::from(cluster.shard_count()) * shards as u64;
+                !matches!(input, Input::Committed(..)) || !node.open_terms.could_hold(bytes_here)
+            })
+        })
+    }
+
+    /// How many runs may be under way at once. Each holds its inputs from before it gets its turn.
+    pub fn runs_at_once(&self) -> usize {
+        self.engine.node.cores + 1
     }
 
     /// Whether running several shards together would make tables of all their rows, which a shard at a time stay in the
@@ -168,7 +184,7 @@ impl Step {
 
     /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
     pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
-        let (mut opened, mut seals) = self.open_all(shards).await?;
+        let opened = self.open_all(shards).await?;
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
             _ => None,
@@ -183,7 +199,6 @@ impl Step {
             };
             let evaluating = move |cancel: &_| evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
             match self.lane().compute(turn, evaluating).await {
-                _ if !seals.are_intact() => (opened, seals) = self.open_all(shards).await?,
                 Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
                     tracing::debug!(%error, "the fast executor leaves a stage to the general one");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
@@ -191,48 +206,38 @@ impl Step {
                 answer => return answer.map(Started::Fast),
             }
         }
-        Ok(self.start_general(shards, opened, seals))
+        Ok(self.start_general(opened))
     }
 
     /// With the rows of one source from elsewhere.
     pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: execute::Scan) -> Result<Started> {
-        let (mut opened, seals) = self.open_all(shards).await?;
+        let mut opened = self.open_all(shards).await?;
         opened.insert(source.clone(), Opened::Scan(rows));
-        Ok(self.start_general(shards, opened, seals))
+        Ok(self.start_general(opened))
     }
 
-    fn start_general(&self, shards: &[Shard], opened: AllOpened, seals: Seals) -> Started {
-        Started::General(stream::once(self.clone().general(shards.to_vec(), opened, seals)).try_flatten().boxed())
-    }
-
-    /// Begins again, on fresh copies, if a file turns out to be damaged before any row has left.
-    async fn general(self, shards: Vec<Shard>, mut opened: AllOpened, mut seals: Seals) -> Result<execute::Batches> {
-        let mut readings = 1;
-        loop {
+    fn start_general(&self, opened: AllOpened) -> Started {
+        let step = self.clone();
+        let starting = async move {
             let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
-            let mut batches = stream::iter([self.engine.node.general.run(&self.plan, &inputs, 1)]).try_flatten().fuse();
-            let first = batches.next().await;
-            if seals.are_intact() || readings == READINGS_MAX {
-                // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
-                return Ok(seals.vouch_for_all(stream::iter(first).chain(batches)).inspect(move |_| _ = &self).boxed());
-            }
-            readings += 1;
-            (opened, seals) = self.open_all(&shards).await?;
-        }
+            let batches = step.engine.node.general.run(&step.plan, &inputs, 1);
+            // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
+            batches.map(|batches| batches.inspect(move |_| _ = &step))
+        };
+        Started::General(stream::once(starting).try_flatten().boxed())
     }
 
-    async fn open_all(&self, shards: &[Shard]) -> Result<(AllOpened, Seals)> {
-        let (mut opened, seals) = (AllOpened::new(), Seals::default());
+    async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
+        let mut opened = AllOpened::new();
         for (source, input) in self.inputs.iter() {
-            let input = self.open(source, input, shards, &seals).await.or_else(|error| seals.vouch(Err(error)))?;
-            opened.insert(source.clone(), input);
+            opened.insert(source.clone(), self.open(input, shards).await?);
         }
         let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
         opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
-        Ok((opened, seals))
+        Ok(opened)
     }
 
-    async fn open(&self, source: &Source, input: &Input, shards: &[Shard], seals: &Seals) -> Result<Opened> {
+    async fn open(&self, input: &Input, shards: &[Shard]) -> Result<Opened> {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
@@ -240,25 +245,19 @@ impl Step {
         };
         let Engine { cluster, node, .. } = &self.engine;
         let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
-        let segments = relation.segments_for(shards);
-        if let Some(parts) = segments.iter().map(|segment| node.open_terms.in_memory(segment).map(part)).collect()
-            && relation.format == Format::Terms
-        {
-            return Ok(Opened::Parts(parts));
-        }
-        let segments = stream::iter(segments);
+        let segments = stream::iter(relation.segments_for(shards));
         Ok(match relation.format {
             Format::Parquet => {
-                let positions = &positions_read(&self.plan, source);
-                let paths = segments.map(|segment| async move { seals.path(cluster, &segment, positions).await });
-                Opened::Parquet(paths.buffered(OPENING).try_collect().await?)
+                let files = segments.map(|segment| TableFile::open(cluster, segment));
+                Opened::Parquet(files.buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
                 let parts = segments.map(|segment| async move {
-                    let content = seals.read(cluster, &segment).await?;
-                    // A running capture would otherwise hold the dictionaries of all its levels at once.
-                    let is_kept = matches!(input, Input::Committed(..));
-                    let terms = if is_kept { node.open_terms.get(segment, content) } else { Terms::open(content) };
+                    let terms = match input {
+                        Input::Committed(..) => node.open_terms.get(cluster, segment).await,
+                        // A running capture would otherwise hold all its levels at once.
+                        _ => read_terms(cluster, segment).await,
+                    };
                     terms.map(part)
                 });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
@@ -315,7 +314,7 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> P
 impl Opened {
     fn into_general(self) -> execute::Input {
         match self {
-            Opened::Parquet(paths) => execute::Input::Parquet(paths),
+            Opened::Parquet(files) => execute::Input::Parquet(files),
             Opened::Scan(scan) => execute::Input::Scan(scan),
             Opened::Parts(ref parts)
                 if let [Part::Rows(batch)] = &parts[..]

@@ -20,7 +20,6 @@ use crate::catalog::{Body, Entry, Kind, Note};
 use crate::errors::{encode, from_cluster, to_cluster};
 use crate::lanes::Priority;
 use crate::relation::{Format, Piece, Relation};
-use crate::seals::Seals;
 use crate::staging::{Staging, Written};
 use crate::tasks::{Job, Request};
 
@@ -143,14 +142,14 @@ impl Job for Compaction {
         let types: Arc<[Type]> = self.types.as_slice().into();
         let mut staging = Staging::new(engine.clone(), self.write);
         for run in self.runs.iter().filter(|run| home(run) == shard) {
-            let (mut contents, seals) = (vec![], Seals::default());
+            let mut contents = vec![];
             for piece in run {
-                contents.push(seals.read(&engine.cluster, &piece.segment).await?);
+                contents.push(engine.cluster.read(&piece.segment).await.map_err(from_cluster)?);
             }
             let (types, place) = (types.clone(), run[0].segment.place());
             let merging = async move {
                 let batches = contents.into_iter().map(|content| segment::decode(content, &types));
-                let batches = seals.vouch(batches.collect::<Result<Vec<_>>>())?.concat();
+                let batches = batches.collect::<Result<Vec<_>>>()?.concat();
                 let rows = batches.iter().map(|batch| batch.rows as u64).sum();
                 staging.push(place, &segment::encode(batches)?, rows).await.map(|()| staging)
             };

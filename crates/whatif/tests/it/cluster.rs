@@ -276,6 +276,48 @@ fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
     Ok(())
 }
 
+/// A store through a mapping changes a file's times only when it is the first to its page, so the later ones leave no trace.
+#[test]
+fn rot_under_a_running_node_is_never_read() -> Result<()> {
+    const ROT_FROM_BYTES: u64 = 64 << 10;
+    let service = Service::start(WHATIF, 5)?;
+    let mut client = service.connect(0)?;
+    client.execute("CREATE TABLE noisy (home integer, id bigint, amount bigint) DISTRIBUTED BY (home)")?;
+    let noise = |number: i64| (number * number).wrapping_mul(0x61c8_8646_80b5_83eb) >> 24;
+    let rows = String::from_iter((0..600_000).map(|n| format!("{},{},{}\n", n % 5, noise(n + 1), noise(n))));
+    ensure!(client.copy("noisy", rows.as_bytes())?.is_ok());
+    client.execute("SET merge_limit_terms = 0")?;
+    client.execute("CREATE CAPTURE sums AS SELECT sum(amount) FROM noisy ALLOW (UPDATE noisy SET amount)")?;
+    let expected = (0..600_000).map(|n| noise(n) + noise(n + 1)).sum::<i64>().to_string();
+    let ask_all = || -> Result<()> {
+        let scenario = "WHAT IF (UPDATE noisy SET amount = amount + id) SELECT * FROM sums";
+        for (node, query) in itertools::iproduct!(0..5, [scenario, "SELECT sum(amount + id) FROM noisy"]) {
+            assert_eq!(service.connect(node)?.execute(query)?.scalar(), Some(&*expected));
+        }
+        await_health(&service, 0)
+    };
+
+    let mut mappings = vec![];
+    for node in [1, 2] {
+        for file in fs::read_dir(service.data(node).join("store/segments"))? {
+            let Ok(file) = fs::File::options().read(true).write(true).open(file?.path()) else { continue };
+            if file.metadata()?.len() >= ROT_FROM_BYTES {
+                // SAFETY: nodes never write to or shorten a segment.
+                mappings.push(unsafe { memmap2::MmapMut::map_mut(&file)? });
+            }
+        }
+    }
+    assert!(!mappings.is_empty());
+    for flipped in [0, 1] {
+        for mapping in &mut mappings {
+            let middle = mapping.len() / 2;
+            mapping[middle] ^= std::hint::black_box(flipped);
+        }
+        ask_all()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn damage_to_a_wide_table_while_its_node_is_down_is_never_read() -> Result<()> {
     let mut service = Service::start(WHATIF, 5)?;
