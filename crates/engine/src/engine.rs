@@ -96,7 +96,7 @@ impl Engine {
     /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
         let cores = (options.memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
-        // Each share is a ceiling for one use. They add up to more than the whole, since they are seldom reached together.
+        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms keep theirs filled.
         let share = |sixteenths: usize| options.memory_bytes / 16 * sixteenths;
         // A node that was killed may have left spilled rows behind.
         if options.scratch.exists() {

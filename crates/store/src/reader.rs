@@ -43,11 +43,19 @@ impl SegmentReader {
         let end = range.end.next_multiple_of(BLOCK_BYTES).min(self.id.bytes);
         let mut blocks = vec![0; (end - start) as usize];
         for (offset, block) in (start..).step_by(BLOCK_BYTES as usize).zip(blocks.chunks_mut(BLOCK_BYTES as usize)) {
-            if file.read_exact_at(block, offset).is_err() || !checksums.vouch_for(offset, block) {
+            if !read_or_damaged(file, block, offset)? || !checksums.vouch_for(offset, block) {
                 return self.store.quarantine(&self.id, file).map(|()| None);
             }
         }
         Ok(Some(Bytes::from(blocks).slice((range.start - start) as usize..(range.end - start) as usize)))
+    }
+}
+
+/// Fills the buffer, or tells that the file is cut short or unreadable there. A lack of memory says nothing about the file.
+pub(crate) fn read_or_damaged(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+    match file.read_exact_at(buffer, offset) {
+        Err(error) if error.kind() == io::ErrorKind::OutOfMemory => Err(error),
+        read => Ok(read.is_ok()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufRead, BufReader, Read};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
 use crate::checksums::{BlockHasher, Checksums};
-use crate::reader::{Aligned, Content};
+use crate::reader::{Aligned, Content, read_or_damaged};
 use crate::{SegmentId, SegmentReader, SegmentWriter};
 
 /// Shorter segments have no checksums for their blocks, and are always read whole.
@@ -33,6 +33,8 @@ struct Folders {
     checksums: PathBuf,
     /// The files that this process has written or read whole, and so counts as good copies. No read relies on this.
     verified: Mutex<HashMap<SegmentId, Stamp>>,
+    /// The checksums for which the disk had no room.
+    unsaved_checksums: Mutex<HashMap<SegmentId, Vec<u8>>>,
     /// Has a clone for each [`Store::read`] that is under way.
     readers: Arc<()>,
 }
@@ -82,6 +84,7 @@ impl Store {
             quarantine,
             checksums,
             verified: Mutex::default(),
+            unsaved_checksums: Mutex::default(),
             readers: Arc::default(),
         };
         Ok(Store(Arc::new(folders)))
@@ -133,7 +136,8 @@ impl Store {
     }
 
     fn checksums(&self, id: &SegmentId) -> io::Result<Option<Checksums>> {
-        match fs::read(self.checksums_file(id)).ok().and_then(|stored| Checksums::of(id, &stored)) {
+        let unsaved = self.0.unsaved_checksums.lock().get(id).cloned();
+        match unsaved.or_else(|| fs::read(self.checksums_file(id)).ok()).and_then(|stored| Checksums::of(id, &stored)) {
             Some(checksums) => Ok(Some(checksums)),
             None => {
                 Ok(self.verify(id, |_| ())?.and_then(|hasher| Checksums::of(id, hasher.checksums().as_flattened())))
@@ -148,14 +152,15 @@ impl Store {
             return Ok(None);
         };
         let stamp = Stamp::of(&file.metadata()?);
-        let mut content = BufReader::with_capacity(BUFFER_BYTES.min(id.bytes as usize), (&file).take(id.bytes));
+        let mut buffer = vec![0; BUFFER_BYTES.min(id.bytes as usize)];
         let mut hasher = BlockHasher::default();
-        // A read that fails leaves the hash short, and so counts as damage.
-        while let Ok(piece @ [_, ..]) = content.fill_buf() {
+        for offset in (0..id.bytes).step_by(BUFFER_BYTES) {
+            let piece = &mut buffer[..BUFFER_BYTES.min((id.bytes - offset) as usize)];
+            if !read_or_damaged(&file, piece, offset)? {
+                return self.quarantine(id, &file).map(|()| None);
+            }
             hasher.update(piece);
             see(piece);
-            let bytes = piece.len();
-            content.consume(bytes);
         }
         if stamp.bytes != id.bytes || hasher.hash() != id.hash {
             return self.quarantine(id, &file).map(|()| None);
@@ -183,6 +188,7 @@ impl Store {
     pub fn remove(&self, id: &SegmentId) -> io::Result<()> {
         let removed = found(fs::remove_file(self.file(id)));
         self.0.verified.lock().remove(id);
+        self.0.unsaved_checksums.lock().remove(id);
         removed.and(found(fs::remove_file(self.checksums_file(id)))).map(drop)
     }
 
@@ -209,30 +215,28 @@ impl Store {
         let checksums = hasher.checksums().into_flattened();
         if id.bytes >= CHECKSUMS_FROM_BYTES
             && !fs::read(&file).is_ok_and(|kept| kept == checksums)
-            && let Err(error) = fs::write(&file, checksums)
+            && let Err(error) = fs::write(&file, &checksums)
         {
-            tracing::warn!(segment = %id, %error, "a segment's checksums could not be kept");
+            tracing::warn!(segment = %id, %error, "a segment's checksums could not be saved");
+            self.0.unsaved_checksums.lock().insert(*id, checksums);
         }
     }
 
     /// Moves a segment's file aside, if it is still the one that was found to be damaged.
     pub(crate) fn quarantine(&self, id: &SegmentId, damaged: &File) -> io::Result<()> {
+        // Another reader may have moved it already, and a good copy may have taken its place.
+        let inode = damaged.metadata()?.ino();
+        if !fs::metadata(self.file(id)).is_ok_and(|file| file.ino() == inode) {
+            return Ok(());
+        }
         tracing::error!(segment = %id, "a segment is damaged, and is moved to quarantine");
         metrics::counter!("whatif_damaged_segments_total").increment(1);
         self.0.verified.lock().remove(id);
         for older in fs::read_dir(&self.0.quarantine)?.skip(QUARANTINED_MAX - 1) {
             found(fs::remove_file(older?.path()))?;
         }
-        // A good copy may have taken its place while it was being read.
-        let inode = damaged.metadata()?.ino();
-        if fs::metadata(self.file(id)).is_ok_and(|file| file.ino() == inode) {
-            match found(fs::rename(self.file(id), self.0.quarantine.join(id.to_string()))) {
-                Ok(_) => {}
-                // On a full disk there may be no room for the new name.
-                Err(_) => self.remove(id)?,
-            }
-        }
-        Ok(())
+        // On a full disk there may be no room for the new name.
+        found(fs::rename(self.file(id), self.0.quarantine.join(id.to_string()))).map(drop).or_else(|_| self.remove(id))
     }
 
     fn still_has(&self, id: &SegmentId, stamp: Stamp) -> bool {

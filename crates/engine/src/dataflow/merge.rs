@@ -148,9 +148,7 @@ impl cluster::Task for MergeTask {
     }
 
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Parts>> {
-        let runs = shards.chunks(self.step.shards_a_run(shards.len()));
-        let runs = stream::iter(Vec::from_iter(runs.map(|shards| self.run_together(shards))));
-        runs.buffered(self.step.runs_at_once()).try_collect().await.map_err(to_cluster)
+        self.step.run_all(shards, |shards| self.run_together(shards)).await.map_err(to_cluster)
     }
 
     async fn combine(&self, parts: Vec<Parts>) -> cluster::Result<Vec<Parts>> {

@@ -1,14 +1,17 @@
 //! Segments of terms that stay in memory between scenarios, with the dictionaries that they have decoded.
 //!
 //! Each is a copy that was verified as it came from the disk, so nothing that happens to its file can reach an answer, and
-//! a scenario pays for no check. When they do not all fit, the least recently used are dropped, and are read and
-//! verified again when they are next wanted.
+//! a scenario pays for no check. What does not fit is read and verified anew by each scenario that wants it.
+//!
+//! Plain LRU would do badly there: a scan of terms that are a little too large would push out each segment just before it
+//! is wanted again, and the small replicated levels that serve everyday scenarios with it. So a shard's segment displaces
+//! only other shards' segments, and only those that have been idle for a while.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use cluster::{Cluster, Segment};
+use cluster::{Cluster, Place, Segment};
 use evaluate::Terms;
 use exact::Result;
 use parking_lot::Mutex;
@@ -18,6 +21,8 @@ use crate::errors::from_cluster;
 
 /// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
+/// After so long without use, a segment gives way to one of its own kind.
+const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
 
 pub(crate) struct OpenTerms {
     limit_bytes: usize,
@@ -65,15 +70,16 @@ impl OpenTerms {
         Box::pin(opening.get_or_try_init(open)).await.cloned()
     }
 
-    /// For a segment that nobody has asked for yet, and which must not push out one that somebody has.
+    /// For a segment that nobody has asked for yet. That of a shard must not push out one that somebody has.
     pub async fn get_if_room(&self, cluster: &Cluster, segment: Segment) -> Result<Option<Terms>> {
         let bytes = self.state.lock().bytes as u64 + segment.bytes();
-        if self.could_hold(bytes) { self.get(cluster, segment).await.map(Some) } else { Ok(None) }
+        let is_wanted = is_replicated(&segment) || self.could_hold(bytes);
+        if is_wanted { self.get(cluster, segment).await.map(Some) } else { Ok(None) }
     }
 
     /// Whether so many bytes of segments would stay open together.
     pub fn could_hold(&self, bytes: u64) -> bool {
-        bytes <= self.roomy_bytes() as u64
+        bytes <= self.limit_bytes as u64 / 8 * 7
     }
 
     /// Closes the segments that are neither `listed` nor in use.
@@ -84,29 +90,38 @@ impl OpenTerms {
     fn keep(&self, segment: Segment, terms: &Terms) {
         let bytes = segment.bytes() as usize + terms.size_bytes();
         let mut state = self.state.lock();
-        let replaced = state.open.insert(segment, Open { terms: terms.clone(), bytes, used: Instant::now() });
-        state.bytes = state.bytes + bytes - replaced.map_or(0, |replaced| replaced.bytes);
-        if state.bytes > self.limit_bytes {
-            state.trim(self.roomy_bytes());
+        if state.make_room(&segment, bytes, self.limit_bytes) {
+            let replaced = state.open.insert(segment, Open { terms: terms.clone(), bytes, used: Instant::now() });
+            state.bytes = state.bytes + bytes - replaced.map_or(0, |replaced| replaced.bytes);
         }
-    }
-
-    fn roomy_bytes(&self) -> usize {
-        self.limit_bytes / 8 * 7
     }
 }
 
+fn is_replicated(segment: &Segment) -> bool {
+    segment.place() == Place::Whole
+}
+
 impl State {
-    /// Keeps the most recently used that fit.
-    fn trim(&mut self, limit_bytes: usize) {
-        let mut sizes: Vec<_> = self.open.values().map(|open| (open.used, open.bytes)).collect();
-        sizes.sort_unstable_by(|a, b| b.cmp(a));
-        let mut bytes = 0;
-        let first_dropped = sizes.into_iter().find(|(_, size)| {
-            bytes += size;
-            bytes > limit_bytes
-        });
-        self.retain(|_, open| first_dropped.is_none_or(|(dropped, _)| open.used > dropped));
+    /// Closes what gives way to a new segment, least recently used first, and tells whether that now fits.
+    fn make_room(&mut self, new: &Segment, bytes: usize, limit_bytes: usize) -> bool {
+        if self.bytes + bytes > limit_bytes && bytes <= limit_bytes {
+            let gives_way = |segment: &Segment, open: &Open| match (is_replicated(segment), is_replicated(new)) {
+                (false, true) => true,
+                (true, false) => false,
+                _ => open.used.elapsed() > GIVES_WAY_AFTER,
+            };
+            let victims = self.open.iter().filter(|(segment, open)| gives_way(segment, open));
+            let mut victims: Vec<_> = victims.map(|(segment, open)| (open.used, *segment, open.bytes)).collect();
+            victims.sort_unstable();
+            for (_, segment, freed_bytes) in victims {
+                if self.bytes + bytes <= limit_bytes {
+                    break;
+                }
+                self.open.remove(&segment);
+                self.bytes -= freed_bytes;
+            }
+        }
+        self.bytes + bytes <= limit_bytes
     }
 
     fn retain(&mut self, keep: impl Fn(&Segment, &Open) -> bool) {

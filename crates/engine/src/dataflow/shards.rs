@@ -122,8 +122,7 @@ impl cluster::Task for ShardTask {
     }
 
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
-        let runs = shards.chunks(self.step.shards_a_run(shards.len())).map(|shards| self.run_together(shards));
-        stream::iter(Vec::from_iter(runs)).buffered(self.step.runs_at_once()).try_collect().await
+        self.step.run_all(shards, |shards| self.run_together(shards)).await
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use cluster::{Pace, Shard};
 use evaluate::{Answer, Limits, Part, Terms, Trace};
 use exact::{Code, Error, Result, Type, Vector};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::budget::Held;
@@ -135,7 +135,7 @@ impl Step {
 
     /// The fast executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
     /// The general one gets a shard at a time, which keeps its tables small and lets other statements take turns.
-    pub fn shards_a_run(&self, shards: usize) -> usize {
+    fn shards_a_run(&self, shards: usize) -> usize {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
             _ if self.reads_terms_anew(shards) => 1,
@@ -156,9 +156,18 @@ impl Step {
         })
     }
 
-    /// How many runs may be under way at once. Each holds its inputs from before it gets its turn.
-    pub fn runs_at_once(&self) -> usize {
-        self.engine.node.cores + 1
+    /// The outputs of the runs for these shards, in order. A run holds its inputs from before it gets its turn, so only a
+    /// few are under way at once.
+    pub async fn run_all<'a, T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        shards: &'a [Shard],
+        run: impl Fn(&'a [Shard]) -> F,
+    ) -> Result<Vec<T>, E> {
+        let numbered = |(number, shards)| run(shards).map_ok(move |output| (number, output));
+        let runs: Vec<_> = shards.chunks(self.shards_a_run(shards.len())).enumerate().map(numbered).collect();
+        let mut outputs: Vec<_> = stream::iter(runs).buffer_unordered(self.engine.node.cores + 1).try_collect().await?;
+        outputs.sort_unstable_by_key(|(number, _)| *number);
+        Ok(outputs.into_iter().map(|(_, output)| output).collect())
     }
 
     /// Whether running several shards together would make tables of all their rows, which a shard at a time stay in the

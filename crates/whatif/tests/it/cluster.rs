@@ -284,11 +284,11 @@ fn rot_under_a_running_node_is_never_read() -> Result<()> {
     let mut client = service.connect(0)?;
     client.execute("CREATE TABLE noisy (home integer, id bigint, amount bigint) DISTRIBUTED BY (home)")?;
     let noise = |number: i64| (number * number).wrapping_mul(0x61c8_8646_80b5_83eb) >> 24;
-    let rows = String::from_iter((0..600_000).map(|n| format!("{},{},{}\n", n % 5, noise(n + 1), noise(n))));
+    let rows = String::from_iter((0..1_000_000).map(|n| format!("{},{},{}\n", n % 20, noise(n + 1), noise(n))));
     ensure!(client.copy("noisy", rows.as_bytes())?.is_ok());
     client.execute("SET merge_limit_terms = 0")?;
     client.execute("CREATE CAPTURE sums AS SELECT sum(amount) FROM noisy ALLOW (UPDATE noisy SET amount)")?;
-    let expected = (0..600_000).map(|n| noise(n) + noise(n + 1)).sum::<i64>().to_string();
+    let expected = (0..1_000_000).map(|n| noise(n) + noise(n + 1)).sum::<i64>().to_string();
     let ask_all = || -> Result<()> {
         let scenario = "WHAT IF (UPDATE noisy SET amount = amount + id) SELECT * FROM sums";
         for (node, query) in itertools::iproduct!(0..5, [scenario, "SELECT sum(amount + id) FROM noisy"]) {
@@ -315,6 +315,8 @@ fn rot_under_a_running_node_is_never_read() -> Result<()> {
         }
         ask_all()?;
     }
+    let found = |node| fs::read_dir(service.data(node).join("store/quarantine")).map_or(0, Iterator::count);
+    assert!(found(1) + found(2) > 0, "no read met the rot");
     Ok(())
 }
 
