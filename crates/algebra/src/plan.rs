@@ -55,6 +55,13 @@ pub struct SortKey {
     pub nulls_first: bool,
 }
 
+impl SortKey {
+    /// SQL's default order: ascending, with NULLs last.
+    pub fn ascending(column: Column) -> SortKey {
+        SortKey { column, descending: false, nulls_first: false }
+    }
+}
+
 /// The place where a scenario's `UPDATE`s and `DELETE`s on one table act. It works row by row, like an `Extend` and
 /// a `Filter` whose expressions are not known yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -117,6 +117,22 @@ impl Expr {
         }
     }
 
+    /// Whether its value can change when `part` is replaced by an equal value, as `paid + part` does from 1 month to
+    /// 30 days, and `part::text` from 1.5 to 1.50. It errs towards yes.
+    pub fn tells_synonyms_apart(&self, part: &Expr) -> bool {
+        use Function::*;
+        let Expr::Call { function, args, ty } = self else { return false };
+        let on_numbers = ty.is_number() && args.iter().all(|arg| arg.ty().is_number());
+        let goes_by_value = match function {
+            Same | IsNull | In(_) | Case | Coalesce | NullIf | Greatest | Least | Canonical | Negate => true,
+            Add | Subtract => on_numbers || *ty == Type::Interval,
+            Multiply | Modulo | Quotient | Abs | Sign | Round | Truncate | Ceil | Floor | Cast => on_numbers,
+            _ => function.is_comparison(),
+        };
+        let may_be_respelled = |arg: &Expr| arg.ty().has_synonyms() && arg.contains(&|inner| inner == part);
+        args.iter().any(|arg| (!goes_by_value && may_be_respelled(arg)) || arg.tells_synonyms_apart(part))
+    }
+
     /// Whether some row could make it raise an error.
     pub fn can_fail(&self) -> bool {
         self.contains(&Expr::call_can_fail)

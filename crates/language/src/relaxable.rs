@@ -10,7 +10,7 @@ use sqlparser::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitMut, VisitorMut,
 };
 
-use crate::bind::naming::{limit_position, position, run, source_position};
+use crate::bind::naming::{limit_position, position, run, source_position, tail_position};
 use crate::syntax::start;
 use crate::{Parameter, parse};
 
@@ -50,7 +50,7 @@ pub struct Wording {
     pub(crate) text: String,
     /// A literal for each of `$1`, `$2`, ….
     pub(crate) arguments: Vec<String>,
-    /// The number of columns at each limit.
+    /// The number of columns at each `ORDER BY` or limit whose ties can show.
     pub(crate) widths: Vec<(u32, usize)>,
     /// The relation that each bare name in an `ON` belongs to.
     pub(crate) qualifiers: Vec<(u32, String)>,
@@ -65,7 +65,8 @@ impl Wording {
     /// The query with these operators relaxed, and with these values for its parameters.
     pub fn relaxed(&self, relaxed: &[&Operator], parameters: &[Parameter], values: &[Value]) -> Result<String> {
         let mut query = parse::query(&self.text)?;
-        let ControlFlow::Continue(()) = query.visit(&mut Editor { wording: self, relaxed, parameters, values });
+        let ControlFlow::Continue(()) =
+            query.visit(&mut Editor { wording: self, relaxed, parameters, values, depth: 0 });
         Ok(query.to_string())
     }
 }
@@ -80,17 +81,28 @@ struct Editor<'a> {
     relaxed: &'a [&'a Operator],
     parameters: &'a [Parameter],
     values: &'a [Value],
+    /// How many queries are around the place that is being visited.
+    depth: usize,
 }
 
 impl VisitorMut for Editor<'_> {
     type Break = Infallible;
 
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+        self.depth -= 1;
         self.edit_body(&mut query.body);
-        let site = limit_position(query);
-        if self.relaxed(&[OperatorKind::Limit], site).is_some() {
+        let width = self.wording.widths.iter().find(|(at, _)| Some(*at) == tail_position(query));
+        let is_dropped = self.relaxed(&[OperatorKind::Limit], limit_position(query)).is_some();
+        if is_dropped {
             (query.limit_clause, query.fetch) = (None, None);
-        } else if let Some((_, width)) = self.wording.widths.iter().find(|(at, _)| Some(*at) == site) {
+        }
+        // Without its limit, the order matters only to a query further out.
+        if let Some((_, width)) = width.filter(|_| !is_dropped || self.depth > 0) {
             break_ties(query, *width);
         }
         ControlFlow::Continue(())

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{ColumnFacts, Fresh, Plan};
-use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Value};
+use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
 use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
 use crate::build::{is_null, is_true, name, not, same};
@@ -236,10 +236,17 @@ fn breach(
         let outside = within(domain, (*new).into())?.map(|within| not(is_true(within)));
         let reasons: Vec<Expr> = out_of_scope.iter().cloned().chain(outside).collect();
         if !reasons.is_empty() {
-            breaches.push(Expr::all([not(same((*old).into(), (*new).into())), Expr::any(reasons)]));
+            breaches.push(Expr::all([not(identical(*old, *new)?), Expr::any(reasons)]));
         }
     }
     Ok((!breaches.is_empty()).then(|| Expr::any(breaches)))
+}
+
+/// Whether a value has stayed just as it was. A query can tell 1.5 from 1.50, so a statement that turns one into the
+/// other changes the row.
+fn identical(old: Column, new: Column) -> Result<Expr> {
+    let ty = if old.ty.has_synonyms() { Type::Text } else { old.ty };
+    Ok(same(Expr::from(old).cast(ty)?, Expr::from(new).cast(ty)?))
 }
 
 /// The condition that a value lies in a domain, unless all do.

@@ -24,6 +24,14 @@ const DATES: &[&str] = &[
     "1969-07-20",
 ];
 const TIMES: &[&str] = &["00:00:00", "00:00:01", "08:30:00", "12:00:00.5", "23:59:59", "23:59:59.999999"];
+/// Each set of intervals is equal, and yet leads from some date to different ones.
+const INTERVALS: &[&[&str]] = &[
+    &["1 month", "30 days", "720 hours"],
+    &["1 year", "360 days"],
+    &["-1 month", "-30 days"],
+    &["0", "1 month -30 days"],
+    &["2 months", "60 days", "1 month 30 days"],
+];
 const PLAIN_NUMERICS: &[(usize, usize)] = &[(8, 2), (10, 6), (6, 3), (12, 4), (9, 0), (15, 2)];
 const HARSH_NUMERICS: &[(usize, usize)] = &[(4, 3), (3, 1), (18, 2), (19, 0), (20, 10), (38, 0), (38, 10), (38, 30)];
 
@@ -114,6 +122,11 @@ impl Random {
             Type::Integer => self.integer(i32::MAX.into()),
             Type::Bigint => self.integer(i64::MAX),
             Type::Numeric { precision, scale } => self.decimal(precision - scale, scale),
+            Type::AnyNumeric => self.decimal(3, 2),
+            Type::Interval => {
+                let equal = *self.pick(INTERVALS);
+                format!("INTERVAL '{}'", self.pick(equal))
+            }
             Type::Text if self.chance(20) => format!("'w{}'", self.between(0..=400)),
             Type::Text => format!("'{}'", self.pick(WORDS)),
             Type::Varchar(chars) => {
@@ -122,6 +135,18 @@ impl Random {
             }
             Type::Date => format!("DATE '{}'", self.pick(DATES)),
             Type::Timestamp => format!("TIMESTAMP '{} {}'", self.pick(DATES), self.pick(TIMES)),
+        }
+    }
+
+    /// A literal that is equal to this one, and for a type that has synonyms most often not the same.
+    pub(super) fn synonym(&mut self, ty: Type, literal: &str) -> String {
+        let is_it = |interval: &&str| literal == format!("INTERVAL '{interval}'");
+        match INTERVALS.iter().find(|equal| equal.iter().any(is_it)) {
+            Some(equal) => format!("INTERVAL '{}'", self.pick(equal)),
+            None if ty == Type::AnyNumeric && literal.contains('.') => {
+                format!("{literal}{}", "0".repeat(*self.pick(&[1, 2, 22])))
+            }
+            None => literal.to_owned(),
         }
     }
 

@@ -101,13 +101,29 @@ impl Random {
             Kind::Number => Type::Numeric { precision: 20, scale: 6 },
             Kind::Date => Type::Date,
             Kind::Timestamp => Type::Timestamp,
-            Kind::Boolean | Kind::Text => return None,
+            Kind::Boolean | Kind::Text | Kind::Interval => return None,
         };
-        let values = self.several(4..=6, |this| this.pick(&samples).clone());
-        let mut sides = [expr, self.parameter(ty, values)?];
+        let bound = if self.chance(25) {
+            self.bound_with_synonyms(expr.kind, &samples)?
+        } else {
+            let values = self.several(4..=6, |this| this.pick(&samples).clone());
+            self.parameter(ty, values)?
+        };
+        let mut sides = [expr, bound];
         sides.rotate_left(self.between(0..=1));
         let template = self.pick(&["({x} < {x})", "({x} <= {x})", "({x} > {x})", "({x} >= {x})", "({x} = {x})"]);
         Some(Expr::call(Kind::Boolean, *template, sides))
+    }
+
+    /// A bound that moves when its parameter is set to a value that is equal to the one that it had.
+    fn bound_with_synonyms(&mut self, kind: Kind, samples: &[String]) -> Option<Expr> {
+        let (ty, template) = match kind {
+            Kind::Date | Kind::Timestamp => (Type::Interval, "({x} + {v})"),
+            _ => (Type::AnyNumeric, *self.pick(&["({x} + length(CAST({n} AS text)) - 4)", "({x} + {n} / 3)"])),
+        };
+        let values = self.several(3..=5, |this| this.value(ty));
+        let arguments = [Expr::literal(kind, self.pick(samples)), self.parameter(ty, values)?];
+        Some(Expr::call(kind, template, arguments))
     }
 
     pub(super) fn aggregate(&mut self, scope: &[Operand]) -> Expr {
@@ -133,6 +149,7 @@ impl Random {
             Kind::Text => Type::Text,
             Kind::Date => Type::Date,
             Kind::Timestamp => Type::Timestamp,
+            Kind::Interval => Type::Interval,
         };
         if self.chance(2) {
             return Expr::literal(kind, format!("CAST(NULL AS {ty})"));
@@ -141,6 +158,7 @@ impl Random {
             // A domain that ends on values in the data is where pruning can be off by one.
             let sampled = !samples.is_empty() && !self.harsh;
             let ty = if sampled && kind == Kind::Number { Type::Numeric { precision: 20, scale: 6 } } else { ty };
+            let ty = if kind == Kind::Number && self.chance(20) { Type::AnyNumeric } else { ty };
             let values = self.several(4..=6, |this| if sampled { this.pick(samples).clone() } else { this.value(ty) });
             if let Some(parameter) = self.parameter(ty, values) {
                 return parameter;
@@ -168,13 +186,14 @@ impl Random {
                 let inside = &values[..values.len() - 1];
                 let domain = match self.between(0..=2) {
                     0 => Some(format!("IN ({})", inside.join(", "))),
-                    1 if ty != Type::Text && !self.harsh => {
+                    1 if !matches!(ty, Type::Text | Type::Interval) && !self.harsh => {
                         Some(format!("BETWEEN {} AND {}", inside[0], inside[inside.len() - 1]))
                     }
                     _ => None,
                 };
                 let (name, default) = (self.fresh_name("p"), self.pick(inside).clone());
-                let samples = [inside, inside, inside, &values].concat();
+                let synonyms: Vec<_> = inside.iter().map(|value| self.synonym(ty, value)).collect();
+                let samples = [inside, &synonyms, &synonyms, &values].concat();
                 self.parameters.as_mut()?.push(Parameter { name: name.clone(), ty, default, domain, samples });
                 name
             }

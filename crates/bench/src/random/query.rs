@@ -31,6 +31,15 @@ impl Readable {
         let column = |item: &Item| Some((item.alias.clone()?, item.expr.kind, Vec::new()));
         Readable { source, columns: query.selects[0].items.iter().filter_map(column).collect(), rows }
     }
+
+    /// Its columns, as a query that gives it this alias names them.
+    fn operands(&self, alias: &str) -> Vec<Operand> {
+        let operand = |(name, kind, samples): &(String, Kind, Vec<String>)| Operand {
+            expr: Expr::column(*kind, alias, name),
+            samples: samples.clone(),
+        };
+        self.columns.iter().map(operand).collect()
+    }
 }
 
 /// A `SELECT` whose `FROM` and `WHERE` are written.
@@ -57,7 +66,8 @@ impl Random {
             with.push((name, query));
         }
         let nesting = if self.as_a_tariff() { 0 } else { self.weighted(&[(3, 0), (6, 1), (1, 2)]) };
-        let mut query = Query { with, ..self.query(nesting, true).0 };
+        let mut query = self.query(nesting, true).0;
+        query.with.splice(..0, with);
         for item in &mut query.selects[0].items {
             // A parameter has no spelling in PostgreSQL, and so no name there to compare with.
             let nameable = !item.expr.has(|form| matches!(form, Form::Parameter(_) | Form::Subquery { .. }));
@@ -70,6 +80,9 @@ impl Random {
 
     /// A query with up to `nesting` levels of queries inside it, and a bound on its rows.
     fn query(&mut self, nesting: usize, outermost: bool) -> (Query, usize) {
+        if nesting > 0 && self.chance(8) {
+            return self.first_of_sorted(nesting - 1);
+        }
         let (select, mut rows) = self.select(nesting, if outermost { 75 } else { 50 }, None);
         let kinds: Vec<_> = select.items.iter().map(|item| item.expr.kind).collect();
         let mut query = Query::of(select);
@@ -92,6 +105,31 @@ impl Random {
             }
         }
         (query, rows)
+    }
+
+    /// A `LIMIT` without `ORDER BY`, over a subquery or a `WITH` query that has one.
+    fn first_of_sorted(&mut self, nesting: usize) -> (Query, usize) {
+        let (mut sorted, rows) = self.query(nesting, false);
+        if sorted.order_by.is_empty() && sorted.limit.is_none() {
+            let column = self.between(0..=sorted.width() - 1);
+            sorted.order_by = vec![Order { column, direction: self.weighted(DIRECTIONS) }];
+            sorted.break_ties();
+        }
+        let (name, alias) = (self.fresh_name("w"), self.fresh_name("r"));
+        let scope = Readable::of(&sorted, Source::Named(name.clone()), rows).operands(&alias);
+        let (source, with) = if self.chance(50) {
+            (Source::Named(name.clone()), vec![(name, sorted)])
+        } else {
+            (Source::Query(sorted), vec![])
+        };
+        let select = Select {
+            items: self
+                .several(1..=2, |this| Item { expr: this.reading(&scope, 20).expr, alias: Some(this.fresh_name("c")) }),
+            from: vec![Relation::new(source, alias)],
+            filter: self.several(0..=1, |this| this.mild_condition(&scope, 1)),
+            ..Select::default()
+        };
+        (Query { with, limit: Some(self.limit()), ..Query::of(select) }, rows)
     }
 
     fn limit(&mut self) -> Expr {
@@ -167,12 +205,9 @@ impl Random {
             if place > 0 && joined_rows > max_rows {
                 break;
             }
-            let mut relation = Relation::new(readable.source, self.fresh_name("r"));
-            let operand = |(name, kind, samples): (String, _, _)| Operand {
-                expr: Expr::column(kind, &relation.alias, &name),
-                samples,
-            };
-            let columns: Vec<_> = readable.columns.into_iter().map(operand).collect();
+            let alias = self.fresh_name("r");
+            let columns = readable.operands(&alias);
+            let mut relation = Relation::new(readable.source, alias);
             if place > 0 {
                 self.join(&mut relation, &body, &columns, keyed, commas);
             }

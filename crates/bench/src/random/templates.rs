@@ -1,7 +1,7 @@
 //! The operators, functions and aggregates that queries are made of, each with its weight.
 //!
-//! A hole's letter gives its argument's kind: `b`oolean, `i`nteger, `n`umber, `t`ext, `d`ate, time`s`tamp, or `x` for
-//! the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
+//! A hole's letter gives its argument's kind: `b`oolean, `i`nteger, `n`umber, `t`ext, `d`ate, time`s`tamp,
+//! inter`v`al, or `x` for the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
 
 use crate::sql::Kind;
 
@@ -34,6 +34,16 @@ const BOOLEAN: Templates = &[
     (1, "({n} = {i})"),
     (1, "({d} <= {s})"),
     (2, "({i} % 2 = 0)"),
+    (1, "({s} - {s} < {v})"),
+    // A quoted literal among values of several types: which of them it is read as decides the outcome.
+    (1, "({d} IN ('2024-03-01 08:30', {s}))"),
+    (1, "({d} NOT IN ({s}, '2024-01-31 12:00', '2024-02-29 08:30', {d}))"),
+    (1, "('2024-01-31 08:30' IN ({d}, {s}))"),
+    (1, "({i} IN ('1', {n}, {i}))"),
+    (1, "({s} = ANY (ARRAY['2024-01-01 08:30', {d}]))"),
+    (1, "({d} BETWEEN '2024-01-31 12:00' AND {s})"),
+    (1, "(coalesce({d}, '2024-03-01 08:30') < {s})"),
+    (1, "(CASE WHEN {b} THEN '2024-03-01 08:30' WHEN {b} THEN {s} ELSE {d} END >= {d})"),
 ];
 
 const INTEGER: Templates = &[
@@ -135,7 +145,11 @@ const TIMESTAMP: Templates = &[
     (1, "({d} + INTERVAL '36 hours')"),
     (1, "({d} - INTERVAL '1' YEAR)"),
     (1, "CAST({d} AS timestamp)"),
+    (2, "({s} + {v})"),
+    (1, "({d} - {v})"),
 ];
+
+const INTERVAL: Templates = &[(2, "({v} + {v})"), (1, "({v} * 2)"), (1, "(- {v})")];
 
 pub(super) const COMPARISONS: Templates = &[
     (5, "({x} = {x})"),
@@ -193,6 +207,7 @@ pub(super) fn returning(kind: Kind) -> Templates {
         Kind::Text => TEXT,
         Kind::Date => DATE,
         Kind::Timestamp => TIMESTAMP,
+        Kind::Interval => INTERVAL,
     }
 }
 
@@ -204,6 +219,7 @@ pub(super) fn kind_of_hole(hole: &str, result: Kind) -> Kind {
         "t" => Kind::Text,
         "d" => Kind::Date,
         "s" => Kind::Timestamp,
+        "v" => Kind::Interval,
         _ => result,
     }
 }

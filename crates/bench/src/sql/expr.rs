@@ -18,6 +18,8 @@ pub enum Kind {
     Text,
     Date,
     Timestamp,
+    /// Only constants and parameters have it.
+    Interval,
 }
 
 #[derive(Clone, Debug, PartialEq)]

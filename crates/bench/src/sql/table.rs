@@ -15,11 +15,17 @@ pub enum Type {
     Smallint,
     Integer,
     Bigint,
-    Numeric { precision: usize, scale: usize },
+    Numeric {
+        precision: usize,
+        scale: usize,
+    },
+    /// `numeric` without a scale, which tells 1.5 from 1.50. Like `Interval`, it is for parameters only.
+    AnyNumeric,
     Text,
     Varchar(usize),
     Date,
     Timestamp,
+    Interval,
 }
 
 #[derive(Clone, Debug)]
@@ -48,10 +54,11 @@ impl Type {
         match self {
             Type::Boolean => Kind::Boolean,
             Type::Smallint | Type::Integer | Type::Bigint => Kind::Integer,
-            Type::Numeric { .. } => Kind::Number,
+            Type::Numeric { .. } | Type::AnyNumeric => Kind::Number,
             Type::Text | Type::Varchar(_) => Kind::Text,
             Type::Date => Kind::Date,
             Type::Timestamp => Kind::Timestamp,
+            Type::Interval => Kind::Interval,
         }
     }
 }
@@ -60,6 +67,7 @@ impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Type::Numeric { precision, scale } => write!(f, "numeric({precision},{scale})"),
+            Type::AnyNumeric => f.write_str("numeric"),
             Type::Varchar(chars) => write!(f, "varchar({chars})"),
             other => f.write_str(&format!("{other:?}").to_lowercase()),
         }

@@ -158,8 +158,12 @@ impl Binder<'_> {
     }
 
     fn sum(&mut self, argument: Expr, distinct: bool) -> Result<Expr> {
-        if !distinct || argument.ty() != Type::Numeric {
-            return self.fold(Fold::Sum, if distinct { canonical(argument) } else { argument }, distinct);
+        if distinct && argument.ty() == Type::Interval {
+            // Canonical values would add up to an equal interval, but one with months where days were meant.
+            return Err(Error::unsupported("a sum of DISTINCT intervals")
+                .with_hint("Take the distinct values in a subquery in FROM, and add those up."));
+        } else if !distinct || argument.ty() != Type::Numeric {
+            return self.fold(Fold::Sum, argument, distinct);
         }
         // Canonical values have lost their trailing zeros, on which the digits of a later division depend. Adding
         // zero times the plain sum brings them back.

@@ -8,6 +8,7 @@ use super::Binder;
 use super::decorrelate::depends;
 use super::naming::{run, source_position};
 use super::operand::common_type;
+use super::order::Consumer;
 use super::query::rename;
 use super::relax::{Conjunct, InnerJoin, Keys, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
@@ -102,7 +103,7 @@ impl Binder<'_> {
                 (plan, Some(name), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                let bind = |binder: &mut Self| binder.rows(subquery, true);
+                let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
                 let rows = if *lateral { bind(self)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
                 (rows.plan, None, columns, alias)

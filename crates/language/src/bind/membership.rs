@@ -62,8 +62,7 @@ impl Binder<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let mut row = self.row(value)?;
         if row.len() == 1 {
-            let members = list.iter().map(|member| self.operand(member)).collect::<Result<_>>()?;
-            return self.any_member(row.remove(0), Function::Equal, members);
+            return self.in_values(row.remove(0), list);
         }
         let mut matches = Vec::new();
         for member in list {
@@ -72,6 +71,51 @@ impl Binder<'_> {
             matches.push(self.compare_rows(copy, Function::Equal, member)?);
         }
         Ok(Expr::any(matches))
+    }
+
+    /// `value IN (…)` of single values. PostgreSQL makes an array of the members that read no column, if there are
+    /// several and they have a type in common with the value. It compares every other member by itself, so a quoted
+    /// literal never takes its type from a member that reads a column.
+    fn in_values(&mut self, value: Operand, list: &[ast::Expr]) -> Result<Expr> {
+        let mut members = list.iter().map(|member| self.operand(member)).collect::<Result<Vec<_>>>()?;
+        let is_fixed = |member: &Operand| !matches!(member, Operand::Typed(member) if self.reads_this_level(member));
+        let fixed: Vec<bool> = members.iter().map(is_fixed).collect();
+        let types = members.iter().zip(&fixed).filter(|(_, fixed)| **fixed).filter_map(|(member, _)| member.ty());
+        let mut matches = Vec::new();
+        if fixed.iter().filter(|fixed| **fixed).count() > 1
+            && let Ok(ty) = common_type(value.ty().into_iter().chain(types), "IN")
+        {
+            let mut fixed = fixed.into_iter();
+            let mut array = Vec::new();
+            for member in members.extract_if(.., |_| fixed.next() == Some(true)) {
+                let member = self.typed(member, ty)?;
+                // Numerics are compared as they are, and keep their own scales.
+                array.push(if ty.is_float() { member.cast(ty)? } else { member }.into());
+            }
+            let value = self.copy_operand(&value)?;
+            let value = self.typed(value, ty)?;
+            match self.any_member(value.into(), Function::Equal, array)? {
+                Expr::Call { function: Function::Or, args, .. } => matches = args,
+                single => matches.push(single),
+            }
+        }
+        for member in members {
+            let operands = vec![self.copy_operand(&value)?, member];
+            matches.push(self.apply(Function::Equal, operands)?);
+        }
+        Ok(Expr::any(matches))
+    }
+
+    /// Whether an expression reads a column of the innermost query's own rows, be it in an aggregate or a subquery.
+    fn reads_this_level(&self, expr: &Expr) -> bool {
+        let frame = self.frames.last().expect("every expression is bound in a frame");
+        expr.columns().into_iter().any(|column| match frame.aggregates.iter().find(|(own, _)| *own == column) {
+            Some((_, aggregate)) => self.reads_this_level(&aggregate.argument),
+            None => {
+                frame.scope.name_of(column).is_some()
+                    || self.subquery_exprs(column).into_iter().any(|inner| self.reads_this_level(inner))
+            }
+        })
     }
 
     /// `value op ANY (…)`. `ALL` holds unless the opposite comparison holds for any.
@@ -88,7 +132,14 @@ impl Binder<'_> {
             ast::Expr::Subquery(query) => self.any_row(value, comparison, query)?,
             array => {
                 let value = self.operand(value)?;
-                match self.array(array)? {
+                let mut members = self.array(array)?;
+                // The members of `ARRAY[…]` settle their type among themselves, unless a cast gives it.
+                if let (ast::Expr::Array(_), Some(members)) = (array, &mut members) {
+                    let ty = common_type(members.iter().filter_map(Operand::ty), "ARRAY")?;
+                    let typed = members.drain(..).map(|member| self.typed(member, ty).map(Operand::Typed));
+                    *members = typed.collect::<Result<_>>()?;
+                }
+                match members {
                     Some(members) => self.any_member(value, comparison, members)?,
                     None => Expr::null(Type::Bool),
                 }

@@ -16,6 +16,7 @@ mod expr;
 mod from;
 mod group;
 mod guard;
+mod inherit;
 mod membership;
 pub(crate) mod naming;
 mod operand;
@@ -36,6 +37,7 @@ use algebra::{Fresh, Plan, Source};
 use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 
 pub(crate) use self::change::{column_default, free_constant};
+use self::order::Consumer;
 use self::query::{NamedQuery, Rows};
 use self::relax::Relaxing;
 use self::scope::{Clause, Frame, Scope};
@@ -149,8 +151,8 @@ impl<'a> Binder<'a> {
             Form::Bare(name) => return self.whole_relation(name),
             Form::Tree(tree) => tree,
         };
-        // A capture is asked many times, and must pick the same rows each time.
-        let Rows { mut plan, outputs } = self.rows(tree, self.parameters.is_some())?;
+        let consumer = if self.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
+        let Rows { mut plan, outputs } = self.rows(tree, consumer)?;
         if !self.describing {
             plan = pull_up::behind_guards(plan.rewrite(&mut simplify_operator)?, &self.pullable)?;
         }

@@ -86,6 +86,14 @@ pub(crate) fn limit_position(query: &ast::Query) -> Option<u32> {
     }
 }
 
+/// The position of a query's first sort key, or else of its limit.
+pub(crate) fn tail_position(query: &ast::Query) -> Option<u32> {
+    match query.order_by.as_ref().map(|order| &order.kind) {
+        Some(ast::OrderByKind::Expressions(keys)) => position(&keys.first()?.expr),
+        _ => limit_position(query),
+    }
+}
+
 /// The leftmost `SELECT` or `VALUES`.
 fn first_body(query: &ast::Query) -> &SetExpr {
     let mut body = &*query.body;

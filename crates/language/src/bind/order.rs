@@ -5,12 +5,25 @@ use exact::{Code, Column, Error, Expr, Result, Type};
 use sqlparser::ast::{self, LimitClause, OrderByKind};
 
 use super::expr::blame;
-use super::naming::limit_position;
+use super::inherit::{has_sorted_input, inherited_order, is_listed, is_sorted};
+use super::naming::{limit_position, tail_position};
 use super::query::Rows;
 use super::scope::{Clause, Scope};
 use super::select::Target;
 use super::{Binder, bigint, canonical};
 use crate::limits::{MAX_COLUMNS, too_complex};
+
+/// What takes a query's rows.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Consumer {
+    /// It is given the rows once, so a `LIMIT` of rows that have no order may pick any.
+    Client,
+    /// It is asked many times, so a `LIMIT` must pick the same rows each time.
+    Capture,
+    /// A query around this one, which may compute it several times.
+    #[default]
+    Query,
+}
 
 /// What follows a query's body.
 #[derive(Default)]
@@ -19,17 +32,31 @@ pub(super) struct Tail<'q> {
     offset: Option<&'q ast::Expr>,
     /// `FETCH FIRST ROW ONLY` has no expression.
     count: Option<Option<&'q ast::Expr>>,
-    /// Whether the rows are to be ordered even if no order is written.
-    sorted: bool,
+    consumer: Consumer,
+    /// Where [`Wording`](crate::Wording) finds the clause again.
+    position: Option<u32>,
     limit_position: Option<u32>,
 }
 
 impl<'q> Tail<'q> {
     pub fn is_empty(&self) -> bool {
-        self.order.is_empty() && self.offset.is_none() && self.count.is_none()
+        self.order.is_empty() && !self.limits()
     }
 
-    pub fn of(query: &'q ast::Query, repeatable: bool) -> Result<Tail<'q>> {
+    fn limits(&self) -> bool {
+        self.offset.is_some() || self.count.is_some()
+    }
+
+    /// Whether it has no order of its own, and the one in which these rows come shows in the result.
+    fn inherits_order(&self, rows: &Plan) -> bool {
+        match self.order.is_empty() {
+            true if self.limits() => has_sorted_input(rows) || is_listed(rows),
+            true => self.consumer != Consumer::Query && is_sorted(rows),
+            false => false,
+        }
+    }
+
+    pub fn of(query: &'q ast::Query, consumer: Consumer) -> Result<Tail<'q>> {
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             Some(OrderByKind::Expressions(keys)) if keys.len() > MAX_COLUMNS => {
                 return Err(too_complex("sort keys", MAX_COLUMNS));
@@ -52,15 +79,21 @@ impl<'q> Tail<'q> {
                 return Err(Error::new(Code::SYNTAX, "multiple LIMIT clauses not allowed"));
             }
         }
-        let sorted = !order.is_empty() || (repeatable && (count.is_some() || offset.is_some()));
-        Ok(Tail { order, offset, count, sorted, limit_position: limit_position(query) })
+        Ok(Tail {
+            order,
+            offset,
+            count,
+            consumer,
+            position: tail_position(query),
+            limit_position: limit_position(query),
+        })
     }
 }
 
 impl Binder<'_> {
     /// Applies the tail to `VALUES`, a set operation or a query in parentheses.
     pub(super) fn order_result(&mut self, rows: Rows, tail: &Tail) -> Result<Rows> {
-        if tail.order.is_empty() && tail.count.is_none() && tail.offset.is_none() {
+        if tail.is_empty() && !tail.inherits_order(&rows.plan) {
             return Ok(rows);
         }
         let columns = rows.columns();
@@ -104,32 +137,40 @@ impl Binder<'_> {
         places: &[usize],
         tail: &Tail,
     ) -> Result<Plan> {
-        if tail.sorted && !columns.is_empty() {
+        let is_inherited = tail.inherits_order(&plan);
+        if is_inherited || !tail.order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
+            let mut keys = if is_inherited { inherited_order(&mut plan, &mut self.fresh) } else { Vec::new() };
             let written = places.iter().zip(tail.order).map(|(place, item)| {
                 let descending = item.options.asc == Some(false);
                 (*place, descending, item.options.nulls_first.unwrap_or(descending))
             });
-            let (mut keys, mut used) = (Vec::new(), vec![false; columns.len()]);
+            let mut used = vec![false; columns.len()];
             for (place, descending, nulls_first) in written.chain((0..shown).map(|place| (place, false, false))) {
                 if !std::mem::replace(&mut used[place], true) {
                     let column = match canonical(columns[place].into()) {
                         Expr::Column(column) => column,
                         other => self.compute(&mut plan, other),
                     };
-                    keys.push(SortKey { column, descending, nulls_first });
+                    if keys.iter().all(|key| key.column != column) {
+                        keys.push(SortKey { column, descending, nulls_first });
+                    }
                 }
             }
-            plan = Plan::Sort { input: Box::new(plan), keys };
+            if !keys.is_empty() {
+                plan = Plan::Sort { input: Box::new(plan), keys };
+            }
+            // Ties show where a limit cuts through them, which may be one of a query further out.
+            let ties_show = !is_inherited && (tail.limits() || tail.consumer == Consumer::Query);
+            if let (true, Some(relaxing), Some(position)) = (ties_show, &mut self.relaxing, tail.position) {
+                relaxing.wording.widths.push((position, shown));
+            }
         }
-        if tail.count.is_some() || tail.offset.is_some() {
+        if tail.limits() {
             let offset = self.row_count(tail.offset, "OFFSET")?;
             let count = match tail.count {
                 Some(None) => bigint(1),
                 count => self.row_count(count.flatten(), "LIMIT")?,
             };
-            if let (Some(relaxing), Some(position)) = (&mut self.relaxing, tail.limit_position) {
-                relaxing.wording.widths.push((position, shown));
-            }
             let [offset, count] = match tail.count {
                 Some(_) => self.droppable_limit(tail.limit_position, [offset, count]),
                 None => [offset, count],

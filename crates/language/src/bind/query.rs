@@ -6,7 +6,7 @@ use sqlparser::ast::{self, SetExpr};
 
 use super::Binder;
 use super::operand::Untyped;
-use super::order::Tail;
+use super::order::{Consumer, Tail};
 use super::scope::{Clause, Columns, Scope};
 use crate::limits::{MAX_COLUMNS, MAX_PLAN_DEPTH, too_complex};
 use crate::syntax::start;
@@ -48,8 +48,7 @@ impl Rows {
 }
 
 impl Binder<'_> {
-    /// If it is to be `repeatable`, a `LIMIT` picks the same rows each time even without `ORDER BY`.
-    pub(super) fn rows(&mut self, query: &ast::Query, repeatable: bool) -> Result<Rows> {
+    pub(super) fn rows(&mut self, query: &ast::Query, consumer: Consumer) -> Result<Rows> {
         if !query.locks.is_empty() || query.for_clause.is_some() {
             return Err(Error::unsupported("SELECT … FOR").with_hint("Rows never change, so they need no lock."));
         }
@@ -57,7 +56,7 @@ impl Binder<'_> {
         if let Some(with) = &query.with {
             self.with(with)?;
         }
-        let tail = Tail::of(query, repeatable)?;
+        let tail = Tail::of(query, consumer)?;
         let rows = match &*query.body {
             SetExpr::Select(select) => self.select(select, &tail)?,
             body => {
@@ -81,7 +80,7 @@ impl Binder<'_> {
     pub(super) fn body(&mut self, body: &SetExpr) -> Result<Rows> {
         match body {
             SetExpr::Select(select) => self.select(select, &Tail::default()),
-            SetExpr::Query(query) => self.rows(query, true),
+            SetExpr::Query(query) => self.rows(query, Consumer::Query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let (left, right) = (self.body(left)?, self.body(right)?);
@@ -103,7 +102,7 @@ impl Binder<'_> {
                 return Err(Error::new(Code::new(b"42712"), message).at(start(name.span)));
             }
             self.count_relation()?;
-            let mut rows = self.rows(&cte.query, true)?;
+            let mut rows = self.rows(&cte.query, Consumer::Query)?;
             rename(rows.outputs.iter_mut().map(|output| &mut output.name), &cte.alias)?;
             let materialized = cte.materialized.map(|said| said == ast::CteAsMaterialized::Materialized);
             self.named_queries.push(NamedQuery { name: name.value.clone(), rows, materialized, uses: Vec::new() });

@@ -4,9 +4,10 @@ use algebra::{JoinKind, Plan};
 use exact::{Aggregate, Code, Column, Error, Expr, Fold, Function, Result, Type};
 use sqlparser::ast::{SetOperator, SetQuantifier};
 
+use super::group::any_value;
 use super::operand::Operand;
 use super::query::Rows;
-use super::{Binder, bigint, test};
+use super::{Binder, bigint, canonical, test};
 
 /// The base in which [`Binder::repeat`] numbers the copies of a row.
 const RADIX: i64 = 16;
@@ -35,7 +36,7 @@ impl Binder<'_> {
 
         self.compute(&mut left, true.into());
         self.compute(&mut right, false.into());
-        let both = self.union(vec![left, right]);
+        let mut both = self.union(vec![left, right]);
         let mut columns = both.columns();
         let is_left = Expr::from(columns.pop().expect("it was just added"));
         let counts = [self.fresh.column(Type::Int8), self.fresh.column(Type::Int8)];
@@ -44,8 +45,19 @@ impl Binder<'_> {
             fold: Fold::Count,
             ..Aggregate::count_rows()
         };
-        let aggregates = vec![(counts[0], count(is_left.clone())), (counts[1], count(super::not(is_left)))];
-        let (groups, columns) = self.group_by_value(both, &columns, aggregates);
+        let mut aggregates = vec![(counts[0], count(is_left.clone())), (counts[1], count(super::not(is_left.clone())))];
+        let mut keys = columns.clone();
+        for (column, key) in columns.iter_mut().zip(&mut keys) {
+            if column.ty.has_synonyms() {
+                // Of equal values, such as 1 month and 30 days, the result shows one of the left side's.
+                let of_left =
+                    Expr::call(Function::Case, vec![is_left.clone(), (*column).into(), Expr::null(column.ty)])?;
+                *key = self.compute(&mut both, canonical((*column).into()));
+                *column = self.fresh.column(column.ty);
+                aggregates.push((*column, any_value(of_left)));
+            }
+        }
+        let groups = both.aggregate(keys, aggregates);
         let [in_left, in_right] = counts.map(Expr::from);
         let present = |count: &Expr| test(Function::Greater, vec![count.clone(), bigint(0)]);
         let plan = match (op, all) {

@@ -22,6 +22,7 @@ use super::group::any_value;
 use super::guard::guards;
 use super::naming::query_position;
 use super::operand::Operand;
+use super::order::Consumer;
 use super::query::Rows;
 use super::scope::{Clause, GROUP_KEYS};
 use super::{Binder, bigint, is_null, not, size, split, substitute, test};
@@ -97,7 +98,7 @@ impl Binder<'_> {
                 .with_hint("No line of ALLOW admits it. Run the subquery first, and list its values.")),
             Clause::Question => Err(Error::unsupported("a subquery in this condition")),
             Clause::Plain(place) => Err(Error::unsupported(format_args!("a subquery in {place}"))),
-            _ => self.count_relation().and_then(|()| self.rows(query, true)),
+            _ => self.count_relation().and_then(|()| self.rows(query, Consumer::Query)),
         }
     }
 
@@ -138,6 +139,17 @@ impl Binder<'_> {
         let twins = twins.collect();
         substitute(&mut expr, &twins);
         expr
+    }
+
+    /// The expressions of the subquery that this column stands in for, if it is one that is not yet attached.
+    pub(super) fn subquery_exprs(&self, column: Column) -> Vec<&Expr> {
+        let Some(Subquery::Pending { plan, question }) = self.subqueries.get(&column) else { return Vec::new() };
+        let mut exprs = match question {
+            Question::Scalar(asked) | Question::Any(asked) => vec![asked],
+            Question::Exists => Vec::new(),
+        };
+        plan.walk(&mut |node| exprs.extend(node.exprs()));
+        exprs
     }
 
     /// Calls `visit` on every expression of the subqueries in `expr` that are not yet attached.

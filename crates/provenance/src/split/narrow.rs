@@ -2,6 +2,9 @@
 //!
 //! With `seconds >= $min` and `$min BETWEEN 1 AND 30`, no scenario lets in a call of 0 seconds, so it is not stored;
 //! and none tells 31 seconds from 3,000, so those are one term.
+//!
+//! A domain admits every value that is equal to a listed one: 30 days for 1 month, and 1.50 for 1.5. So the listed
+//! values stand for all that a scenario can set only in an expression that does not tell such synonyms apart.
 
 use algebra::Vary;
 use exact::{Column, Expr, Function, Interval, Result, Type, Value};
@@ -76,7 +79,7 @@ fn comparison(expr: &Expr) -> Option<(Function, &Expr, &Expr)> {
 }
 
 fn reach(bound: &Expr, declaration: &Declaration) -> Option<Reach> {
-    let parameter = first_parameter(bound)?;
+    let parameter = first_parameter(bound).filter(|parameter| !bound.tells_synonyms_apart(parameter))?;
     let Expr::Parameter(index, ty) = parameter else { return None };
     let at = |value: &Value| match substituted(bound, parameter, &Expr::Literal(value.clone(), *ty)).simplify() {
         Ok(Expr::Literal(value, ty)) if value != Value::Null => Some((value, ty)),
@@ -191,7 +194,8 @@ fn possibly(condition: &Expr, varies: &[&Vary], declaration: &Declaration) -> Op
                 Reach::Between(..) => return None,
             },
         };
-        if cases.len() * values.len() > MAX_CASES {
+        let is_listed = values.iter().any(|value| value.literal().is_some());
+        if cases.len() * values.len() > MAX_CASES || (is_listed && condition.tells_synonyms_apart(unknown)) {
             return None;
         }
         cases = cases.iter().flat_map(|case| values.iter().map(|value| substituted(case, unknown, value))).collect();

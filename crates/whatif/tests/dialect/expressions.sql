@@ -33,3 +33,21 @@ SELECT width_bucket(x, 0, 2.25, 3), width_bucket(x, 2.25, -4, id), width_bucket(
 SELECT width_bucket(x, 0, k - 1, 3) FROM a
 SELECT k, variance(x), var_samp(id), var_pop(x), stddev(x), stddev_samp(id), stddev_pop(x / 7), stddev(id) FILTER (WHERE id > 1) FROM a GROUP BY k
 SELECT variance(id), stddev(y), stddev_pop(id * 1000000007), (SELECT var_pop(k) FROM nothing) FROM b
+-- A quoted literal in a list takes its type from the value and the constants, never from a member that reads a column.
+SELECT id FROM a WHERE d IN ('2024-03-01 10:00', d + interval '9 days')
+SELECT id FROM a WHERE d IN ('2024-03-01 10:00', TIMESTAMP '2024-01-31', d + interval '9 days')
+SELECT id FROM a WHERE d NOT IN ('2024-03-01 10:00', '2024-01-31 10:00', d + interval '9 days')
+SELECT id FROM a WHERE '2024-03-01 10:00' IN (d, d + interval '9 days')
+SELECT id FROM a WHERE id IN ('1.5', x)
+SELECT id FROM a WHERE id IN ('1.0', 2.0, x)
+SELECT id FROM a WHERE d IN ('2024-03-01 10:00', (SELECT max(d) + interval '9 days' FROM a other))
+SELECT id FROM a WHERE d IN ('2024-03-01 10:00', (SELECT max(d) + interval '9 days' FROM a other WHERE other.k = a.k))
+SELECT d FROM a GROUP BY d HAVING d IN ('2024-03-01 10:00', max(d) + interval '9 days')
+SELECT id FROM a WHERE d + interval '0' = ANY (ARRAY['2024-03-01 10:00', DATE '2020-01-01'])
+SELECT id FROM a WHERE d = ANY (ARRAY['2024-03-01'])
+SELECT id FROM a WHERE d BETWEEN '2024-03-01 10:00' AND d + interval '1 hour'
+SELECT coalesce(d, '2024-03-01 10:00'), nullif(d, '2024-03-01 10:00'), least(d, '2024-03-01 10:00', d + interval '1 day') FROM a
+SELECT CASE d WHEN '2024-03-01 10:00' THEN 1 WHEN d + interval '1 day' THEN 2 END FROM a
+-- Equal values that are not the same.
+SELECT DATE '2024-01-31' + span FROM (VALUES (interval '1 month'), (interval '1 month') EXCEPT ALL VALUES (interval '30 days')) v(span)
+SELECT n::text FROM (VALUES (1.5::numeric), (1.5), (0.125) EXCEPT ALL VALUES (1.50)) v(n)
