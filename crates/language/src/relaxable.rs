@@ -50,7 +50,7 @@ pub struct Wording {
     pub(crate) text: String,
     /// A literal for each of `$1`, `$2`, ….
     pub(crate) arguments: Vec<String>,
-    /// The number of columns at each `ORDER BY` or limit whose ties can show.
+    /// The number of columns at each `ORDER BY`, limit or branch of a set operation whose ties can show.
     pub(crate) widths: Vec<(u32, usize)>,
     /// The relation that each bare name in an `ON` belongs to.
     pub(crate) qualifiers: Vec<(u32, String)>,
@@ -148,10 +148,24 @@ impl<'a> Editor<'a> {
         match body {
             SetExpr::Select(select) => self.edit_select(select),
             SetExpr::SetOperation { left, right, .. } => {
-                self.edit_body(left);
-                self.edit_body(right);
+                self.edit_branch(left);
+                self.edit_branch(right);
             }
             _ => {}
+        }
+    }
+
+    /// Gives a branch the order in which we take its rows, if a limit further out cuts through them.
+    fn edit_branch(&self, branch: &mut SetExpr) {
+        self.edit_body(branch);
+        if let SetExpr::Select(select) = branch
+            && let Some((_, width)) =
+                self.wording.widths.iter().find(|(at, _)| *at == start(select.select_token.0.span))
+        {
+            let mut sorted = parse::query("SELECT *").expect("it is a query");
+            std::mem::swap(&mut *sorted.body, branch);
+            break_ties(&mut sorted, *width);
+            *branch = SetExpr::Query(sorted.into());
         }
     }
 

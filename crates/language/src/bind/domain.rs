@@ -4,7 +4,7 @@
 //! them at once: the domain is joined in at its leaves, and its columns travel up beside the others, as further keys
 //! of every aggregate and join. The result is then joined to the outer rows on those columns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{JoinKind, Plan, SortKey};
 use exact::{Aggregate, Column, Error, Expr, Fold, Function, Result, Type, Value};
@@ -199,12 +199,15 @@ impl Binder<'_> {
         let mut groups = keys.to_vec();
         groups.extend(order.iter().map(|key| key.column));
         let mut input = *input;
-        let mut synonyms = Vec::new();
+        let (visible, mut synonyms) = (input.columns(), BTreeSet::new());
         input.walk(&mut |node| {
             if let Plan::Extend { column, value: Expr::Call { function: Function::Canonical, args, .. }, .. } = node
-                && let (true, [Expr::Column(shown)]) = (groups.contains(column), &args[..])
+                && let [Expr::Column(shown)] = &args[..]
+                && groups.contains(column)
+                && visible.contains(shown)
+                && !groups.contains(shown)
             {
-                synonyms.push(*shown);
+                synonyms.insert(*shown);
             }
         });
         // Each is defined anew by the aggregate, so below it goes by another number.

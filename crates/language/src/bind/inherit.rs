@@ -14,41 +14,47 @@ use exact::{Column, Expr, Type};
 
 use super::bigint;
 
-/// Whether some `ORDER BY` below has a say in the order of the plan's rows.
-pub(super) fn has_sorted_input(plan: &Plan) -> bool {
-    matches!(plan, Plan::Sort { .. }) || ordering_inputs(plan).into_iter().any(has_sorted_input)
+/// The input whose order the operator hands on. A join does as a nested loop would.
+fn ordering_input(plan: &Plan) -> Option<&Plan> {
+    match plan {
+        Plan::Aggregate { .. } | Plan::Join { kind: JoinKind::Full, .. } => None,
+        Plan::Sort { .. } | Plan::Union { .. } => None,
+        _ => plan.inputs().first().copied(),
+    }
 }
 
-/// The operator that has the first say in the order of the plan's rows.
-fn leader(plan: &Plan) -> &Plan {
-    match (plan, ordering_inputs(plan).first()) {
-        (Plan::Sort { .. } | Plan::Union { .. }, _) | (_, None) => plan,
-        (_, Some(input)) => leader(input),
-    }
+/// The operator that decides the order of the plan's rows.
+fn source_of_order(plan: &Plan) -> &Plan {
+    ordering_input(plan).map_or(plan, source_of_order)
 }
 
 /// Whether the plan's rows come in the order of an `ORDER BY`.
 pub(super) fn is_sorted(plan: &Plan) -> bool {
-    match leader(plan) {
+    match source_of_order(plan) {
         Plan::Union { inputs, .. } => inputs.iter().any(is_sorted),
-        leader => matches!(leader, Plan::Sort { .. }),
+        source => matches!(source, Plan::Sort { .. }),
     }
 }
 
 /// Whether the plan's rows come in the order of a list: that of `VALUES`, or the branches of `UNION ALL`.
 pub(super) fn is_listed(plan: &Plan) -> bool {
-    match leader(plan) {
+    match source_of_order(plan) {
         Plan::Values { rows, .. } => rows.len() > 1,
-        leader => matches!(leader, Plan::Union { .. }),
+        source => matches!(source, Plan::Union { .. }),
     }
 }
 
-/// The inputs whose order the operator hands on, the most significant first. A join does as a nested loop would.
-fn ordering_inputs(plan: &Plan) -> Vec<&Plan> {
+/// Lets each branch of a `UNION ALL` that has no order of its own stop after any `count` rows.
+pub(super) fn limit_branches(plan: &mut Plan, count: &Expr) {
     match plan {
-        Plan::Aggregate { .. } | Plan::Join { kind: JoinKind::Full, .. } => Vec::new(),
-        Plan::Join { kind, left, .. } if *kind != JoinKind::Inner => vec![left],
-        _ => plan.inputs(),
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } => limit_branches(input, count),
+        Plan::Union { inputs, .. } => {
+            for branch in inputs.iter_mut().filter(|branch| !is_sorted(branch) && !is_listed(branch)) {
+                let offset = Expr::null(Type::Int8);
+                *branch = Plan::Limit { input: Box::new(branch.take()), offset, count: count.clone() };
+            }
+        }
+        _ => {}
     }
 }
 
@@ -80,15 +86,12 @@ fn expose_order(plan: &mut Plan, is_limited: bool, fresh: &mut Fresh) -> Vec<Sor
             vec![SortKey::ascending(row_number)]
         }
         Plan::Union { inputs, columns } => order_of_union(inputs, columns, fresh),
-        _ => {
-            let ordering = ordering_inputs(plan).len();
-            let inputs = plan.inputs_mut().into_iter().take(ordering);
-            inputs.flat_map(|input| expose_order(input, is_limited, fresh)).collect()
-        }
+        _ if ordering_input(plan).is_none() => Vec::new(),
+        _ => expose_order(plan.inputs_mut().remove(0), is_limited, fresh),
     }
 }
 
-/// By the branch's number, and then by each branch's own keys, which are NULL in the others.
+/// By the branch's number, then by each branch's own keys, which are NULL in the others, and lastly by the columns.
 fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, fresh: &mut Fresh) -> Vec<SortKey> {
     let shown: Vec<_> = branches.iter().map(Plan::columns).collect();
     let orders: Vec<_> = branches.iter_mut().map(|branch| inherited_order(branch, fresh)).collect();
@@ -107,6 +110,8 @@ fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, fresh: &mut 
     }
     let mut keys = vec![SortKey::ascending(fresh.column(Type::Int8))];
     keys.extend(orders.iter().flatten().map(|key| SortKey { column: fresh.column(key.column.ty), ..*key }));
-    columns.extend(keys.iter().map(|key| key.column));
+    let added: Vec<_> = keys.iter().map(|key| key.column).collect();
+    keys.extend(columns.iter().copied().map(SortKey::ascending));
+    columns.extend(added);
     keys
 }

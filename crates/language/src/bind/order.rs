@@ -5,7 +5,7 @@ use exact::{Code, Column, Error, Expr, Result, Type};
 use sqlparser::ast::{self, LimitClause, OrderByKind};
 
 use super::expr::blame;
-use super::inherit::{has_sorted_input, inherited_order, is_listed, is_sorted};
+use super::inherit::{inherited_order, is_listed, is_sorted, limit_branches};
 use super::naming::{limit_position, tail_position};
 use super::query::Rows;
 use super::scope::{Clause, Scope};
@@ -50,7 +50,7 @@ impl<'q> Tail<'q> {
     /// Whether it has no order of its own, and the one in which these rows come shows in the result.
     fn inherits_order(&self, rows: &Plan) -> bool {
         match self.order.is_empty() {
-            true if self.limits() => has_sorted_input(rows) || is_listed(rows),
+            true if self.limits() => is_sorted(rows) || is_listed(rows),
             true => self.consumer != Consumer::Query && is_sorted(rows),
             false => false,
         }
@@ -137,7 +137,15 @@ impl Binder<'_> {
         places: &[usize],
         tail: &Tail,
     ) -> Result<Plan> {
+        let offset = self.row_count(tail.offset, "OFFSET")?;
+        let count = match tail.count {
+            Some(None) => bigint(1),
+            count => self.row_count(count.flatten(), "LIMIT")?,
+        };
         let is_inherited = tail.inherits_order(&plan);
+        if is_inherited && tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
+            limit_branches(&mut plan, &count);
+        }
         if is_inherited || !tail.order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
             let mut keys = if is_inherited { inherited_order(&mut plan, &mut self.fresh) } else { Vec::new() };
             let written = places.iter().zip(tail.order).map(|(place, item)| {
@@ -160,17 +168,15 @@ impl Binder<'_> {
                 plan = Plan::Sort { input: Box::new(plan), keys };
             }
             // Ties show where a limit cuts through them, which may be one of a query further out.
+            if let (true, Some(relaxing)) = (is_inherited && tail.limits(), &mut self.relaxing) {
+                relaxing.wording.widths.append(&mut relaxing.branches);
+            }
             let ties_show = !is_inherited && (tail.limits() || tail.consumer == Consumer::Query);
             if let (true, Some(relaxing), Some(position)) = (ties_show, &mut self.relaxing, tail.position) {
                 relaxing.wording.widths.push((position, shown));
             }
         }
         if tail.limits() {
-            let offset = self.row_count(tail.offset, "OFFSET")?;
-            let count = match tail.count {
-                Some(None) => bigint(1),
-                count => self.row_count(count.flatten(), "LIMIT")?,
-            };
             let [offset, count] = match tail.count {
                 Some(_) => self.droppable_limit(tail.limit_position, [offset, count]),
                 None => [offset, count],

@@ -5,6 +5,7 @@ use exact::{Code, Column, Error, Result};
 use sqlparser::ast::{self, SetExpr};
 
 use super::Binder;
+use super::inherit::{is_listed, is_sorted};
 use super::operand::Untyped;
 use super::order::{Consumer, Tail};
 use super::scope::{Clause, Columns, Scope};
@@ -83,11 +84,26 @@ impl Binder<'_> {
             SetExpr::Query(query) => self.rows(query, Consumer::Query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let (left, right) = (self.body(left)?, self.body(right)?);
+                let left = self.branch(left)?;
+                let right = self.branch(right)?;
                 self.set_operation(left, *op, *set_quantifier, right)
             }
             _ => Err(Error::unsupported("a statement other than SELECT or VALUES inside a query")),
         }
+    }
+
+    /// One side of a set operation.
+    fn branch(&mut self, body: &SetExpr) -> Result<Rows> {
+        let rows = self.body(body)?;
+        // To sort by a literal would settle its type.
+        if let (SetExpr::Select(select), Some(relaxing)) = (body, &mut self.relaxing)
+            && rows.outputs.iter().all(|output| output.untyped.is_none())
+            && !is_sorted(&rows.plan)
+            && !is_listed(&rows.plan)
+        {
+            relaxing.branches.push((start(select.select_token.0.span), rows.outputs.len()));
+        }
+        Ok(rows)
     }
 
     fn with(&mut self, with: &ast::With) -> Result<()> {

@@ -25,6 +25,8 @@ pub(super) struct Relaxing {
     /// What `EXCEPT` lists, and whether the query has it.
     pins: Vec<(Name, bool)>,
     found: Vec<(Operator, Label)>,
+    /// The position and width of each branch of a set operation, until some limit is found to inherit an order.
+    pub branches: Vec<(u32, usize)>,
     pub wording: Wording,
 }
 
@@ -79,6 +81,7 @@ impl Binder<'_> {
             first_switch: self.parameters.as_ref().map_or(0, Vec::len),
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             found: Vec::new(),
+            branches: Vec::new(),
             wording: Wording { text: text.to_owned(), arguments: arguments.collect(), ..Wording::default() },
         });
         // Its positions count from the start of the query, not of the statement.
