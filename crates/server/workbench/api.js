@@ -9,13 +9,15 @@ export function signIn(name, password) {
   sessionStorage.setItem("authorization", authorization);
 }
 
-/** The last statement's result. Throws the API's error. */
+/** The last statement's result, with its baseline if it has a scenario. Throws the API's error. */
 export async function run(sql) {
   const headers = { "Content-Type": "application/json", ...(authorization && { Authorization: authorization }) };
-  const response = await fetch("api/sql", { method: "POST", headers, body: JSON.stringify({ sql }) });
-  const { error, results, user, elapsed_us } = await response.json();
+  const body = JSON.stringify({ sql, with_baseline: true });
+  const response = await fetch("api/sql", { method: "POST", headers, body });
+  const { error, results, user, notices } = await response.json();
   if (error) throw error;
-  return { tag: "", columns: [], rows: [], ...results.at(-1), user, elapsedMs: elapsed_us / 1000 };
+  const last = { tag: "", columns: [], rows: [], elapsed_us: 0, ...results.at(-1) };
+  return { ...last, user, notices, elapsedMs: last.elapsed_us / 1000 };
 }
 
 export const records = ({ columns, rows }) =>

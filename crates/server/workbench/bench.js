@@ -13,7 +13,6 @@ import { html, useEffect, useMemo, useState } from "./vendor/libraries.js";
 export function Bench({ name, link, onLink }) {
   const capture = quote(name);
   const description = useSql(`DESCRIBE CAPTURE ${capture}`);
-  const baseline = useSql(`SELECT * FROM ${capture}`);
   const classes = useMemo(() => description.result && classesOf(description.result), [description.result]);
   const levered = classes && `${whatIf(classes, link.positions ?? {}, link.base)}SELECT * FROM ${capture}`;
   // Typed SQL runs only when asked to, since a link could hold any.
@@ -23,10 +22,10 @@ export function Bench({ name, link, onLink }) {
   const [question, setQuestion] = useState(null);
   const [refusal, setRefusal] = useState(null);
   const saved = useSql("SELECT name FROM whatif.scenarios ORDER BY 1", link.base);
-  const comparison = useMemo(
-    () => baseline.result && answer.result && compare(baseline.result, answer.result),
-    [baseline.result, answer.result],
-  );
+  const isWhole = answer.result && asksForAllOf(capture, answer);
+  // A result is only ever set against the same query without its scenario. The capture as it stands is its own baseline.
+  const baseline = answer.result?.scenario ? answer.result.baseline : isWhole && answer.result;
+  const comparison = useMemo(() => baseline && compare(baseline, answer.result), [baseline, answer.result]);
 
   const run = () => setTyped({ sql: text, round: (typed?.round ?? 0) + 1 });
   function move(positions, base = link.base) {
@@ -34,7 +33,7 @@ export function Bench({ name, link, onLink }) {
     setRefusal(null);
     onLink({ positions, base });
   }
-  const scenario = answer.sql?.match(/^\s*(WHAT\s+IF\b[^]*?)SELECT\s+\*\s+FROM\b/i)?.[1] ?? "";
+  const scenario = answer.result?.scenario?.length ? `WHAT IF (${answer.result.scenario.join(";\n  ")}) ` : "";
   const error = refusal ?? description.error ?? answer.error;
   return html`<main class="bench">
     <div class="side">
@@ -55,7 +54,7 @@ export function Bench({ name, link, onLink }) {
         <footer>
           <button class="primary" title="Ctrl-Enter" onClick=${run}>Run</button>
           <${SaveScenario}
-            whatIf=${answer.result && scenario}
+            whatIf=${scenario}
             onSaved=${(base) => move({}, base)}
             onError=${setRefusal}
           />
@@ -66,19 +65,26 @@ export function Bench({ name, link, onLink }) {
     </div>
     <div class="results ${answer.isStale && "stale"}">
       ${error && html`<${Problem} error=${error} />`}
+      ${answer.result?.notices.map((notice) => html`<p class="quiet" role="status">${notice}</p>`)}
       ${
         comparison
           ? html`<${Compared}
               name=${name}
               comparison=${comparison}
               elapsedMs=${answer.result.elapsedMs}
-              onAsk=${setQuestion}
+              onAsk=${isWhole && setQuestion}
             />`
-          : answer.result && !baseline.isStale && html`<${Plain} result=${answer.result} />`
+          : answer.result && html`<${Plain} result=${answer.result} />`
       }
     </div>
     ${question && html`<${WhyNot} whatIf=${scenario} capture=${capture} condition=${question} onClose=${() => setQuestion(null)} />`}
   </main>`;
+}
+
+/** Whether the answer's rows are the capture's own, all of them, so that `WHY NOT` can speak of one that is missing. */
+function asksForAllOf(capture, { sql, result }) {
+  const query = (result.scenario ?? []).reduce((rest, statement) => rest.replace(statement, ""), sql);
+  return query.match(/^\s*(?:WHAT\s+IF\s*\([\s;]*\)\s*)?SELECT\s+\*\s+FROM\s+(.*?)[\s;]*$/i)?.[1] === capture;
 }
 
 function Share() {

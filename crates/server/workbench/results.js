@@ -15,7 +15,7 @@ function Export({ name, result }) {
   return html`<button onClick=${download}>Export CSV</button>`;
 }
 
-/** The result of a statement that is not the capture under a scenario. */
+/** A result that has no baseline to be compared with. */
 export const Plain = ({ result }) =>
   html`<section class="card">
     <header>

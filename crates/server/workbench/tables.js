@@ -68,7 +68,7 @@ export const Rows = ({ result: { columns, rows } }) =>
 export const fitsGrid = (comparison, across) =>
   comparison.keys.length > 1 && new Set(comparison.pairs.map(({ row }) => row[across])).size <= GRID_COLUMNS_MAX;
 
-/** Shows the differences, or the values for as long as nothing differs. */
+/** Shows the differences, or the values for as long as nothing differs. Without `onAsk`, empty cells are no buttons. */
 export function Grid({ comparison, measure, down, across, onAsk }) {
   const ask = useRef();
   ask.current = onAsk;
@@ -86,7 +86,8 @@ export function Grid({ comparison, measure, down, across, onAsk }) {
   const largest = lines
     .flatMap(({ cells }) => cells)
     .reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), 0);
-  const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest })) }));
+  const canAsk = Boolean(onAsk);
+  const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest, canAsk })) }));
   const texts = (position) => lines.map(({ cells }) => gridText(cells[position], largest));
   const columns = labels(headings).map((name, position) => ({
     ...column({ name, type: "numeric" }, position, texts(position)),
@@ -106,7 +107,8 @@ const gridText = ({ after, difference }, largest) =>
   largest ? signed(round(difference, 2)) : grouped(round(after, 2));
 
 function gridCell(values, ask) {
-  const { before, after, difference, was, is, condition, largest } = values;
+  const { before, after, difference, was, is, condition, largest, canAsk } = values;
+  if (!is && !canAsk) return element("span", was ? "vanishes" : "", { className: "fall" });
   if (!is) {
     const [text, title] = was
       ? ["vanishes", `It was ${grouped(before)}. Why not now?`]

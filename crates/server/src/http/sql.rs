@@ -13,7 +13,7 @@ use axum::{Extension, Json};
 use engine::{Notices, Outcome, Rows, User};
 use exact::{Code, Error, Result};
 use futures::TryStreamExt;
-use language::{Argument, Statement};
+use language::{Argument, Command, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,9 @@ struct Request {
     /// The values of `$1`, `$2` and so on.
     #[serde(default)]
     parameters: Vec<Option<String>>,
+    /// Whether each `WHAT IF (…) SELECT` is also to be answered without its scenario.
+    #[serde(default)]
+    with_baseline: bool,
 }
 
 #[derive(Serialize)]
@@ -44,6 +47,13 @@ struct Answer {
     tag: String,
     columns: Vec<Column>,
     rows: Vec<Vec<Option<String>>>,
+    elapsed_us: u64,
+    /// The statements of its `WHAT IF`, as written.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scenario: Option<Vec<String>>,
+    /// What the same query gives without them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    baseline: Option<Box<Answer>>,
 }
 
 #[derive(Serialize)]
@@ -70,14 +80,26 @@ pub async fn run(
     let started = Instant::now();
     let heard = Arc::new(Mutex::new(vec![]));
     let notices = collect_into(heard.clone());
-    let (mut results, mut bytes) = (vec![], 0);
+    let mut results = vec![];
+    let mut bytes = 0;
+    let mut baseline_bytes = 0;
     let parsed = conversation.parse(&request.sql).await?;
     for statement in &parsed.statements {
-        let mut entry = conversation.record(statement);
-        let answering = answer(&mut conversation, statement, &arguments, &notices, &mut bytes);
-        let answer = entry.cover(answering).await;
-        entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));
-        results.push(answer?);
+        let mut answer = audited(&mut conversation, statement, &arguments, &notices, &mut bytes).await?;
+        if request.with_baseline
+            && let Some((scenario, query)) = split_off_scenario(statement)
+        {
+            answer.scenario = Some(scenario);
+            match audited(&mut conversation, &query, &arguments, &notices, &mut baseline_bytes).await {
+                Ok(baseline) => answer.baseline = Some(Box::new(baseline)),
+                // A scenario may be just what mends a query, as by taking a zero from under a division.
+                Err(error) if error.code.is_about_data() => {
+                    notices(format!("there is no baseline to compare with: {}", error.message));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        results.push(answer);
     }
     let notices = std::mem::take(&mut *heard.lock());
     Ok(Json(Response { user: name, results, notices, elapsed_us: started.elapsed().as_micros() as u64 }))
@@ -100,6 +122,30 @@ fn collect_into(heard: Arc<Mutex<Vec<String>>>) -> Notices {
         heard.truncate(NOTICES_QUEUED_MAX - 1);
         heard.push(notice);
     })
+}
+
+/// For `WHAT IF (…) SELECT`, the scenario's statements and the query alone.
+fn split_off_scenario(statement: &Statement) -> Option<(Vec<String>, Statement)> {
+    let Command::Select { explain: false, what_if: Some(what_if), select } = &statement.command else {
+        return None;
+    };
+    let command = Command::Select { explain: false, what_if: None, select: select.clone() };
+    let text = format!("/* without its scenario */ {}", statement.text);
+    Some((what_if.texts().map(str::to_owned).collect(), Statement { command, text, ..statement.clone() }))
+}
+
+async fn audited(
+    conversation: &mut Conversation,
+    statement: &Statement,
+    arguments: &[Argument],
+    notices: &Notices,
+    bytes: &mut usize,
+) -> Result<Answer> {
+    let started = Instant::now();
+    let mut entry = conversation.record(statement);
+    let answer = entry.cover(answer(conversation, statement, arguments, notices, bytes)).await;
+    entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));
+    Ok(Answer { elapsed_us: started.elapsed().as_micros() as u64, ..answer? })
 }
 
 async fn answer(

@@ -29,6 +29,11 @@ class Workbench(TestCase):
     def tile(self, label):
         return self.page.locator(".tile", has_text=label).locator("b")
 
+    def run_sql(self, sql):
+        expect(self.page.get_by_label("SQL")).not_to_be_empty()
+        self.page.get_by_label("SQL").fill(sql)
+        self.click("Run")
+
     def test_a_slider_moves_the_answer_and_every_digit_reaches_the_table_and_the_csv(self):
         self.page.get_by_role("slider", name="rate").fill("-10")
         self.page.get_by_label("name", exact=True).select_option("Basic")
@@ -62,6 +67,38 @@ class Workbench(TestCase):
         self.page.get_by_label("SQL").fill("SELECT '<img src=nowhere>' AS \"<b>\"")
         self.click("Run")
         expect(self.page.locator(".table")).to_contain_text("<b><img src=nowhere>")
+
+    def test_a_query_without_a_scenario_shows_no_difference(self):
+        self.run_sql("SELECT * FROM usage WHERE name = 'Plus'")
+        expect(self.page.get_by_role("heading", name="SELECT 1")).to_be_visible()
+        expect(self.tile("Difference")).to_have_count(0)
+
+    def test_a_scenario_is_compared_with_the_same_query(self):
+        doubled = "WHAT IF (UPDATE plans SET rate = rate * 2 WHERE name <> ') SELECT * FROM usage')"
+        for query, baseline in [
+            ("SELECT * FROM usage WHERE name = 'Plus'", "200,000,000,000,000,000.02"),
+            ("SELECT * FROM usage ORDER BY revenue DESC LIMIT 1", "1,000,000,000,000,000,000.01"),
+            ("SELECT name, month, revenue * 2 AS revenue FROM usage", "3,400,000,000,000,000,000.08"),
+            ("SELECT sum(revenue) FROM usage", "1,700,000,000,000,000,000.04"),
+        ]:
+            self.run_sql(f"{doubled} {query}")
+            expect(self.tile("Baseline")).to_have_text(baseline)
+            expect(self.tile("Difference")).to_have_text(f"+{baseline}")
+            expect(self.page.get_by_role("button", name="why not?")).to_have_count(0)
+
+    def test_the_baseline_follows_a_capture_that_is_replaced(self):
+        def capture(factor):
+            query = f"SELECT name, sum(rate * {factor}) AS total FROM plans GROUP BY 1"
+            sql = f"CREATE OR REPLACE CAPTURE replaced AS {query} ALLOW (UPDATE plans SET rate BY (name))"
+            self.assertTrue(self.page.request.post(f"{ADDRESS}api/sql", data={"sql": sql}).ok)
+
+        capture(100)
+        self.addCleanup(self.page.request.post, f"{ADDRESS}api/sql", data={"sql": "DROP CAPTURE replaced"})
+        self.click("replaced")
+        expect(self.tile("Baseline")).to_have_text("3.00")
+        capture(1000)
+        self.page.get_by_role("slider", name="rate").fill("10")
+        expect(self.tile("Difference")).to_have_text("+3.00")
 
     def test_a_saved_scenario_can_be_built_on(self):
         self.page.get_by_role("slider", name="rate").fill("-50")
