@@ -1,6 +1,7 @@
 //! One client's conversation.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
@@ -66,9 +67,14 @@ impl Session {
         self.state.settings().all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
     }
 
-    /// As `SET`; without a value, as `RESET`.
-    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        self.state.set(name, value, false)
+    /// Sets what the client asked for when it connected. `RESET` goes back to it.
+    pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
+        self.state.configure(name, value)
+    }
+
+    /// How long the client may now be silent before its connection is ended.
+    pub fn idle_timeout(&self) -> Option<Duration> {
+        self.state.settings().idle_in_transaction_timeout().filter(|_| self.transaction() != Transaction::Idle)
     }
 
     /// Checks a statement without running it. `declared` has the types that the client gave to parameters.
@@ -114,14 +120,21 @@ impl Session {
         notices: &Notices,
     ) -> Result<Outcome> {
         self.admit(&statement.command)?;
+        let silence: Notices = Arc::new(drop);
+        let notices = if self.state.settings().wants_notices() { notices } else { &silence };
         let tag = match &statement.command {
             Command::Transaction(control) => self.state.control(control, notices)?,
             Command::Set { name, value, local } => self.state.set(name, value.as_deref(), *local).map(|()| "SET")?,
-            Command::SetTransaction => "SET",
-            Command::Reset(Some(name)) => self.set(name, None).map(|()| "RESET")?,
+            Command::SetTransaction { modes, for_session } => {
+                self.state.set_modes(modes, *for_session).map(|()| "SET")?
+            }
+            Command::Reset(Some(name)) => self.state.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => {
                 self.state.reset_all();
                 "RESET"
+            }
+            Command::Discard { all: true } if self.transaction() != Transaction::Idle => {
+                return Err(Error::new(Code::IN_TRANSACTION, "DISCARD ALL cannot run inside a transaction block"));
             }
             Command::Discard { all: true } => {
                 self.state.reset_all();
@@ -175,6 +188,9 @@ impl Session {
                 Code::new(b"25P02"),
                 "current transaction is aborted, commands ignored until end of transaction block",
             )),
+            _ if writes && self.state.settings().is_read_only() => {
+                Err(Error::new(Code::new(b"25006"), "cannot write in a read-only transaction"))
+            }
             Transaction::Open if writes => {
                 Err(Error::new(Code::IN_TRANSACTION, "a write cannot run inside a transaction block")
                     .with_hint("Each write is atomic and commits by itself. Turn on autocommit in your driver."))
@@ -207,7 +223,7 @@ impl Session {
 /// The CPU time that this node's process has used, by which a load driver tells what a scenario costs.
 fn cpu_seconds() -> Result<String> {
     let used = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_err(|error| Error::internal(error.desc()))?;
-    Ok(format!("{:.6}", std::time::Duration::from(used).as_secs_f64()))
+    Ok(format!("{:.6}", Duration::from(used).as_secs_f64()))
 }
 
 /// The resident memory of this node's process that is no file's, by which a load driver tells what a capture costs.

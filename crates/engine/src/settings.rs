@@ -12,8 +12,21 @@ use exact::{Code, Error, Result};
 const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 4096;
 
+/// Of these, each transaction has its own value, which starts as that of `default_` and the same name.
+pub(crate) const TRANSACTION_MODES: [&str; 3] =
+    ["transaction_deferrable", "transaction_isolation", "transaction_read_only"];
+
+/// In rising order.
+const MESSAGE_LEVELS: &[&str] =
+    &["debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error"];
+const ISOLATION_LEVELS: &[&str] = &["read committed", "read uncommitted"];
+
 enum Accepts {
     Anything,
+    /// Only these values, without case.
+    OneOf(&'static [&'static str]),
+    /// Lists of schemas in which a bare name means what it does in `public`.
+    SearchPath,
     /// Only these other spellings of the default, without case or spaces.
     Only(&'static [&'static str]),
     Milliseconds,
@@ -25,29 +38,31 @@ enum Accepts {
 
 const KNOWN: &[(&str, &str, Accepts)] = &[
     ("application_name", "", Accepts::Anything),
-    ("bytea_output", "hex", Accepts::Anything),
+    ("bytea_output", "hex", Accepts::OneOf(&["hex", "escape"])),
     ("capture_budget", "0", Accepts::Bytes),
     ("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
-    ("client_min_messages", "notice", Accepts::Anything),
-    ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy", "iso,ymd"])),
-    ("default_transaction_isolation", "read committed", Accepts::Anything),
-    ("default_transaction_read_only", "off", Accepts::Only(&["off", "false"])),
-    ("extra_float_digits", "1", Accepts::Anything),
+    ("client_min_messages", "notice", Accepts::OneOf(MESSAGE_LEVELS)),
+    ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy"])),
+    ("default_transaction_deferrable", "off", Accepts::Switch),
+    ("default_transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
+    ("default_transaction_read_only", "off", Accepts::Switch),
+    // All of these print the shortest digits that read back the same. Lower ones would round.
+    ("extra_float_digits", "1", Accepts::OneOf(&["1", "2", "3"])),
     ("fast_paths", "on", Accepts::Switch),
     ("gather_limit_rows", "4000000", Accepts::Count),
     ("idle_in_transaction_session_timeout", "0", Accepts::Milliseconds),
     ("integer_datetimes", "on", Accepts::Nothing),
     ("intervalstyle", "postgres", Accepts::Only(&["postgres"])),
-    ("jit", "off", Accepts::Anything),
+    ("jit", "off", Accepts::Switch),
     ("lc_collate", "C", Accepts::Nothing),
     ("lc_ctype", "C", Accepts::Nothing),
     ("lock_timeout", "0", Accepts::Milliseconds),
     ("long_scan_terms", "500000", Accepts::Count),
     ("max_identifier_length", "63", Accepts::Nothing),
     ("merge_limit_terms", "400000", Accepts::Count),
-    ("row_security", "on", Accepts::Anything),
+    ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
-    ("search_path", "\"$user\", public", Accepts::Anything),
+    ("search_path", "\"$user\", public", Accepts::SearchPath),
     ("server_encoding", "UTF8", Accepts::Nothing),
     ("server_version", "15.0", Accepts::Nothing),
     ("server_version_num", "150000", Accepts::Nothing),
@@ -55,7 +70,9 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("statement_timeout", "0", Accepts::Milliseconds),
     ("synchronous_commit", "on", Accepts::Anything),
     ("timezone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"])),
-    ("transaction_isolation", "read committed", Accepts::Anything),
+    ("transaction_deferrable", "off", Accepts::Switch),
+    ("transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
+    ("transaction_read_only", "off", Accepts::Switch),
     ("unreachable_timeout", "10s", Accepts::Milliseconds),
     ("work_mem", "4MB", Accepts::Bytes),
 ];
@@ -75,22 +92,36 @@ impl Settings {
         let name = name.to_ascii_lowercase();
         match self.changed.get(&name) {
             Some(value) => Ok(value),
+            None if TRANSACTION_MODES.contains(&name.as_str()) => self.get(&format!("default_{name}")),
             None => known(&name).map(|(default, _)| default),
         }
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
-        KNOWN.iter().map(|(name, default, _)| (*name, self.changed.get(*name).map_or(*default, String::as_str)))
+        KNOWN.iter().map(|(name, default, _)| (*name, self.get(name).unwrap_or(default)))
     }
 
-    /// Without a value, goes back to the default.
-    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+    /// Gives a setting the value that it has in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Settings) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        let (default, accepts) = if name.contains('.') { ("", &Accepts::Anything) } else { known(&name)? };
-        let Some(value) = value else {
-            self.changed.remove(&name);
-            return Ok(());
+        known_or_custom(&name)?;
+        match initial.changed.get(&name) {
+            Some(value) => self.changed.insert(name, value.clone()),
+            None => self.changed.remove(&name),
         };
+        Ok(())
+    }
+
+    /// Makes the transaction's modes those that `other` has now, whatever becomes of their defaults.
+    pub fn take_modes_of(&mut self, other: &Settings) {
+        for mode in TRANSACTION_MODES {
+            self.changed.insert(mode.to_owned(), other.get(mode).expect("it is known").to_owned());
+        }
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        let (default, accepts) = known_or_custom(&name)?;
         if name.len() + value.len() > MAX_VALUE_BYTES || self.changed.len() >= MAX_SETTINGS {
             return Err(Error::new(Code::LIMIT_EXCEEDED, "the session's settings are too many or too long"));
         }
@@ -99,23 +130,24 @@ impl Settings {
             Error::new(Code::BAD_ARGUMENT, format!("invalid value for parameter \"{name}\": \"{value}\""))
                 .with_hint(format!("Valid units for this parameter are {}.", units.join(", ")))
         };
+        let refused = |hint: String| Error::unsupported(format_args!("setting {name} to \"{value}\"")).with_hint(hint);
+        let lower = value.to_ascii_lowercase();
         let shown = match accepts {
             Accepts::Anything => value.to_owned(),
+            Accepts::OneOf(values) if values.contains(&lower.as_str()) => lower,
+            Accepts::OneOf(values) => return Err(refused(format!("Available values: {}.", values.join(", ")))),
+            Accepts::SearchPath if leads_to_public(value) => value.to_owned(),
+            Accepts::SearchPath => return Err(refused("Bare names are always those of the schema public.".into())),
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
             Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
-            Accepts::Switch if matches!(value, "on" | "true") => "on".to_owned(),
-            Accepts::Switch if matches!(value, "off" | "false") => "off".to_owned(),
+            Accepts::Switch if matches!(lower.as_str(), "on" | "true" | "yes" | "1") => "on".to_owned(),
+            Accepts::Switch if matches!(lower.as_str(), "off" | "false" | "no" | "0") => "off".to_owned(),
             Accepts::Switch => {
                 return Err(Error::new(Code::BAD_ARGUMENT, format!("parameter \"{name}\" requires a Boolean value")));
             }
-            Accepts::Only(same) if same.contains(&value.to_ascii_lowercase().replace([' ', '\''], "").as_str()) => {
-                default.to_owned()
-            }
-            Accepts::Only(_) => {
-                let hint = format!("It is always {default}.");
-                return Err(Error::unsupported(format_args!("setting {name} to \"{value}\"")).with_hint(hint));
-            }
+            Accepts::Only(same) if same.contains(&lower.replace([' ', '\''], "").as_str()) => default.to_owned(),
+            Accepts::Only(_) => return Err(refused(format!("It is always {default}."))),
             Accepts::Nothing => {
                 return Err(Error::new(Code::new(b"55P02"), format!("parameter \"{name}\" cannot be changed")));
             }
@@ -127,6 +159,22 @@ impl Settings {
     /// The named scenario under which captures are asked.
     pub fn scenario(&self) -> Option<&str> {
         self.changed.get("scenario").map(String::as_str).filter(|name| !name.is_empty())
+    }
+
+    /// Whether writes are refused.
+    pub fn is_read_only(&self) -> bool {
+        self.get("transaction_read_only") == Ok("on")
+    }
+
+    /// Whether the client is to be sent notices.
+    pub fn wants_notices(&self) -> bool {
+        !matches!(self.get("client_min_messages"), Ok("warning" | "error"))
+    }
+
+    /// How long a client may be silent inside a transaction.
+    pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
+        let timeout_ms = self.amount("idle_in_transaction_session_timeout", TIME_UNITS);
+        (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms))
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
@@ -168,6 +216,17 @@ impl Settings {
     }
 }
 
+/// `whatif.scenario` is no name of the client's own: whoever sets it expects an effect.
+fn known_or_custom(name: &str) -> Result<(&'static str, &'static Accepts)> {
+    if name.contains('.') && !name.starts_with("whatif.") { Ok(("", &Accepts::Anything)) } else { known(name) }
+}
+
+/// As in PostgreSQL, a schema that does not exist is skipped.
+fn leads_to_public(search_path: &str) -> bool {
+    let schemas: Vec<_> = search_path.split(',').map(|schema| schema.trim_matches([' ', '"'])).collect();
+    schemas.contains(&"public") && !schemas.contains(&"whatif") && !schemas.contains(&"information_schema")
+}
+
 fn known(name: &str) -> Result<(&'static str, &'static Accepts)> {
     let found = KNOWN.iter().find(|(known, ..)| *known == name).map(|(_, default, accepts)| (*default, accepts));
     found.ok_or_else(|| Error::new(Code::UNKNOWN_OBJECT, format!("unrecognized configuration parameter \"{name}\"")))
@@ -202,21 +261,21 @@ mod tests {
     fn amounts_are_read_and_shown_with_units() {
         let mut settings = Settings::default();
         assert_eq!(settings.unreachable_timeout(), Duration::from_secs(10));
-        settings.set("Statement_Timeout", Some("2000")).unwrap();
-        settings.set("capture_budget", Some("1.5 GB")).unwrap();
+        settings.set("Statement_Timeout", "2000").unwrap();
+        settings.set("capture_budget", "1.5 GB").unwrap();
         assert_eq!(settings.get("statement_timeout"), Ok("2s"));
         assert_eq!(settings.get("capture_budget"), Ok("1536MB"));
         assert_eq!(settings.capture_budget(), Some(3 << 29));
-        settings.set("capture_budget", None).unwrap();
+        settings.reset("capture_budget", &Settings::default()).unwrap();
         assert_eq!(settings.capture_budget(), None);
     }
 
     #[test]
     fn what_would_change_an_answer_is_refused() {
         let mut settings = Settings::default();
-        assert!(settings.set("DateStyle", Some("ISO, MDY")).is_ok());
-        assert_eq!(settings.set("TimeZone", Some("Asia/Tokyo")).unwrap_err().code, Code::UNSUPPORTED);
-        assert_eq!(settings.set("statement_timeout", Some("-1")).unwrap_err().code, Code::BAD_ARGUMENT);
-        assert_eq!(settings.set("allow_partial_answers", Some("on")).unwrap_err().code, Code::UNKNOWN_OBJECT);
+        assert!(settings.set("DateStyle", "ISO, MDY").is_ok());
+        assert_eq!(settings.set("TimeZone", "Asia/Tokyo").unwrap_err().code, Code::UNSUPPORTED);
+        assert_eq!(settings.set("statement_timeout", "-1").unwrap_err().code, Code::BAD_ARGUMENT);
+        assert_eq!(settings.set("allow_partial_answers", "on").unwrap_err().code, Code::UNKNOWN_OBJECT);
     }
 }

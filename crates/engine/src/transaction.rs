@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::Transaction as Control;
+use language::{Transaction as Control, TransactionMode};
 
 use crate::Notices;
-use crate::settings::Settings;
+use crate::settings::{Settings, TRANSACTION_MODES};
 
 const MAX_SAVEPOINTS: usize = 1024;
 
@@ -28,6 +28,8 @@ struct Layer {
 /// A session's settings, and the ones that it can roll back to.
 #[derive(Default)]
 pub(crate) struct State {
+    /// What the client asked for when it connected. `RESET` goes back to these.
+    initial: Arc<Settings>,
     current: Layer,
     /// The start of the open transaction, then its savepoints. Empty outside one.
     marks: Vec<(Option<String>, Layer)>,
@@ -51,28 +53,75 @@ impl State {
         self.failed = !self.marks.is_empty();
     }
 
-    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
-        let mut next = self.current.clone();
-        Arc::make_mut(&mut next.now).set(name, value)?;
-        if !local {
-            Arc::make_mut(&mut next.lasting).set(name, value)?;
+    /// Sets what a session starts with.
+    pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
+        if is_mode(name) {
+            let hint = format!("Set default_{name}.");
+            return Err(Error::unsupported(format_args!("connecting with {name}")).with_hint(hint));
         }
-        if !local || !self.marks.is_empty() {
-            self.current = next;
-        }
+        Arc::make_mut(&mut self.initial).set(name, value)?;
+        self.reset_all();
         Ok(())
     }
 
+    /// Without a value, as `RESET`.
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let apply = |settings: &mut Arc<Settings>| match value {
+            Some(value) => Arc::make_mut(settings).set(name, value),
+            None => Arc::make_mut(settings).reset(name, &self.initial),
+        };
+        let mut next = self.current.clone();
+        apply(&mut next.now)?;
+        if !local && !is_mode(name) {
+            apply(&mut next.lasting)?;
+        } else if self.marks.is_empty() {
+            // PostgreSQL only warns, since several statements in one message are a transaction there.
+            return Err(Error::new(
+                Code::new(b"25P01"),
+                format!("{name} can be set for a transaction only inside one"),
+            )
+            .with_hint("Use BEGIN first, or set it for the session."));
+        }
+        if self.marks.len() > 1 && self.current.now.is_read_only() && !next.now.is_read_only() {
+            return Err(Error::new(Code::IN_TRANSACTION, "cannot set read-write mode inside a read-only transaction"));
+        }
+        self.current = next;
+        Ok(())
+    }
+
+    /// Sets the modes of the open transaction or, `for_session`, those that later ones start with.
+    pub fn set_modes(&mut self, modes: &[TransactionMode], for_session: bool) -> Result<()> {
+        let before = self.current.clone();
+        let prefix = if for_session { "default_" } else { "" };
+        let set = |mode: &TransactionMode| self.set(&format!("{prefix}{}", mode.setting), Some(mode.value), false);
+        modes.iter().try_for_each(set).inspect_err(|_| self.current = before)
+    }
+
+    /// An open transaction keeps its modes.
     pub fn reset_all(&mut self) {
-        self.current = Layer::default();
+        let mut now = self.initial.clone();
+        if !self.marks.is_empty() {
+            Arc::make_mut(&mut now).take_modes_of(&self.current.now);
+        }
+        self.current = Layer { now, lasting: self.initial.clone() };
+    }
+
+    fn begin(&mut self, modes: &[TransactionMode]) -> Result<()> {
+        let before = self.current.clone();
+        Arc::make_mut(&mut self.current.now).take_modes_of(&before.now);
+        self.marks.push((None, before));
+        self.set_modes(modes, false)
     }
 
     /// Gives the command tag.
     pub fn control(&mut self, control: &Control, notices: &Notices) -> Result<&'static str> {
         let idle = self.marks.is_empty();
         match control {
-            Control::Begin if idle => self.marks.push((None, self.current.clone())),
-            Control::Begin => notices("there is already a transaction in progress".into()),
+            Control::Begin(modes) if idle => self.begin(modes)?,
+            Control::Begin(modes) => {
+                notices("there is already a transaction in progress".into());
+                self.set_modes(modes, false)?;
+            }
             Control::Commit | Control::Rollback if idle => notices("there is no transaction in progress".into()),
             Control::Commit if self.failed => return self.control(&Control::Rollback, notices),
             Control::Commit => {
@@ -94,7 +143,7 @@ impl State {
             Control::RollbackTo(name) => self.roll_back_to(self.savepoint(name)?),
         }
         Ok(match control {
-            Control::Begin => "BEGIN",
+            Control::Begin(_) => "BEGIN",
             Control::Commit => "COMMIT",
             Control::Rollback | Control::RollbackTo(_) => "ROLLBACK",
             Control::Savepoint(_) => "SAVEPOINT",
@@ -112,4 +161,8 @@ impl State {
         self.current = self.marks[mark].1.clone();
         self.failed = false;
     }
+}
+
+fn is_mode(name: &str) -> bool {
+    TRANSACTION_MODES.iter().any(|mode| mode.eq_ignore_ascii_case(name))
 }

@@ -25,7 +25,7 @@ pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{Change, Edit, Scenario};
 pub use statement::{
     Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration, Format, Layout,
-    Statement, Transaction, UserAction, UserChange,
+    Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
 pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote};
 pub use table::{Table, TableColumn};

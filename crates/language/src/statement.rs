@@ -68,8 +68,11 @@ pub enum Command {
         value: Option<String>,
         local: bool,
     },
-    /// `SET TRANSACTION …` and `SET SESSION CHARACTERISTICS …`, which change nothing here.
-    SetTransaction,
+    /// `SET TRANSACTION …`, or `SET SESSION CHARACTERISTICS AS TRANSACTION …`, which sets the modes' defaults.
+    SetTransaction {
+        modes: Vec<TransactionMode>,
+        for_session: bool,
+    },
     /// No name means `ALL`, here and in the next two.
     Show(Option<String>),
     Reset(Option<String>),
@@ -119,12 +122,19 @@ pub enum UserAction {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Transaction {
-    Begin,
+    Begin(Vec<TransactionMode>),
     Commit,
     Rollback,
     Savepoint(String),
     Release(String),
     RollbackTo(String),
+}
+
+/// `READ ONLY`, `ISOLATION LEVEL …` or the like, as the setting that it stands for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct TransactionMode {
+    pub setting: &'static str,
+    pub value: &'static str,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -24,6 +24,7 @@ use url::Url;
 
 use super::contain::contain;
 use super::delimited::{self, Dialect};
+use super::lake;
 use super::target::Target;
 use crate::{Batches, Engine};
 
@@ -80,8 +81,10 @@ impl Files {
         match if key.as_ref().is_empty() { None } else { Some(store.head(&key).await) } {
             Some(Ok(found)) => listed.files.push(File::new(&found)),
             None | Some(Err(object_store::Error::NotFound { .. })) => {
+                lake::refuse_within(&*store, &key).await?;
                 let mut under = store.list(Some(&key));
                 while let Some(found) = under.try_next().await.map_err(unreadable)? {
+                    lake::refuse_metadata(&found.location)?;
                     let mut names = found.location.prefix_match(&key).into_iter().flatten();
                     if found.size > 0 && !names.any(|name| name.as_ref().starts_with(['.', '_'])) {
                         listed.files.push(File::new(&found));
@@ -137,6 +140,7 @@ impl Files {
             move |cause| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin)
         };
         let builder = contain(Ranges { store, key, bytes: file.bytes }.open()).await.map_err(&malformed)?;
+        target.places_in(builder.schema(), &origin)?;
         let groups = builder.metadata().row_groups();
         if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
             let message = format!("{origin} has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
@@ -226,6 +230,6 @@ fn allowed(engine: &Engine, path: &Path) -> Result<PathBuf> {
 }
 
 /// Not an I/O error of ours: no other node would do better.
-fn unreadable(cause: impl std::fmt::Display) -> Error {
+pub(super) fn unreadable(cause: impl std::fmt::Display) -> Error {
     Error::new(NO_SUCH_FILE, format!("could not read the files to load: {cause}"))
 }

@@ -9,6 +9,7 @@ mod compact;
 mod contain;
 mod delimited;
 mod files;
+mod lake;
 mod route;
 mod segment;
 mod shared;

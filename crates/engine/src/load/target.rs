@@ -2,7 +2,8 @@
 
 use std::fmt::Display;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use exact::{Code, Error, Expr, Function, Result, Vector};
 use itertools::Itertools;
 use language::{Table, TableColumn};
@@ -42,14 +43,11 @@ impl Target {
 
     /// Whole rows from another program's columns, which are cast. They follow `rows_before` others in `origin`.
     pub fn adopt(&self, foreign: &RecordBatch, origin: &str, rows_before: u64) -> Result<Batch> {
-        let (rows, found, wanted) = (foreign.num_rows(), foreign.num_columns(), self.positions.len());
-        let arrays = self.by_name(foreign).unwrap_or_else(|| foreign.columns().iter().collect());
-        if arrays.len() != wanted {
-            let message = format!("found {found} columns where {wanted} are expected");
-            return Err(self.refusal(Error::new(Code::BAD_COPY, message), origin));
-        }
+        let rows = foreign.num_rows();
+        let places = self.places_in(foreign.schema_ref(), origin)?;
+        let arrays = places.into_iter().map(|place| foreign.column(place));
         let place = |row: usize| format!("{origin}, row {}", rows_before + row as u64 + 1);
-        let cast = arrays.into_iter().zip(self.given()).map(|(array, column)| {
+        let cast = arrays.zip(self.given()).map(|(array, column)| {
             blame(rows, |rows| Vector::from_foreign(&array.slice(0, rows), column.ty))
                 .map_err(|(error, row)| self.refusal(error, format_args!("{}, column {}", place(row), column.name)))
         });
@@ -57,15 +55,27 @@ impl Target {
         self.complete(&given).map_err(|(error, row)| self.refusal(error, place(row)))
     }
 
-    /// The foreign columns that have the names of the supplied ones, if all are there. Otherwise places decide.
-    fn by_name<'f>(&self, foreign: &'f RecordBatch) -> Option<Vec<&'f ArrayRef>> {
-        let fields = foreign.schema_ref().fields();
-        let named = |column: &TableColumn| {
-            let exact = fields.iter().position(|field| *field.name() == column.name);
-            exact.or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(&column.name)))
+    /// Where each supplied column is among another program's. Only names decide: by place, two columns of one type
+    /// could be swapped and nobody would know.
+    pub fn places_in(&self, foreign: &Schema, origin: &str) -> Result<Vec<usize>> {
+        let names: Vec<_> = foreign.fields().iter().map(|field| field.name().as_str()).collect();
+        let place_of = |column: &TableColumn| {
+            let is_spelled_alike = names.contains(&column.name.as_str());
+            let is_match = |name: &&str| match is_spelled_alike {
+                true => *name == column.name,
+                false => name.eq_ignore_ascii_case(&column.name) && self.given().all(|other| other.name != *name),
+            };
+            names.iter().positions(is_match).exactly_one().ok()
         };
-        let places: Vec<_> = self.given().map(named).collect::<Option<_>>()?;
-        places.iter().all_unique().then(|| places.iter().map(|place| foreign.column(*place)).collect())
+        let places: Vec<_> = self.given().filter_map(place_of).collect();
+        if places.len() == self.positions.len() && places.iter().all_unique() {
+            return Ok(places);
+        }
+        let wanted = self.given().map(|column| &column.name).join(", ");
+        let message = format!("the columns to load are ({wanted}), and those found are ({})", names.join(", "));
+        let hint =
+            "Each column needs exactly one of its name. To leave some out, list the others: COPY table (a, b) FROM …";
+        Err(self.refusal(Error::new(Code::BAD_COPY, message).with_hint(hint), origin))
     }
 
     /// Says where in the input an error arose.

@@ -10,7 +10,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use exact::Result;
+use exact::{Code, Result};
 use object_store::aws::AmazonS3Builder;
 use parquet::arrow::ArrowWriter;
 use parquet::data_type::Int96Type;
@@ -64,16 +64,44 @@ async fn a_folder_is_loaded_whole_or_not_at_all() {
 }
 
 #[tokio::test]
-async fn columns_are_matched_by_name_if_all_are_there_and_otherwise_by_place() {
+async fn columns_are_matched_by_name_only() {
     let node = Node::start().await;
     let mut client = node.client();
     fs::write(node.import("file"), parquet(7..8)).unwrap();
-    for (columns, row) in
-        [("price numeric, n numeric", "1.25|7"), ("price numeric, n numeric, label text", "7|1.25|name 1")]
-    {
-        client.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t ({columns})")).await;
-        client.run(&format!("COPY t FROM '{}' (FORMAT parquet)", node.import("file").display())).await;
-        assert_eq!(client.run("SELECT * FROM t").await, row);
+    fs::write(node.import("empty"), parquet(0..0)).unwrap();
+    let copy = |table: &str, file| format!("COPY {table} FROM '{}' (FORMAT parquet)", node.import(file).display());
+    client.run(r#"CREATE TABLE t ("PRICE" numeric, n numeric, label text)"#).await;
+    for file in ["file", "empty"] {
+        let error = client.error(&copy("t", file)).await;
+        assert_eq!(error.code.as_str(), "22P04");
+        assert!(error.message.contains("(PRICE, n, label)") && error.message.contains("(n, price, name)"), "{error}");
+    }
+    client.run(&copy(r#"t ("PRICE", n)"#, "file")).await;
+    assert_eq!(client.run("SELECT * FROM t").await, "1.25|7|NULL");
+}
+
+#[tokio::test]
+async fn a_lake_tables_folder_is_refused_from_above_and_from_within() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run(CREATE).await;
+    let copy = |path: &str| format!("COPY t FROM '{}' (FORMAT parquet)", node.import(path).display());
+    let tables = [
+        ("delta/t", "_delta_log/00000000000000000000.json", true),
+        ("iceberg/t", "metadata/00001-5f1c.metadata.json", true),
+        ("hudi/t", ".hoodie/hoodie.properties", true),
+        ("plain/t", "metadata/_notes.txt", false),
+    ];
+    for (root, metadata, is_lake) in tables {
+        let metadata = node.import(root).join(metadata);
+        fs::create_dir_all(metadata.parent().unwrap()).unwrap();
+        fs::write(metadata, "{}").unwrap();
+        fs::create_dir_all(node.import(root).join("data/day=1")).unwrap();
+        fs::write(node.import(root).join("data/day=1/part.parquet"), parquet(0..5)).unwrap();
+        for path in [root.trim_end_matches("/t"), root, &format!("{root}/data"), &format!("{root}/data/day=1")] {
+            let outcome = client.try_run(&copy(path)).await.map_err(|error| error.code);
+            assert_eq!(outcome, if is_lake { Err(Code::UNSUPPORTED) } else { Ok("COPY 5".into()) }, "{path}");
+        }
     }
 }
 

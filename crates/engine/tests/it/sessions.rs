@@ -33,6 +33,60 @@ async fn settings_follow_transactions() {
 }
 
 #[tokio::test]
+async fn read_only_refuses_every_write_however_it_was_asked_for() {
+    let node = Node::start().await;
+    node.client().run("CREATE TABLE t (a integer)").await;
+    for read_only in [
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY",
+        "SET default_transaction_read_only = TRUE",
+        "BEGIN READ ONLY",
+        "BEGIN; BEGIN READ ONLY",
+        "BEGIN; SET TRANSACTION READ ONLY; RESET ALL",
+        "BEGIN; SET transaction_read_only = on",
+        "SET default_transaction_read_only = on; BEGIN; SET default_transaction_read_only = off",
+        "SET default_transaction_read_only = on; BEGIN READ WRITE; COMMIT",
+    ] {
+        for write in ["INSERT INTO t VALUES (1)", "DROP TABLE t", "CREATE CAPTURE c AS SELECT count(*) FROM t"] {
+            let mut client = node.client();
+            assert_eq!(client.run(&format!("{read_only}; SHOW transaction_read_only")).await, "on", "{read_only}");
+            assert_eq!(client.code(write).await, "25006", "{read_only}; {write}");
+        }
+    }
+    assert_eq!(node.client().run("BEGIN READ ONLY; COMMIT; INSERT INTO t VALUES (1)").await, "INSERT 0 1");
+}
+
+#[tokio::test]
+async fn a_setting_that_would_be_ignored_is_refused() {
+    let node = Node::start().await;
+    for (sql, code) in [
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ", "0A000"),
+        ("BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "0A000"),
+        ("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE", "0A000"),
+        ("SET default_transaction_isolation = 'repeatable read'", "0A000"),
+        ("SET extra_float_digits = -3", "0A000"),
+        ("SET datestyle = 'ISO, YMD'", "0A000"),
+        ("SET search_path = finance", "0A000"),
+        ("SET whatif.scenario = autumn", "42704"),
+        ("SET LOCAL scenario = autumn", "25P01"),
+        ("SET TRANSACTION READ ONLY", "25P01"),
+        ("BEGIN ONLY READ", "42601"),
+    ] {
+        assert_eq!(node.client().code(sql).await, code, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn resetting_goes_back_to_what_the_client_connected_with() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.session.configure("default_transaction_read_only", "on").unwrap();
+    for reset in ["RESET default_transaction_read_only", "RESET ALL", "DISCARD ALL"] {
+        client.run(&format!("SET default_transaction_read_only = off; {reset}")).await;
+        assert_eq!(client.code("CREATE TABLE t (a integer)").await, "25006", "{reset}");
+    }
+}
+
+#[tokio::test]
 async fn an_analyst_reads_tables_and_cannot_change_them() {
     let node = Node::start().await;
     node.client().run("CREATE TABLE t (a integer); INSERT INTO t VALUES (1)").await;

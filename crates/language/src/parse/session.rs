@@ -4,7 +4,7 @@ use exact::Result;
 use sqlparser::tokenizer::Token;
 
 use super::Reader;
-use crate::{Command, Transaction};
+use crate::{Command, Transaction, TransactionMode};
 
 impl Reader<'_> {
     pub(super) fn session_command(&mut self) -> Result<Option<Command>> {
@@ -35,10 +35,7 @@ impl Reader<'_> {
         };
         self.one_of(&["transaction", "work"]);
         Ok(Some(match verb {
-            "begin" | "start" => {
-                self.transaction_modes();
-                Transaction::Begin
-            }
+            "begin" | "start" => Transaction::Begin(self.transaction_modes()?),
             "commit" | "end" => Transaction::Commit,
             "savepoint" => Transaction::Savepoint(self.name()?.text),
             "release" => Transaction::Release(self.savepoint()?),
@@ -52,16 +49,31 @@ impl Reader<'_> {
         Ok(self.name()?.text)
     }
 
-    fn transaction_modes(&mut self) {
-        const WORDS: &str =
-            "isolation level serializable repeatable read committed uncommitted write only not deferrable";
-        while self.take(Token::Comma) || WORDS.split(' ').any(|word| self.word(word)) {}
+    fn transaction_modes(&mut self) -> Result<Vec<TransactionMode>> {
+        const MODES: [(&[&str], &str, &str); 8] = [
+            (&["isolation", "level", "serializable"], "transaction_isolation", "serializable"),
+            (&["isolation", "level", "repeatable", "read"], "transaction_isolation", "repeatable read"),
+            (&["isolation", "level", "read", "committed"], "transaction_isolation", "read committed"),
+            (&["isolation", "level", "read", "uncommitted"], "transaction_isolation", "read uncommitted"),
+            (&["read", "only"], "transaction_read_only", "on"),
+            (&["read", "write"], "transaction_read_only", "off"),
+            (&["deferrable"], "transaction_deferrable", "on"),
+            (&["not", "deferrable"], "transaction_deferrable", "off"),
+        ];
+        let mut modes = Vec::new();
+        while !self.at_end() {
+            let mode = MODES.iter().find(|(words, ..)| self.words(words));
+            let &(_, setting, value) = mode.ok_or_else(|| self.unexpected("a transaction mode"))?;
+            modes.push(TransactionMode { setting, value });
+            self.take(Token::Comma);
+        }
+        Ok(modes)
     }
 
     fn set(&mut self) -> Result<Command> {
-        if self.word("transaction") || self.words(&["session", "characteristics", "as", "transaction"]) {
-            self.transaction_modes();
-            return Ok(Command::SetTransaction);
+        let for_session = self.words(&["session", "characteristics", "as", "transaction"]);
+        if for_session || self.word("transaction") {
+            return Ok(Command::SetTransaction { modes: self.transaction_modes()?, for_session });
         }
         let local = self.one_of(&["local", "session"]) == Some("local");
         if matches!(self.peek(), Token::Placeholder(_)) {
@@ -73,10 +85,8 @@ impl Reader<'_> {
         if !self.take(Token::Eq) && !self.word("to") && !worded {
             return Err(self.unexpected("= or TO"));
         }
-        let value = match self.one_of(&["default", "local"]) {
-            Some(_) => None,
-            None => Some(self.list(Self::setting_value)?.join(", ")),
-        };
+        let is_default = self.word("default") || (name == "timezone" && self.word("local"));
+        let value = if is_default { None } else { Some(self.list(Self::setting_value)?.join(", ")) };
         Ok(Command::Set { name, value, local })
     }
 

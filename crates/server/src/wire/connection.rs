@@ -96,8 +96,7 @@ impl Connection {
         loop {
             if is_idle {
                 self.conversation.expect_statement();
-                let readable = self.server.draining.run_until_cancelled(self.socket.readable()).await;
-                readable.ok_or_else(|| Stop::Fatal(shutting_down()))??;
+                self.await_request().await?;
             }
             let received = self.socket.receive(&self.server).await?;
             let ends_exchange = matches!(
@@ -127,6 +126,18 @@ impl Connection {
                 self.answered = None;
             }
         }
+    }
+
+    async fn await_request(&mut self) -> Result<()> {
+        let readable = self.server.draining.run_until_cancelled(self.socket.readable());
+        let readable = match self.conversation.session.idle_timeout() {
+            None => readable.await,
+            Some(timeout) => tokio::time::timeout(timeout, readable).await.map_err(|_| {
+                let message = "terminating connection due to idle-in-transaction timeout";
+                Stop::Fatal(Error::new(Code::new(b"25P03"), message))
+            })?,
+        };
+        readable.ok_or_else(|| Stop::Fatal(shutting_down()))?
     }
 
     async fn answer(&mut self, request: Request) -> Result<()> {

@@ -99,7 +99,7 @@ async fn sign_in(
     let mut conversation = Conversation::open(server, user, client)?;
     let options = parameters.remove("options").unwrap_or_default();
     for (name, value) in command_line_settings(&options)?.into_iter().chain(parameters) {
-        match conversation.session.set(&name, Some(&value)) {
+        match conversation.session.configure(&name, &value) {
             // JDBC sends its machine's zone unasked, and goes by the one that is reported back.
             Err(_) if name == "TimeZone" => socket.send_notice(format!("the time zone is UTC here, not {value}")),
             outcome => outcome?,
