@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use exact::{Code, Error, Result};
-
-use crate::Batch;
+use term_executor::Batch;
 
 /// Results up to this size may use the last part of the budget, so that large ones cannot crowd out a scenario's.
 const SMALL_BYTES: usize = 1 << 20;
 const RESERVED_ONE_IN: usize = 8;
 
-pub(crate) struct Budget {
+pub struct Budget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
 }
@@ -30,7 +29,7 @@ impl Budget {
     }
 }
 
-pub(crate) struct Held {
+pub struct Held {
     pub batches: Vec<Batch>,
     bytes: usize,
     /// Absent for rows that something else bounds, such as the size of a statement.

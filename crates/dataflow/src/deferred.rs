@@ -4,34 +4,33 @@ use std::sync::Arc;
 
 use algebra::{Lookup, Plan};
 use cluster::Shard;
-use evaluate::Dictionary;
 use exact::{Column, Result, Vector};
 use futures::TryStreamExt;
+use term_executor::{Batch, Dictionary};
 
-use super::budget::Held;
-use super::step::Step;
-use super::{Executor, Input, facts};
-use crate::Batch;
+use crate::budget::Held;
+use crate::input::{Input, facts};
 use crate::lanes::Turn;
+use crate::step::{Executor, Step};
 
 /// The most rows of a join's side that one run numbers in advance.
-pub(super) const LOOKUP_ROWS_MAX: usize = 500_000;
+pub(crate) const LOOKUP_ROWS_MAX: usize = 500_000;
 
 impl Step {
     /// The same step, with the small sides of its joins in memory.
-    pub(super) async fn with_sides_at_hand(&self, shards: &[Shard], turn: &Turn) -> Result<Step> {
+    pub(crate) async fn with_sides_at_hand(&self, shards: &[Shard], turn: &Turn) -> Result<Step> {
         Ok(self.deferred(&[], shards, turn).await?.0)
     }
 
     /// A step that gives numbers in place of some of these columns, and the dictionaries for those numbers.
-    pub(super) async fn deferred(
+    pub(crate) async fn deferred(
         &self,
         deferrable: &[Column],
         shards: &[Shard],
         turn: &Turn,
     ) -> Result<(Step, Vec<Dictionary>)> {
-        // The fast executor keeps a join's side factored by itself.
-        if self.executor == Executor::Fast || self.waits_for_others() {
+        // The term executor keeps a join's side factored by itself.
+        if self.executor == Executor::Terms || self.waits_for_others() {
             return Ok((self.clone(), vec![]));
         }
         let (plan, lookups) = {
@@ -43,7 +42,7 @@ impl Step {
         };
         let (mut inputs, mut dictionaries) = ((*self.inputs).clone(), vec![]);
         for Lookup { plan, source, positions } in lookups {
-            let side = Step::new(self.engine.clone(), plan, &self.inputs, self.executor);
+            let side = Step::new(self.dataflow.clone(), plan, &self.inputs, self.executor);
             let (types, batches) = (side.types(), side.batches(side.start(shards, Some(turn)).await?));
             let numbering = async move {
                 let batches: Vec<Batch> = batches.try_collect().await?;
@@ -64,7 +63,7 @@ impl Step {
             inputs.insert(source, Input::Rows(Arc::new(Held::uncounted(vec![rows]))));
             dictionaries.extend(dictionary);
         }
-        Ok((Step::new(self.engine.clone(), plan, &inputs, self.executor), dictionaries))
+        Ok((Step::new(self.dataflow.clone(), plan, &inputs, self.executor), dictionaries))
     }
 
     /// Over how many runs like this one a plan's rows are spread.
@@ -72,7 +71,7 @@ impl Step {
         let is_sharded =
             |source| self.inputs.get(source).and_then(Input::relation).is_some_and(|relation| !relation.is_whole());
         match !shards.is_empty() && plan.sources().iter().any(is_sharded) {
-            true => f64::from(self.engine.cluster.shard_count()) / shards.len() as f64,
+            true => f64::from(self.dataflow.cluster.shard_count()) / shards.len() as f64,
             false => 1.0,
         }
     }

@@ -5,17 +5,16 @@ use std::sync::Arc;
 
 use algebra::{ColumnFacts, Distribution, Facts, Source, Sources};
 use exact::{Type, Value, Vector};
+use tables::{Found, Relation};
+use term_executor::Batch;
 
-use super::budget::Held;
-use super::shards::ShardTask;
-use super::shuffle::Scratch;
-use crate::Batch;
-use crate::catalog::Found;
-use crate::relation::Relation;
+use crate::budget::Held;
+use crate::shards::ShardTask;
+use crate::shuffle::Scratch;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(crate) enum Input {
+pub enum Input {
     /// The relation at this place in an entry. Other nodes are sent only the manifest's name.
     Committed(Found, usize),
     /// A relation of a write that is still running.
@@ -30,7 +29,7 @@ pub(crate) enum Input {
     Waves(Arc<ShardTask>),
 }
 
-pub(crate) type Inputs = BTreeMap<Source, Input>;
+pub type Inputs = BTreeMap<Source, Input>;
 
 impl Input {
     /// A few rows, such as those that a scenario inserts.
@@ -66,18 +65,18 @@ impl Input {
 }
 
 /// Of rows that are only counted.
-pub(super) fn gathered_facts(rows: u64, width: usize) -> Facts {
+pub(crate) fn gathered_facts(rows: u64, width: usize) -> Facts {
     let columns = vec![ColumnFacts { distinct: rows, nullable: true, range: None }; width];
     Facts { rows, distribution: Distribution::Whole, columns }
 }
 
 /// What the optimiser should know of these inputs.
-pub(crate) fn facts(inputs: &Inputs) -> Sources {
+pub fn facts(inputs: &Inputs) -> Sources {
     let known = inputs.iter().filter(|(_, input)| input.relation().is_some() || input.rows() > 0);
     known.map(|(source, input)| (source.clone(), input.facts())).collect()
 }
 
-pub(crate) fn batch_of(types: &[Type], rows: &[Vec<Value>]) -> Batch {
+pub fn batch_of(types: &[Type], rows: &[Vec<Value>]) -> Batch {
     let column = |(position, ty): (usize, &Type)| {
         Vector::from_values(&rows.iter().map(|row| row[position].clone()).collect::<Vec<_>>(), *ty)
     };

@@ -39,7 +39,7 @@ const MAX_STREAMS: usize = 16;
 const MAX_STREAM_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Priority {
+pub enum Priority {
     /// Whatever reads little: everyday scenarios, and queries and inserts on small tables.
     Interactive,
     /// Scenarios that read many terms.
@@ -48,7 +48,7 @@ pub(crate) enum Priority {
     Bulk,
 }
 
-pub(crate) struct Lanes([Lane; 3]);
+pub struct Lanes([Lane; 3]);
 
 impl Lanes {
     pub fn new(cores: usize) -> Result<Lanes> {
@@ -66,14 +66,14 @@ impl Lanes {
 }
 
 /// Lets some in, keeps some waiting, and turns the rest away.
-pub(crate) struct Queue {
+pub struct Queue {
     what: &'static str,
     running: Arc<Semaphore>,
     waiting: Semaphore,
 }
 
 /// The right to run. Dropping the last clone lets the next in.
-pub(crate) type Turn = Arc<OwnedSemaphorePermit>;
+pub type Turn = Arc<OwnedSemaphorePermit>;
 
 impl Queue {
     pub fn new(what: &'static str, max_running: usize, max_waiting: usize) -> Queue {
@@ -92,14 +92,14 @@ impl Queue {
     }
 }
 
-pub(crate) struct Lane {
+pub struct Lane {
     /// Absent only while the lane is dropped.
     runtime: Option<Runtime>,
     jobs: Queue,
     /// Jobs that wait for other jobs. In the same queue they could take every turn, and wait for ever.
     waiters: Queue,
     streams: Queue,
-    /// What the fast executor may hold in one job.
+    /// What the term executor may hold in one job.
     pub job_bytes: usize,
 }
 
@@ -192,18 +192,18 @@ impl Lane {
 }
 
 /// A running task. Dropping it cancels the task, and a panic in the task is an error here.
-pub(crate) struct Spawned<T> {
+pub struct Spawned<T> {
     task: AbortOnDropHandle<Result<T>>,
     _abandoned: RaiseOnDrop,
 }
 
-pub(crate) fn spawn_on<T: Send + 'static>(
+pub fn spawn_on<T: Send + 'static>(
     runtime: &Handle,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Spawned<T> {
     let abandoned = RaiseOnDrop(Arc::default());
     let work = cluster::StatementId::inherit(work);
-    let task = AbortOnDropHandle::new(runtime.spawn(execute::until_abandoned(abandoned.0.clone(), work)));
+    let task = AbortOnDropHandle::new(runtime.spawn(table_executor::until_abandoned(abandoned.0.clone(), work)));
     Spawned { task, _abandoned: abandoned }
 }
 
@@ -216,7 +216,7 @@ impl<T> Future for Spawned<T> {
 }
 
 impl Drop for Lane {
-    /// A runtime's own `drop` blocks, which is not allowed where the last handle to an engine may be let go.
+    /// A runtime's own `drop` blocks, which is not allowed where the last handle to an dataflow may be let go.
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();

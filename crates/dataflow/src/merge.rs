@@ -8,43 +8,44 @@ use std::sync::Arc;
 use algebra::Plan;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{Pace, Shard};
-use evaluate::{Encoder, Layout, Terms};
+use cluster::{AnyTask, Pace, Shard};
 use exact::Result;
-use execute::Merger;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use table_executor::Merger;
+use tables::{decode, encode, from_cluster, to_cluster};
+use term_executor::{Batch, Encoder, Layout, Terms};
 
-use super::budget::Held;
-use super::release::Release;
-use super::step::{Step, StepRequest};
-use crate::errors::{decode, encode, from_cluster, to_cluster};
+use crate::budget::Held;
+use crate::node::{Batches, Dataflow};
+use crate::release::Release;
+use crate::step::{Step, StepRequest};
 use crate::tasks::Request;
-use crate::{Batch, Batches, Engine};
 
-pub(crate) struct MergeTask {
+pub struct MergeTask {
     step: Step,
     /// One that a [`Merger`] takes.
     combine: Plan,
 }
 
 /// Parts of groups.
-pub(crate) struct Parts {
+pub struct Parts {
     segments: Vec<Bytes>,
     _held: Held,
 }
 
 impl MergeTask {
-    pub(super) fn new(step: &Step, combine: &Plan) -> Option<MergeTask> {
+    pub(crate) fn new(step: &Step, combine: &Plan) -> Option<MergeTask> {
         Merger::new(combine).map(|_| MergeTask { step: step.clone(), combine: combine.clone() })
     }
 
     /// The rows of all shards.
-    pub(super) async fn gather(self) -> Result<Held> {
-        let (engine, task) = (self.step.engine.clone(), Arc::new(self));
-        let complete = engine.cluster.gather(task.clone(), &engine.shards(), Pace::Long).await.map_err(from_cluster)?;
+    pub(crate) async fn gather(self) -> Result<Held> {
+        let (dataflow, task) = (self.step.dataflow.clone(), Arc::new(self));
+        let complete =
+            dataflow.cluster.gather(task.clone(), &dataflow.shards(), Pace::Long).await.map_err(from_cluster)?;
         let mut batches = task.rows(vec![task.merge_parts(complete.into_outputs()).await?]);
-        let mut held = engine.node.transit.hold();
+        let mut held = dataflow.node.transit.hold();
         let unpacking = async move {
             while let Some(batch) = batches.try_next().await? {
                 held.push(batch)?;
@@ -54,7 +55,7 @@ impl MergeTask {
         task.step.lane().spawn(unpacking).await
     }
 
-    /// A shard at a time, since the fast executor holds all that it makes.
+    /// A shard at a time, since the term executor holds all that it makes.
     async fn run_together(&self, shards: &[Shard]) -> Result<Parts> {
         let (turn, mut merging) = (self.step.lane().turn(false).await?, self.merging());
         for shard in shards.chunks(1) {
@@ -94,7 +95,7 @@ impl MergeTask {
     }
 
     fn hold(&self, segments: Vec<Bytes>) -> Result<Parts> {
-        let mut held = self.step.engine.node.transit.hold();
+        let mut held = self.step.dataflow.node.transit.hold();
         held.count(segments.iter().map(Bytes::len).sum())?;
         Ok(Parts { segments, _held: held })
     }
@@ -140,7 +141,7 @@ impl cluster::Task for MergeTask {
 
     fn encode(&self) -> cluster::Result<Bytes> {
         let step = self.step.request().map_err(to_cluster)?;
-        Ok(encode(&Request::Merge(MergeRequest { step, combine: self.combine.clone() })))
+        Ok(MergeRequest { step, combine: self.combine.clone() }.to_bytes())
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Parts> {
@@ -165,13 +166,17 @@ impl cluster::Task for MergeTask {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct MergeRequest {
+pub struct MergeRequest {
     step: StepRequest,
     combine: Plan,
 }
 
-impl MergeRequest {
-    pub async fn resolve(self, engine: &Engine) -> Result<MergeTask> {
-        Ok(MergeTask { step: self.step.resolve(engine).await?, combine: self.combine })
+#[async_trait]
+impl Request for MergeRequest {
+    const KIND: &'static str = "merge";
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
+        Ok(Arc::new(MergeTask { step: self.step.resolve(&dataflow).await?, combine: self.combine }))
     }
 }

@@ -12,19 +12,18 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use cluster::{Cluster, Place, Segment};
-use evaluate::Terms;
 use exact::Result;
 use parking_lot::Mutex;
+use tables::from_cluster;
+use term_executor::Terms;
 use tokio::sync::OnceCell;
-
-use crate::errors::from_cluster;
 
 /// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
 /// After so long without use, a segment gives way to one of its own kind.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
 
-pub(crate) struct OpenTerms {
+pub struct OpenTerms {
     limit_bytes: usize,
     state: Mutex<State>,
 }
@@ -44,7 +43,7 @@ struct Open {
 }
 
 /// Reads and verifies a segment of terms, for the caller alone.
-pub(super) async fn read_terms(cluster: &Cluster, segment: Segment) -> Result<Terms> {
+pub(crate) async fn read_terms(cluster: &Cluster, segment: Segment) -> Result<Terms> {
     metrics::counter!("whatif_terms_read_bytes_total").increment(segment.bytes());
     Terms::open(cluster.read(&segment).await.map_err(from_cluster)?)
 }

@@ -13,30 +13,29 @@ use exact::{Error, Result};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
+use tables::Format;
 use tokio::sync::mpsc;
 
-use super::step::{Started, Step, positions_read};
-use super::{Executor, scans};
-use crate::Batches;
 use crate::lanes::Turn;
-use crate::relation::Format;
+use crate::node::Batches;
+use crate::step::{Executor, Started, Step, positions_read, scans};
 
 /// Reads the table, and must be polled beside the plans. If it fails, their rows are incomplete.
-pub(super) type Pass = BoxFuture<'static, Result<()>>;
+pub(crate) type Pass = BoxFuture<'static, Result<()>>;
 
 impl Step {
     /// The largest of its sharded tables, if a pass could feed it that one.
-    pub(super) fn largest_table(&self) -> Option<&Source> {
+    pub(crate) fn largest_table(&self) -> Option<&Source> {
         let tables = self.inputs.iter().filter(|(_, input)| {
             input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_whole())
         });
         let (largest, _) = tables.max_by_key(|(_, input)| input.rows())?;
-        (self.executor == Executor::General && scans(&self.plan, largest) == 1).then_some(largest)
+        (self.executor == Executor::Tables && scans(&self.plan, largest) == 1).then_some(largest)
     }
 }
 
 /// The rows of each step. Those whose largest table is that of the first are fed by the pass.
-pub(super) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn) -> Result<(Pass, Vec<Batches>)> {
+pub(crate) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn) -> Result<(Pass, Vec<Batches>)> {
     let is_fed = |step: &&Step| step.largest_table() == steps[0].largest_table();
     let table = steps[0].largest_table().filter(|_| steps.iter().filter(is_fed).count() > 1);
     let read = |table| steps.iter().filter(is_fed).flat_map(move |step| positions_read(&step.plan, table));
@@ -58,17 +57,17 @@ pub(super) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn
     }
     let Some(table) = table else { return Ok((future::ok(()).boxed(), rows)) };
 
-    let (Step { engine, inputs, .. }, mut fresh) = (&steps[0], Fresh::default());
+    let (Step { dataflow, inputs, .. }, mut fresh) = (&steps[0], Fresh::default());
     let types = &inputs[table].relation().expect("a table is stored").types;
     let columns = positions.iter().map(|position| (*position, fresh.column(types[*position]))).collect();
-    let reading = Step::new(engine.clone(), Plan::Scan { source: table.clone(), columns }, inputs, Executor::General);
-    let Started::General(batches) = reading.start(shards, Some(turn)).await? else {
-        unreachable!("the general executor was asked for")
+    let reading = Step::new(dataflow.clone(), Plan::Scan { source: table.clone(), columns }, inputs, Executor::Tables);
+    let Started::Tables(batches) = reading.start(shards, Some(turn)).await? else {
+        unreachable!("the table executor was asked for")
     };
     Ok((feed(batches, feeds).boxed(), rows))
 }
 
-async fn feed(mut batches: execute::Batches, feeds: Vec<mpsc::Sender<RecordBatch>>) -> Result<()> {
+async fn feed(mut batches: table_executor::Batches, feeds: Vec<mpsc::Sender<RecordBatch>>) -> Result<()> {
     while let Some(batch) = batches.try_next().await? {
         for feed in &feeds {
             _ = feed.send(batch.clone()).await;
@@ -78,7 +77,7 @@ async fn feed(mut batches: execute::Batches, feeds: Vec<mpsc::Sender<RecordBatch
 }
 
 /// Of batches that have the table's columns at these positions. It can be started once.
-fn scan(fed: mpsc::Receiver<RecordBatch>, positions: Vec<usize>) -> execute::Scan {
+fn scan(fed: mpsc::Receiver<RecordBatch>, positions: Vec<usize>) -> table_executor::Scan {
     let fed = Mutex::new(Some(fed));
     Arc::new(move |wanted| {
         let mut fed = fed.lock().take().ok_or_else(|| Error::internal("a plan reads a pass twice"))?;

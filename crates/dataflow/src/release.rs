@@ -4,14 +4,14 @@
 //! which is longer than most phases take. Left alone, a capture's resident memory is nearer the sum of its phases than
 //! the largest of them. Purging at every `free` instead makes all statements much slower (`journal/capture.md`).
 
-use super::{Input, Inputs};
+use crate::input::{Input, Inputs};
 
 /// Work on fewer rows needs too little memory to be worth the page faults that follow a release.
 const ROWS_MIN: u64 = 100_000;
 
 /// What to do around some work.
 #[derive(Clone, Copy)]
-pub(super) struct Release {
+pub(crate) struct Release {
     is_due: bool,
 }
 

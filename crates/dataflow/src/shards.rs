@@ -5,41 +5,41 @@ use std::sync::Arc;
 use algebra::{Plan, Source};
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::Shard;
-use evaluate::{Part, Trace};
+use cluster::{AnyTask, Shard};
 use exact::{Result, Type};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tables::{decode, encode, from_cluster, to_cluster};
+use term_executor::{Part, Trace};
 
-use super::budget::Held;
-use super::step::{Step, StepRequest, scan_part};
-use super::wire::Packed;
-use super::{Executor, Input, Inputs, facts};
-use crate::Engine;
-use crate::errors::{decode, encode, from_cluster, to_cluster};
+use crate::budget::Held;
+use crate::input::{Input, Inputs, facts};
 use crate::lanes::{Priority, spawn_on};
+use crate::node::Dataflow;
+use crate::step::{Executor, Step, StepRequest, scan_part};
 use crate::tasks::Request;
+use crate::wire::Packed;
 
 /// A wave should fill one in this many parts of the node's memory for results in transit.
 const WAVE_ONE_IN: usize = 8;
 /// For estimates: between a number and a short text.
-pub(super) const VALUE_BYTES: usize = 12;
+pub(crate) const VALUE_BYTES: usize = 12;
 
-pub(crate) struct ShardTask {
+pub struct ShardTask {
     step: Step,
     combine: Option<Plan>,
     /// What `combine` calls this stage's rows.
     source: Source,
 }
 
-pub(crate) struct Output {
+pub struct Output {
     pub rows: Held,
-    /// Of one of the shards. Absent if the general executor ran on any.
+    /// Of one of the shards. Absent if the table executor ran on any.
     pub trace: Option<Trace>,
 }
 
 impl ShardTask {
-    pub(super) fn new(step: Step, mut combine: Option<Plan>, source: Source) -> ShardTask {
+    pub(crate) fn new(step: Step, mut combine: Option<Plan>, source: Source) -> ShardTask {
         // An executor may leave an additive aggregate's groups apart, but here merging them is the whole point.
         if let Some(Plan::Aggregate { additive, .. }) = &mut combine {
             *additive = false;
@@ -57,7 +57,7 @@ impl ShardTask {
 
     fn waves(&self) -> usize {
         let bytes = (self.estimate_rows() as usize).saturating_mul(self.types().len() * VALUE_BYTES);
-        bytes.div_ceil(self.step.engine.node.transit.limit_bytes() / WAVE_ONE_IN).max(1)
+        bytes.div_ceil(self.step.dataflow.node.transit.limit_bytes() / WAVE_ONE_IN).max(1)
     }
 
     pub fn is_large(&self) -> bool {
@@ -67,20 +67,20 @@ impl ShardTask {
     /// The rows of all these shards, and how many nodes made them.
     pub async fn gather(self: Arc<Self>, shards: &[Shard]) -> Result<(Output, usize)> {
         let pace = self.step.pace();
-        let complete = self.step.engine.cluster.gather(self.clone(), shards, pace).await.map_err(from_cluster)?;
+        let complete = self.step.dataflow.cluster.gather(self.clone(), shards, pace).await.map_err(from_cluster)?;
         let nodes = complete.node_count();
         Ok((self.concat(complete.into_outputs()), nodes))
     }
 
     /// Gathers each wave when the one before it has been read. The scan ends only once every wave has its receipts.
-    pub fn scan(self: Arc<Self>) -> execute::Scan {
+    pub fn scan(self: Arc<Self>) -> table_executor::Scan {
         Arc::new(move |positions| {
-            let shards = self.step.engine.shards();
+            let shards = self.step.dataflow.shards();
             let waves: Vec<_> = shards.chunks((shards.len() / self.waves()).max(1)).map(<[_]>::to_vec).collect();
             let (task, positions) = (self.clone(), positions.to_vec());
             let outputs = stream::iter(waves).then(move |wave| {
                 let gathering = task.clone();
-                spawn_on(&task.step.engine.node.network, async move { gathering.gather(&wave).await })
+                spawn_on(&task.step.dataflow.node.network, async move { gathering.gather(&wave).await })
             });
             let batches = outputs.map_ok(move |(Output { mut rows, .. }, _)| {
                 let positions = positions.clone();
@@ -99,7 +99,7 @@ impl ShardTask {
 
     fn concat(&self, outputs: Vec<Output>) -> Output {
         let all_fast = outputs.iter().all(|output| output.trace.is_some());
-        let mut whole = Output { rows: self.step.engine.node.transit.hold(), trace: None };
+        let mut whole = Output { rows: self.step.dataflow.node.transit.hold(), trace: None };
         for output in outputs {
             whole.rows.append(output.rows);
             whole.trace = output.trace.filter(|_| all_fast);
@@ -114,7 +114,7 @@ impl cluster::Task for ShardTask {
 
     fn encode(&self) -> cluster::Result<Bytes> {
         let step = self.step.request().map_err(to_cluster)?;
-        Ok(encode(&Request::Stage(StageRequest { step, combine: self.combine.clone(), source: self.source.clone() })))
+        Ok(StageRequest { step, combine: self.combine.clone(), source: self.source.clone() }.to_bytes())
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
@@ -130,8 +130,8 @@ impl cluster::Task for ShardTask {
         let whole = self.concat(outputs);
         let Some(plan) = self.combine.as_ref().filter(|_| several) else { return Ok(vec![whole]) };
         let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
-        // Partial results are in memory and need no spilling, so the fast executor serves for any stage.
-        let step = Step::new(self.step.engine.clone(), plan.clone(), &inputs, Executor::Fast);
+        // Partial results are in memory and need no spilling, so the term executor serves for any stage.
+        let step = Step::new(self.step.dataflow.clone(), plan.clone(), &inputs, Executor::Terms);
         let step = if self.step.priority == Priority::Bulk { step.in_background() } else { step };
         let (rows, _) = step.collect(&[]).await.map_err(to_cluster)?;
         Ok(vec![Output { rows, trace: whole.trace }])
@@ -143,19 +143,23 @@ impl cluster::Task for ShardTask {
 
     fn decode_output(&self, output: Bytes) -> cluster::Result<Output> {
         let (packed, trace): (Packed, _) = decode(&output).map_err(to_cluster)?;
-        Ok(Output { rows: packed.unpack(self.step.engine.node.transit.hold()).map_err(to_cluster)?, trace })
+        Ok(Output { rows: packed.unpack(self.step.dataflow.node.transit.hold()).map_err(to_cluster)?, trace })
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StageRequest {
+pub struct StageRequest {
     step: StepRequest,
     combine: Option<Plan>,
     source: Source,
 }
 
-impl StageRequest {
-    pub async fn resolve(self, engine: &Engine) -> Result<ShardTask> {
-        Ok(ShardTask::new(self.step.resolve(engine).await?, self.combine, self.source))
+#[async_trait]
+impl Request for StageRequest {
+    const KIND: &'static str = "stage";
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
+        Ok(Arc::new(ShardTask::new(self.step.resolve(&dataflow).await?, self.combine, self.source)))
     }
 }

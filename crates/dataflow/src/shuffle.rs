@@ -1,6 +1,6 @@
 //! A stage whose rows go to other shards.
 //!
-//! [`execute::Shuffler`] moves the rows, and each node stages those of its shards as segments of a write that is never
+//! [`table_executor::Shuffler`] moves the rows, and each node stages those of its shards as segments of a write that is never
 //! committed. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and a node
 //! that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so each attempt
 //! begins with a roll call, and a scenario does not rely on a shuffle alone (see `stand_in`).
@@ -12,26 +12,25 @@ use std::time::{Duration, Instant};
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{Pace, Place, Shard, Write, WriteId};
-use evaluate::{Encoder, Layout, Terms};
+use cluster::{AnyTask, Pace, Place, Shard, Write, WriteId};
 use exact::{Code, Error, Result, Type};
-use execute::{Addressed, Ends, Shuffle, Shuffler};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use table_executor::{Addressed, Ends, Shuffle, Shuffler};
+use tables::{Format, Kind, Note, Relation, decode, encode, from_cluster, shards_of};
+use term_executor::{Batch, Encoder, Layout, Terms};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
-use super::step::{Step, StepRequest};
-use super::{Input, from_arrow, to_arrow};
-use crate::catalog::{Kind, Note};
-use crate::errors::{decode, encode, from_cluster};
+use crate::input::Input;
 use crate::lanes::Priority;
-use crate::relation::{Format, Relation};
+use crate::node::Dataflow;
 use crate::staging::{Staging, Written};
-use crate::tasks::{Job, Request};
-use crate::{Batch, Engine, shards_of};
+use crate::step::{Step, StepRequest};
+use crate::tasks::{Job, JobTask, Request};
+use crate::wire::{from_arrow, to_arrow};
 
 /// Attempts go on until the statement's timeout, counted from the first failure. But they may be long, and two nodes may
 /// be lost one after the other, so there are at least this many.
@@ -42,7 +41,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const HASTY_ATTEMPTS_MAX: u32 = 2;
 
 /// Keeps a shuffle's segments from being collected.
-pub(crate) struct Scratch {
+pub struct Scratch {
     /// Absent only while it is dropped.
     write: Option<Write>,
     network: Handle,
@@ -68,13 +67,13 @@ struct Consume {
     pace: Pace,
 }
 
-impl Engine {
-    pub(crate) fn shuffler(&self) -> Shuffler {
-        Shuffler::new(self.node.general.clone(), Arc::new(self.clone()))
+impl Dataflow {
+    pub fn shuffler(&self) -> Shuffler {
+        Shuffler::new(self.node.table_executor.clone(), Arc::new(self.clone()))
     }
 
     /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
-    pub(super) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
+    pub(crate) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
         let _turn = self.node.shuffles.turn().await?;
         let note = encode(&Note { kind: Kind::Table, owner: String::new() });
         let write = self.cluster.begin_scratch("a shuffle", note).await.map_err(from_cluster)?;
@@ -114,7 +113,7 @@ impl Engine {
 
     /// For each shard, a node that has all of it and has just answered.
     async fn call_the_roll(&self, pace: Pace) -> Result<Vec<String>> {
-        let present = self.spread(RollCall { pace }, &self.shards()).await?;
+        let present = JobTask::new(self.clone(), RollCall { pace }).spread(&self.cluster, &self.shards()).await?;
         Ok(present.into_iter().sorted().map(|(_, address)| address).collect())
     }
 
@@ -135,29 +134,40 @@ impl Engine {
 
 /// Asks each shard who answers for it. The gather passes over the nodes that are silent, slow or still being repaired.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct RollCall {
+pub struct RollCall {
     pace: Pace,
 }
 
 #[async_trait]
+impl Request for RollCall {
+    const KIND: &'static str = "roll call";
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
+        Ok(JobTask::new(dataflow, self))
+    }
+}
+
+#[async_trait]
 impl Job for RollCall {
+    type Request = RollCall;
     type Report = (Shard, String);
 
-    fn request(&self) -> Result<Request> {
-        Ok(Request::RollCall(*self))
+    fn request(&self) -> Result<RollCall> {
+        Ok(*self)
     }
 
     fn pace(&self) -> Pace {
         self.pace
     }
 
-    async fn run(&self, engine: &Engine, shard: Shard) -> Result<(Shard, String)> {
-        Ok((shard, engine.cluster.address().into()))
+    async fn run(&self, dataflow: &Dataflow, shard: Shard) -> Result<(Shard, String)> {
+        Ok((shard, dataflow.cluster.address().into()))
     }
 }
 
 #[async_trait]
-impl Ends for Engine {
+impl Ends for Dataflow {
     async fn produce(&self, request: Bytes, shard: Shard) -> Result<BoxStream<'static, Result<Addressed>>> {
         let Produce { step, key } = decode(&request)?;
         let step = step.resolve(self).await?;
@@ -169,7 +179,7 @@ impl Ends for Engine {
     }
 
     /// It takes no turn: the senders that have them are waiting for it.
-    async fn consume(&self, request: Bytes, rows: execute::Batches) -> Result<Bytes> {
+    async fn consume(&self, request: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
         let staging = stage(self.clone(), decode(&request)?, rows);
         Ok(encode(&self.node.lanes.of(Priority::Bulk).spawn(staging).await?))
     }
@@ -179,10 +189,10 @@ impl Ends for Engine {
     }
 }
 
-async fn stage(engine: Engine, consume: Consume, mut rows: execute::Batches) -> Result<Written> {
+async fn stage(dataflow: Dataflow, consume: Consume, mut rows: table_executor::Batches) -> Result<Written> {
     let Consume { write, types, key, pace } = consume;
-    let shards = engine.cluster.shard_count();
-    let mut staging = Staging::new(Engine { cluster: engine.cluster.with_pace(pace), ..engine }, write);
+    let shards = dataflow.cluster.shard_count();
+    let mut staging = Staging::new(Dataflow { cluster: dataflow.cluster.with_pace(pace), ..dataflow }, write);
     let mut push = async |shard, segment: Bytes| {
         let rows = Terms::open(segment.clone())?.rows() as u64;
         staging.push(Place::Shard(shard), &segment, rows).await
@@ -196,7 +206,7 @@ async fn stage(engine: Engine, consume: Consume, mut rows: execute::Batches) -> 
             }
         }
     }
-    let mut summary = evaluate::Summary::default();
+    let mut summary = term_executor::Summary::default();
     for (shard, encoder) in encoders {
         let (last, own) = encoder.finish();
         summary.merge(&own);

@@ -3,24 +3,23 @@
 use std::io::Write;
 
 use cluster::{Place, Staged, WriteId};
-use evaluate::Summary;
 use exact::{Error, Result};
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tables::{Piece, from_cluster, from_io};
+use term_executor::Summary;
 
-use crate::Engine;
-use crate::errors::{from_cluster, from_io};
 use crate::lanes::spawn_on;
-use crate::relation::Piece;
+use crate::node::Dataflow;
 
 /// Segments that are on this node's disk and not yet on all their holders'.
 const MAX_IN_FLIGHT: usize = 16;
 
 /// Segments that are safe on their holders, and what is known of their rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Written {
+pub struct Written {
     /// Each with its count of rows, in the order written.
     pub segments: Vec<(Staged, u64)>,
     pub summary: Summary,
@@ -42,18 +41,18 @@ impl Written {
 }
 
 /// For use on a lane, where writing and hashing are done. The copying is left to the network's threads.
-pub(crate) struct Staging {
-    engine: Engine,
+pub struct Staging {
+    dataflow: Dataflow,
     write: WriteId,
     in_flight: FuturesOrdered<BoxFuture<'static, Result<(Staged, u64)>>>,
     done: Vec<(Staged, u64)>,
 }
 
 impl Staging {
-    pub fn new(engine: Engine, write: WriteId) -> Staging {
+    pub fn new(dataflow: Dataflow, write: WriteId) -> Staging {
         // Only the task that took the order knows its statement's timeout, and the copying is left to others.
-        let engine = Engine { cluster: engine.cluster.with_timeout(engine.cluster.timeout()), ..engine };
-        Staging { engine, write, in_flight: FuturesOrdered::new(), done: vec![] }
+        let dataflow = Dataflow { cluster: dataflow.cluster.with_timeout(dataflow.cluster.timeout()), ..dataflow };
+        Staging { dataflow, write, in_flight: FuturesOrdered::new(), done: vec![] }
     }
 
     pub async fn push(&mut self, place: Place, content: &[u8], rows: u64) -> Result<()> {
@@ -61,11 +60,11 @@ impl Staging {
             let oldest = self.in_flight.try_next().await?;
             self.done.push(oldest.ok_or_else(|| Error::internal("a segment in flight is gone"))?);
         }
-        let (cluster, write) = (self.engine.cluster.clone(), self.write);
+        let (cluster, write) = (self.dataflow.cluster.clone(), self.write);
         let mut writer = cluster.writer().map_err(from_cluster)?;
         writer.write_all(content).map_err(from_io)?;
         let staging = async move { Ok((cluster.stage(write, place, writer).await.map_err(from_cluster)?, rows)) };
-        self.in_flight.push_back(spawn_on(&self.engine.node.network, staging).boxed());
+        self.in_flight.push_back(spawn_on(&self.dataflow.node.network, staging).boxed());
         Ok(())
     }
 

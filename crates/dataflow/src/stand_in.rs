@@ -11,14 +11,15 @@ use std::time::Duration;
 use algebra::{Goal, Plan, Runs, Source, Stage};
 use exact::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use tables::Format;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::input::gathered_facts;
-use super::shards::VALUE_BYTES;
-use super::{Executor, Flow, Input, Inputs, facts};
-use crate::Engine;
-use crate::relation::Format;
+use crate::input::{Input, Inputs, facts, gathered_facts};
+use crate::node::Dataflow;
+use crate::run::Flow;
+use crate::shards::VALUE_BYTES;
+use crate::step::Executor;
 
 /// A shuffle is overdue after this long, and the time for the rows that one node would read or gather in its place.
 const OVERDUE_AFTER: Duration = Duration::from_millis(400);
@@ -27,7 +28,7 @@ const ROW_NS: u64 = 500;
 const STAND_INS_ONE_IN: usize = 2;
 
 /// The memory that the stand-ins on one node may expect to fill, in MiB.
-pub(crate) struct StandIns {
+pub struct StandIns {
     limit_mib: usize,
     free_mib: Semaphore,
 }
@@ -39,13 +40,13 @@ impl StandIns {
     }
 }
 
-pub(super) fn reads_sharded_terms(inputs: &Inputs) -> bool {
+pub(crate) fn reads_sharded_terms(inputs: &Inputs) -> bool {
     inputs.values().filter_map(Input::relation).any(|relation| relation.format == Format::Terms && !relation.is_whole())
 }
 
-impl Engine {
+impl Dataflow {
     /// Runs the `shuffling` stages of the plan, and if need be others that only gather.
-    pub(super) async fn run_with_stand_in(
+    pub(crate) async fn run_with_stand_in(
         &self,
         shuffling: Vec<Stage>,
         plan: Plan,

@@ -6,33 +6,40 @@ use std::sync::Arc;
 use algebra::{Plan, Source};
 use arrow::array::RecordBatch;
 use cluster::{Pace, Shard};
-use evaluate::{Answer, Limits, Part, Terms, Trace};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tables::{Format, Found, Relation, from_cluster};
+use term_executor::{Answer, Batch, Limits, Part, Terms, Trace};
 
-use super::budget::Held;
-use super::deferred::LOOKUP_ROWS_MAX;
-use super::open_terms::read_terms;
-use super::table_file::TableFile;
-use super::wire::{Packed, compacted, from_arrow, to_arrow};
-use super::{Executor, Input, Inputs, facts};
-use crate::catalog::Found;
-use crate::errors::from_cluster;
+use crate::budget::Held;
+use crate::deferred::LOOKUP_ROWS_MAX;
+use crate::input::{Input, Inputs, facts};
 use crate::lanes::{Lane, Priority, Turn};
-use crate::relation::{Format, Relation};
-use crate::{Batch, Batches, Engine};
+use crate::node::{Batches, Dataflow};
+use crate::open_terms::read_terms;
+use crate::table_file::TableFile;
+use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 
 /// How many rows each executor gets through on one node in about ten milliseconds.
-const INTERACTIVE_FAST_ROWS: u64 = 500_000;
-const INTERACTIVE_GENERAL_ROWS: u64 = 50_000;
+const INTERACTIVE_TERMS: u64 = 500_000;
+const INTERACTIVE_TABLE_ROWS: u64 = 50_000;
 const BATCH_ROWS: usize = 8192;
 /// How many segments are fetched or verified at once.
 const OPENING: usize = 8;
 
+/// Which executor a stage is given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Executor {
+    /// DataFusion. It reads anything, spills, and has the last word.
+    Tables,
+    /// [`term_executor`]. A stage that it cannot read, declines, or finds a data error in is run again on the other.
+    Terms,
+}
+
 #[derive(Clone)]
-pub(super) struct Step {
-    pub engine: Engine,
+pub(crate) struct Step {
+    pub dataflow: Dataflow,
     pub plan: Arc<Plan>,
     /// Only those that the plan reads.
     pub inputs: Arc<Inputs>,
@@ -43,24 +50,24 @@ pub(super) struct Step {
 /// A source's rows, within an executor's reach.
 enum Opened {
     Parts(Vec<Part>),
-    Parquet(Vec<Arc<dyn execute::File>>),
-    Scan(execute::Scan),
+    Parquet(Vec<Arc<dyn table_executor::File>>),
+    Scan(table_executor::Scan),
 }
 
 type AllOpened = BTreeMap<Source, Opened>;
 
-pub(super) enum Started {
-    Fast(Answer),
+pub(crate) enum Started {
+    Terms(Answer),
     /// Does nothing until it is polled.
-    General(execute::Batches),
+    Tables(table_executor::Batches),
 }
 
 impl Step {
-    pub fn new(engine: Engine, plan: Plan, inputs: &Inputs, executor: Executor) -> Step {
+    pub fn new(dataflow: Dataflow, plan: Plan, inputs: &Inputs, executor: Executor) -> Step {
         let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
         let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
-        let priority = priority(&plan, &inputs, executor, engine.cluster.node_count());
-        Step { engine, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority }
+        let priority = priority(&plan, &inputs, executor, dataflow.cluster.node_count());
+        Step { dataflow, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority }
     }
 
     /// The same step, for work that no analyst waits for.
@@ -73,13 +80,13 @@ impl Step {
     }
 
     pub fn lane(&self) -> &Lane {
-        self.engine.node.lanes.of(self.priority)
+        self.dataflow.node.lanes.of(self.priority)
     }
 
-    /// The lane for the general executor, to which what was little for the fast one may be much.
+    /// The lane for the table executor, to which what was little for the term executor may be much.
     fn general_lane(&self) -> &Lane {
-        let nodes = self.engine.cluster.node_count();
-        self.engine.node.lanes.of(self.priority.max(priority(&self.plan, &self.inputs, Executor::General, nodes)))
+        let nodes = self.dataflow.cluster.node_count();
+        self.dataflow.node.lanes.of(self.priority.max(priority(&self.plan, &self.inputs, Executor::Tables, nodes)))
     }
 
     pub fn types(&self) -> Vec<Type> {
@@ -88,10 +95,10 @@ impl Step {
 
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
-        let mut held = self.engine.node.transit.hold();
+        let mut held = self.dataflow.node.transit.hold();
         let mut batches = match self.start(shards, None).await? {
-            Started::Fast(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
-            Started::General(batches) => batches,
+            Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
+            Started::Tables(batches) => batches,
         };
         let types = self.types();
         let collecting = async move {
@@ -110,9 +117,9 @@ impl Step {
     /// The rows of a stage that runs once, as they come.
     pub async fn stream(&self) -> Result<(Batches, Option<Trace>)> {
         match self.start(&[], None).await? {
-            Started::Fast(answer) => {
+            Started::Terms(answer) => {
                 // The rows count against the budget for as long as the client takes to read them.
-                let mut held = self.engine.node.transit.hold();
+                let mut held = self.dataflow.node.transit.hold();
                 held.push(answer.batch.clone())?;
                 Ok((slices(answer.batch).inspect(move |_| _ = &held).boxed(), Some(answer.trace)))
             }
@@ -128,25 +135,27 @@ impl Step {
     pub fn batches(&self, started: Started) -> Batches {
         let types = self.types();
         match started {
-            Started::Fast(answer) => slices(answer.batch),
-            Started::General(batches) => batches.map_ok(move |batch| from_arrow(&batch, &types)).boxed(),
+            Started::Terms(answer) => slices(answer.batch),
+            Started::Tables(batches) => batches.map_ok(move |batch| from_arrow(&batch, &types)).boxed(),
         }
     }
 
-    /// The fast executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
-    /// The general one gets a shard at a time, which keeps its tables small and lets other statements take turns.
+    /// The term executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
+    /// The table executor gets a shard at a time, which keeps its tables small and lets other statements take turns.
     fn shards_a_run(&self, shards: usize) -> usize {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
             _ if self.reads_terms_anew(shards) => 1,
-            (Executor::Fast, _) if !self.is_better_by_shard(shards) => shards.div_ceil(self.engine.node.cores).max(1),
+            (Executor::Terms, _) if !self.is_better_by_shard(shards) => {
+                shards.div_ceil(self.dataflow.node.cores).max(1)
+            }
             _ => 1,
         }
     }
 
     /// Whether the terms of so many shards will not stay open, so that each run must hold a copy of its own.
     fn reads_terms_anew(&self, shards: usize) -> bool {
-        let Engine { cluster, node, .. } = &self.engine;
+        let Dataflow { cluster, node, .. } = &self.dataflow;
         self.inputs.values().any(|input| {
             let terms = input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_whole());
             terms.is_some_and(|terms| {
@@ -165,7 +174,8 @@ impl Step {
     ) -> Result<Vec<T>, E> {
         let numbered = |(number, shards)| run(shards).map_ok(move |output| (number, output));
         let runs: Vec<_> = shards.chunks(self.shards_a_run(shards.len())).enumerate().map(numbered).collect();
-        let mut outputs: Vec<_> = stream::iter(runs).buffer_unordered(self.engine.node.cores + 1).try_collect().await?;
+        let mut outputs: Vec<_> =
+            stream::iter(runs).buffer_unordered(self.dataflow.node.cores + 1).try_collect().await?;
         outputs.sort_unstable_by_key(|(number, _)| *number);
         Ok(outputs.into_iter().map(|(_, output)| output).collect())
     }
@@ -183,7 +193,7 @@ impl Step {
         };
         let rows =
             |sharded| self.inputs.values().filter(|input| is_sharded(input) == sharded).map(Input::rows).sum::<u64>();
-        let rows_here = rows(true) * shards as u64 / u64::from(self.engine.cluster.shard_count());
+        let rows_here = rows(true) * shards as u64 / u64::from(self.dataflow.cluster.shard_count());
         self.plan.inputs().into_iter().any(|input| input.contains(&gathers)) && rows(false) * shards as u64 <= rows_here
     }
 
@@ -191,35 +201,35 @@ impl Step {
         self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
     }
 
-    /// Opens the inputs and tries the fast executor, which waits for a turn unless the caller has one.
+    /// Opens the inputs and tries the term executor, which waits for a turn unless the caller has one.
     pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
         let opened = self.open_all(shards).await?;
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
             _ => None,
         };
-        if self.executor == Executor::Fast
-            && let Some(inputs) = opened.iter().map(parts).collect::<Option<evaluate::Inputs>>()
+        if self.executor == Executor::Terms
+            && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
         {
             let (plan, memory_bytes) = (self.plan.clone(), self.lane().job_bytes);
             let turn = match turn {
                 Some(turn) => turn.clone(),
                 None => self.lane().turn(false).await?,
             };
-            let evaluating = move |cancel: &_| evaluate::run(&plan, &inputs, Limits { cancel, memory_bytes });
+            let evaluating = move |cancel: &_| term_executor::run(&plan, &inputs, Limits { cancel, memory_bytes });
             match self.lane().compute(turn, evaluating).await {
                 Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
-                    tracing::debug!(%error, "the fast executor leaves a stage to the general one");
+                    tracing::debug!(%error, "the term executor leaves a stage to the table executor");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
                 }
-                answer => return answer.map(Started::Fast),
+                answer => return answer.map(Started::Terms),
             }
         }
         Ok(self.start_general(opened))
     }
 
     /// With the rows of one source from elsewhere.
-    pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: execute::Scan) -> Result<Started> {
+    pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: table_executor::Scan) -> Result<Started> {
         let mut opened = self.open_all(shards).await?;
         opened.insert(source.clone(), Opened::Scan(rows));
         Ok(self.start_general(opened))
@@ -229,11 +239,11 @@ impl Step {
         let step = self.clone();
         let starting = async move {
             let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
-            let batches = step.engine.node.general.run(&step.plan, &inputs, 1);
+            let batches = step.dataflow.node.table_executor.run(&step.plan, &inputs, 1);
             // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
             batches.map(|batches| batches.inspect(move |_| _ = &step))
         };
-        Started::General(stream::once(starting).try_flatten().boxed())
+        Started::Tables(stream::once(starting).try_flatten().boxed())
     }
 
     async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
@@ -252,7 +262,7 @@ impl Step {
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
             stored => stored.relation().expect("it is stored"),
         };
-        let Engine { cluster, node, .. } = &self.engine;
+        let Dataflow { cluster, node, .. } = &self.dataflow;
         let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
         let segments = stream::iter(relation.segments_for(shards));
         Ok(match relation.format {
@@ -287,7 +297,7 @@ impl Step {
     }
 }
 
-pub(super) fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
+pub(crate) fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
     let mut positions = BTreeSet::new();
     plan.walk(&mut |plan| match plan {
         Plan::Scan { source, columns } if source == of => positions.extend(columns.iter().map(|(at, _)| *at)),
@@ -296,14 +306,21 @@ pub(super) fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
     positions
 }
 
+/// How often the plan reads the source.
+pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
+    let mut count = 0;
+    plan.walk(&mut |plan| count += usize::from(matches!(plan, Plan::Scan { source, .. } if source == wanted)));
+    count
+}
+
 fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> Priority {
     let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_whole());
     let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
     let mut rows: u64 = inputs.values().map(share).sum();
-    if executor == Executor::Fast {
-        return if rows <= INTERACTIVE_FAST_ROWS { Priority::Interactive } else { Priority::Scan };
+    if executor == Executor::Terms {
+        return if rows <= INTERACTIVE_TERMS { Priority::Interactive } else { Priority::Scan };
     }
-    if rows <= INTERACTIVE_GENERAL_ROWS {
+    if rows <= INTERACTIVE_TABLE_ROWS {
         // Small tables can have a large product.
         let sources = facts(inputs);
         plan.walk(&mut |plan| {
@@ -314,24 +331,24 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> P
     }
     let is_terms = |input: &Input| input.relation().is_some_and(|relation| relation.format == Format::Terms);
     match rows {
-        ..=INTERACTIVE_GENERAL_ROWS => Priority::Interactive,
+        ..=INTERACTIVE_TABLE_ROWS => Priority::Interactive,
         _ if inputs.values().any(is_terms) => Priority::Scan,
         _ => Priority::Bulk,
     }
 }
 
 impl Opened {
-    fn into_general(self) -> execute::Input {
+    fn into_general(self) -> table_executor::Input {
         match self {
-            Opened::Parquet(files) => execute::Input::Parquet(files),
-            Opened::Scan(scan) => execute::Input::Scan(scan),
+            Opened::Parquet(files) => table_executor::Input::Parquet(files),
+            Opened::Scan(scan) => table_executor::Input::Scan(scan),
             Opened::Parts(ref parts)
                 if let [Part::Rows(batch)] = &parts[..]
                     && batch.rows <= LOOKUP_ROWS_MAX =>
             {
-                execute::Input::Batches(vec![to_arrow(batch)])
+                table_executor::Input::Batches(vec![to_arrow(batch)])
             }
-            Opened::Parts(parts) => execute::Input::Scan(Arc::new(move |positions| {
+            Opened::Parts(parts) => table_executor::Input::Scan(Arc::new(move |positions| {
                 let positions = positions.to_vec();
                 Ok(stream::iter(parts.clone()).flat_map(move |part| scan_part(&part, &positions)).boxed())
             })),
@@ -339,7 +356,7 @@ impl Opened {
     }
 }
 
-pub(super) fn scan_part(part: &Part, positions: &[usize]) -> stream::BoxStream<'static, Result<RecordBatch>> {
+pub(crate) fn scan_part(part: &Part, positions: &[usize]) -> stream::BoxStream<'static, Result<RecordBatch>> {
     let batches = match part {
         Part::Terms(terms) => stream::iter(terms.decode(positions)).boxed(),
         Part::Rows(Batch { rows, columns }) => slices(Batch {
@@ -360,7 +377,7 @@ fn slices(batch: Batch) -> Batches {
 
 /// A [`Step`] on its way to another node.
 #[derive(Serialize, Deserialize)]
-pub(super) struct StepRequest {
+pub(crate) struct StepRequest {
     plan: Arc<Plan>,
     inputs: Vec<(Source, Sent)>,
     executor: Executor,
@@ -375,19 +392,19 @@ enum Sent {
 }
 
 impl StepRequest {
-    pub async fn resolve(self, engine: &Engine) -> Result<Step> {
+    pub async fn resolve(self, dataflow: &Dataflow) -> Result<Step> {
         let mut inputs = Inputs::new();
         for (source, sent) in self.inputs {
             let input = match sent {
                 Sent::Committed(id, place) => {
-                    Found::new(engine.cluster.snapshot(id).await.map_err(from_cluster)?)?.input(place)
+                    Input::Committed(Found::new(dataflow.cluster.snapshot(id).await.map_err(from_cluster)?)?, place)
                 }
                 Sent::Staged(relation) => Input::Staged(relation),
-                Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(engine.node.transit.hold())?)),
+                Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(dataflow.node.transit.hold())?)),
             };
             inputs.insert(source, input);
         }
         let StepRequest { plan, executor, priority, .. } = self;
-        Ok(Step { engine: engine.clone(), plan, inputs: Arc::new(inputs), executor, priority })
+        Ok(Step { dataflow: dataflow.clone(), plan, inputs: Arc::new(inputs), executor, priority })
     }
 }

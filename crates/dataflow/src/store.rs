@@ -7,27 +7,27 @@ use algebra::{Distribution, Goal, Plan};
 use arrow::buffer::BooleanBuffer;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{Place, Shard, Staged, WriteId};
-use evaluate::{Dictionary, Encoder, Layout, Summary, Terms};
+use cluster::{AnyTask, Place, Shard, Staged, WriteId};
 use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
+use tables::{Format, Relation};
+use term_executor::{Batch, Dictionary, Encoder, Layout, Summary, Terms};
 
-use super::pass::start_together;
-use super::release::Release;
-use super::step::{Step, StepRequest};
-use super::{Executor, Inputs};
-use crate::relation::{Format, Relation};
+use crate::input::Inputs;
+use crate::node::{Batches, Dataflow};
+use crate::pass::start_together;
+use crate::release::Release;
 use crate::staging::{Staging, Written};
-use crate::tasks::{Job, Request};
-use crate::{Batch, Batches, Engine};
+use crate::step::{Executor, Step, StepRequest};
+use crate::tasks::{Job, JobTask, Request};
 
 /// Takes the share of the work that is done, from 0 to 1.
-pub(crate) type Progress = Arc<dyn Fn(f32) + Send + Sync>;
+pub type Progress = Arc<dyn Fn(f32) + Send + Sync>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Storing {
+pub struct Storing {
     pub write: WriteId,
     pub layout: Layout,
     /// With this, the last column is a choice. The rows for which it is false get segments of their own, laid out so.
@@ -41,7 +41,7 @@ pub(crate) struct Storing {
 }
 
 #[derive(Clone)]
-pub(crate) struct Stored {
+pub struct Stored {
     /// Readable as `Input::Staged` while the write runs.
     pub relation: Arc<Relation>,
     /// What the write must commit, if it is to keep the relation.
@@ -49,7 +49,7 @@ pub(crate) struct Stored {
 }
 
 /// A plan's rows, in segments.
-pub(crate) struct Materialized {
+pub struct Materialized {
     types: Vec<Type>,
     distribution: Distribution,
     chosen: Written,
@@ -87,10 +87,10 @@ impl Stored {
     }
 }
 
-impl Engine {
+impl Dataflow {
     /// Stores the rows of an optimised plan without `Vary` or parameters, in bounded memory. Those of the `riders` that
     /// mostly read the same table are stored on the same pass, and stay in their shards.
-    pub(crate) async fn materialize(
+    pub async fn materialize(
         &self,
         plan: Plan,
         riders: &[(Plan, Layout)],
@@ -117,7 +117,11 @@ impl Engine {
         let job = Store::new(step.clone(), rider_steps, storing);
         let mut written = match staged.distribution {
             Distribution::Whole => job.write(None).await?,
-            Distribution::Sharded { .. } => Store::merge(self.spread(job, &self.shards()).await?).remove(0).written,
+            Distribution::Sharded { .. } => {
+                Store::merge(JobTask::new(self.clone(), job).spread(&self.cluster, &self.shards()).await?)
+                    .remove(0)
+                    .written
+            }
         };
         let pieces = written.iter().flatten().flat_map(Written::pieces);
         check_budget(pieces.map(|piece| piece.segment.bytes()).sum(), budget_bytes)?;
@@ -129,14 +133,14 @@ impl Engine {
     }
 }
 
-pub(crate) fn check_budget(bytes: u64, budget_bytes: u64) -> Result<()> {
+pub fn check_budget(bytes: u64, budget_bytes: u64) -> Result<()> {
     if bytes <= budget_bytes {
         return Ok(());
     }
     Err(Error::new(Code::OVER_BUDGET, format!("the terms take more than the {budget_bytes} bytes left in the budget")))
 }
 
-pub(crate) struct Store {
+pub struct Store {
     step: Step,
     riders: Vec<(Step, Layout)>,
     storing: Storing,
@@ -146,7 +150,7 @@ pub(crate) struct Store {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub struct Report {
     /// For the step and then each rider: the chosen rows, and the rest.
     written: Vec<[Written; 2]>,
     shards: u32,
@@ -196,7 +200,7 @@ impl Store {
         Sink {
             choice,
             encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.to_vec())),
-            stagings: [(); 2].map(|()| Staging::new(step.engine.clone(), self.storing.write)),
+            stagings: [(); 2].map(|()| Staging::new(step.dataflow.clone(), self.storing.write)),
             place: shard.map_or(Place::Whole, Place::Shard),
             written_bytes: self.written_bytes.clone(),
             budget_bytes: self.storing.budget_bytes,
@@ -268,15 +272,16 @@ fn parted(batch: Batch, choice: Option<usize>) -> Vec<Batch> {
 
 #[async_trait]
 impl Job for Store {
+    type Request = StoreRequest;
     type Report = Report;
 
-    fn request(&self) -> Result<Request> {
+    fn request(&self) -> Result<StoreRequest> {
         let riders = self.riders.iter().map(|(rider, layout)| Ok((rider.request()?, layout.clone())));
         let (step, riders) = (self.step.request()?, riders.collect::<Result<_>>()?);
-        Ok(Request::Store(StoreRequest { step, riders, storing: self.storing.clone() }))
+        Ok(StoreRequest { step, riders, storing: self.storing.clone() })
     }
 
-    async fn run(&self, _: &Engine, shard: Shard) -> Result<Report> {
+    async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Report> {
         Ok(Report { written: self.write(Some(shard)).await?, shards: 1 })
     }
 
@@ -294,24 +299,29 @@ impl Job for Store {
     fn observe(&self, report: &Report) {
         let done = self.shards_done.fetch_add(report.shards, Ordering::Relaxed) + report.shards;
         if let Some(progress) = &self.storing.progress {
-            progress((done as f32 / self.step.engine.cluster.shard_count() as f32).min(1.0));
+            progress((done as f32 / self.step.dataflow.cluster.shard_count() as f32).min(1.0));
         }
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoreRequest {
+pub struct StoreRequest {
     step: StepRequest,
     riders: Vec<(StepRequest, Layout)>,
     storing: Storing,
 }
 
-impl StoreRequest {
-    pub async fn resolve(self, engine: &Engine) -> Result<Store> {
+#[async_trait]
+impl Request for StoreRequest {
+    const KIND: &'static str = "store";
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
         let mut riders = vec![];
         for (rider, layout) in self.riders {
-            riders.push((rider.resolve(engine).await?, layout));
+            riders.push((rider.resolve(&dataflow).await?, layout));
         }
-        Ok(Store::new(self.step.resolve(engine).await?, riders, self.storing))
+        let job = Store::new(self.step.resolve(&dataflow).await?, riders, self.storing);
+        Ok(JobTask::new(dataflow, job))
     }
 }

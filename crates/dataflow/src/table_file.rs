@@ -1,4 +1,4 @@
-//! A table's segment, as the general executor reads it.
+//! A table's segment, as the table executor reads it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,19 +7,18 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{Cluster, Segment, SegmentFile};
 use exact::Result;
+use tables::from_cluster;
 
-use crate::errors::from_cluster;
-
-pub(super) struct TableFile(SegmentFile);
+pub(crate) struct TableFile(SegmentFile);
 
 impl TableFile {
-    pub async fn open(cluster: &Cluster, segment: Segment) -> Result<Arc<dyn execute::File>> {
+    pub async fn open(cluster: &Cluster, segment: Segment) -> Result<Arc<dyn table_executor::File>> {
         Ok(Arc::new(TableFile(cluster.open_segment(&segment).await.map_err(from_cluster)?)))
     }
 }
 
 #[async_trait]
-impl execute::File for TableFile {
+impl table_executor::File for TableFile {
     fn bytes(&self) -> u64 {
         self.0.bytes()
     }

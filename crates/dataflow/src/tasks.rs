@@ -1,59 +1,85 @@
 //! What nodes ask of each other.
+//!
+//! The cluster's gather carries a task as bytes. Here those are a [`Request`] under the name of its kind, and the node
+//! that gets them looks the kind up among its [`Requests`]. So a higher crate can add a kind of its own.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Pace, Shard};
-use exact::Result;
+use cluster::{AnyTask, Cluster, Pace, Shard};
+use exact::{Error, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tables::{decode, encode, from_cluster, to_cluster};
 
-use crate::Engine;
-use crate::dataflow::{MergeRequest, RollCall, StageRequest, StoreRequest};
-use crate::errors::{decode, encode, from_cluster, to_cluster};
-use crate::load::{Compaction, SharedLoad};
+/// A task on its way to another node.
+#[async_trait]
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells it from other requests.
+    const KIND: &'static str;
+    /// The part of a node that carries it out.
+    type Worker: Clone + Send + Sync + 'static;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
-    Stage(StageRequest),
-    Store(StoreRequest),
-    Merge(MergeRequest),
-    Load(SharedLoad),
-    Compact(Compaction),
-    RollCall(RollCall),
+    /// The task, on the node that was asked.
+    async fn resolve(self, worker: Self::Worker) -> Result<Arc<dyn AnyTask>>;
+
+    /// What the gather sends.
+    fn to_bytes(&self) -> Bytes {
+        encode(&Envelope { kind: Self::KIND.into(), request: encode(self) })
+    }
 }
 
-/// Turns other nodes' requests into tasks.
-pub(crate) struct Requests(pub Engine);
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    kind: String,
+    request: Bytes,
+}
+
+type Resolver = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Arc<dyn AnyTask>>> + Send + Sync>;
+
+/// The kinds of request that a node serves.
+#[derive(Default)]
+pub struct Requests(HashMap<&'static str, Resolver>);
+
+impl Requests {
+    /// Has this worker serve requests of the type `R`.
+    pub fn add<R: Request>(&mut self, worker: &R::Worker) {
+        let worker = worker.clone();
+        let resolver = move |bytes: Bytes| {
+            let worker = worker.clone();
+            async move { decode::<R>(&bytes)?.resolve(worker).await }.boxed()
+        };
+        assert!(self.0.insert(R::KIND, Box::new(resolver)).is_none(), "each kind of request has a name of its own");
+    }
+}
 
 #[async_trait]
 impl cluster::Handler for Requests {
     async fn decode(&self, task: Bytes) -> cluster::Result<Arc<dyn AnyTask>> {
-        let engine = self.0.clone();
-        Ok(match decode(&task).map_err(to_cluster)? {
-            Request::Stage(request) => Arc::new(request.resolve(&engine).await.map_err(to_cluster)?),
-            Request::Store(request) => Errand::new(engine.clone(), request.resolve(&engine).await.map_err(to_cluster)?),
-            Request::Merge(request) => Arc::new(request.resolve(&engine).await.map_err(to_cluster)?),
-            Request::Load(load) => Errand::new(engine, load),
-            Request::Compact(compaction) => Errand::new(engine, compaction),
-            Request::RollCall(roll_call) => Errand::new(engine, roll_call),
-        })
+        let Envelope { kind, request } = decode(&task).map_err(to_cluster)?;
+        let unknown = || to_cluster(Error::unsupported(format_args!("the request \"{kind}\" on this node's version")));
+        self.0.get(kind.as_str()).ok_or_else(unknown)?(request).await.map_err(to_cluster)
     }
 }
 
 /// Work for each of some shards that gives a report and no rows. Most is long, and stages segments.
 #[async_trait]
-pub(crate) trait Job: Send + Sync + 'static {
+pub trait Job: Sized + Send + Sync + 'static {
+    /// The form in which it travels, which is often the job itself.
+    type Request: Request;
     type Report: Serialize + DeserializeOwned + Send + 'static;
 
-    fn request(&self) -> Result<Request>;
+    fn request(&self) -> Result<Self::Request>;
 
     fn pace(&self) -> Pace {
         Pace::Long
     }
 
-    async fn run(&self, engine: &Engine, shard: Shard) -> Result<Self::Report>;
+    async fn run(&self, worker: &Worker<Self>, shard: Shard) -> Result<Self::Report>;
 
     /// Merges reports on their way to the coordinator, if that makes them smaller.
     fn merge(reports: Vec<Self::Report>) -> Vec<Self::Report> {
@@ -64,27 +90,37 @@ pub(crate) trait Job: Send + Sync + 'static {
     fn observe(&self, _report: &Self::Report) {}
 }
 
-struct Errand<J> {
-    engine: Engine,
+type Worker<J> = <<J as Job>::Request as Request>::Worker;
+
+/// A job, as the cluster's gather runs it.
+pub struct JobTask<J: Job> {
+    worker: Worker<J>,
     job: J,
 }
 
-impl<J> Errand<J> {
-    fn new(engine: Engine, job: J) -> Arc<Errand<J>> {
-        Arc::new(Errand { engine, job })
+impl<J: Job> JobTask<J> {
+    /// The job, to be run by this node's worker.
+    pub fn new(worker: Worker<J>, job: J) -> Arc<JobTask<J>> {
+        Arc::new(JobTask { worker, job })
+    }
+
+    /// Runs the job for each of these shards on a node that holds it. The reports cover each shard exactly once.
+    pub async fn spread(self: Arc<Self>, cluster: &Cluster, shards: &[Shard]) -> Result<Vec<J::Report>> {
+        let pace = self.job.pace();
+        Ok(cluster.gather(self, shards, pace).await.map_err(from_cluster)?.into_outputs())
     }
 }
 
 #[async_trait]
-impl<J: Job> cluster::Task for Errand<J> {
+impl<J: Job> cluster::Task for JobTask<J> {
     type Output = J::Report;
 
     fn encode(&self) -> cluster::Result<Bytes> {
-        Ok(encode(&self.job.request().map_err(to_cluster)?))
+        Ok(self.job.request().map_err(to_cluster)?.to_bytes())
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<J::Report> {
-        self.job.run(&self.engine, shard).await.inspect(|report| self.job.observe(report)).map_err(to_cluster)
+        self.job.run(&self.worker, shard).await.inspect(|report| self.job.observe(report)).map_err(to_cluster)
     }
 
     async fn combine(&self, reports: Vec<J::Report>) -> cluster::Result<Vec<J::Report>> {
@@ -97,18 +133,5 @@ impl<J: Job> cluster::Task for Errand<J> {
 
     fn decode_output(&self, report: Bytes) -> cluster::Result<J::Report> {
         decode(&report).inspect(|report| self.job.observe(report)).map_err(to_cluster)
-    }
-}
-
-impl Engine {
-    /// Runs a job for each of these shards on a node that holds it. The reports cover each shard exactly once.
-    pub(crate) async fn spread<J: Job>(&self, job: J, shards: &[Shard]) -> Result<Vec<J::Report>> {
-        let pace = job.pace();
-        let complete = self.cluster.gather(Errand::new(self.clone(), job), shards, pace).await;
-        Ok(complete.map_err(from_cluster)?.into_outputs())
-    }
-
-    pub(crate) fn shards(&self) -> Vec<Shard> {
-        (0..self.cluster.shard_count()).collect()
     }
 }

@@ -11,11 +11,10 @@ use std::time::Duration;
 use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
 use itertools::iproduct;
+use tables::{Entry, Kind, from_cluster};
 
-use crate::Engine;
-use crate::catalog::{Entry, Kind};
-use crate::errors::from_cluster;
 use crate::lanes::Priority;
+use crate::node::Dataflow;
 
 const PASS_GAP: Duration = Duration::from_millis(200);
 /// For what failed, and what has fallen idle.
@@ -30,31 +29,31 @@ struct Warmer {
 }
 
 /// Returns when the cluster is closed.
-pub(crate) async fn keep_warm(engine: Engine) {
+pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry)) {
     let mut warmer = Warmer::default();
     let passes = async {
         loop {
-            if let Err(error) = warmer.pass(&engine).await {
+            if let Err(error) = warmer.pass(&dataflow, prepare).await {
                 tracing::debug!(%error, "the captures could not be listed");
             }
             tokio::time::sleep(PASS_GAP).await;
-            _ = tokio::time::timeout(PASS_EVERY, engine.cluster.changed()).await;
+            _ = tokio::time::timeout(PASS_EVERY, dataflow.cluster.changed()).await;
         }
     };
     tokio::select! {
         () = passes => {}
-        () = engine.cluster.closed() => {}
+        () = dataflow.cluster.closed() => {}
     }
 }
 
 impl Warmer {
-    async fn pass(&mut self, engine: &Engine) -> Result<()> {
-        let shards = engine.cluster.held_shards();
+    async fn pass(&mut self, dataflow: &Dataflow, prepare: fn(&Entry)) -> Result<()> {
+        let shards = dataflow.cluster.held_shards();
         if shards != self.shards {
             *self = Warmer { shards, warm: HashMap::new() };
         }
         let mut captures = vec![];
-        for (_, snapshot) in engine.cluster.list().await.map_err(from_cluster)? {
+        for (_, snapshot) in dataflow.cluster.list().await.map_err(from_cluster)? {
             captures.extend((Entry::of(&snapshot)?.kind() == Kind::Capture).then_some(snapshot));
         }
         self.warm.retain(|id, _| captures.iter().any(|capture| capture.id() == *id));
@@ -65,17 +64,18 @@ impl Warmer {
         let (first, second) = (Vec::from_iter(of_rank(0)), Vec::from_iter(of_rank(1)));
         let mut listed: HashSet<_> = self.warm.values().flatten().copied().collect();
         for capture in &captures {
+            prepare(&*Entry::of(capture)?);
             listed.extend(segments(capture, &held)?);
         }
-        engine.node.open_terms.close_others(&listed);
+        dataflow.node.open_terms.close_others(&listed);
 
         // Every capture's whole relations come before any one's shards: they serve the everyday scenarios.
         for (shards, capture) in iproduct!([&[][..], &first], &captures) {
             // A failure shows again below.
-            _ = open(engine, segments(capture, shards)?).await;
+            _ = open(dataflow, segments(capture, shards)?).await;
         }
         for capture in &captures {
-            match open(engine, segments(capture, &[&first[..], &second].concat())?).await {
+            match open(dataflow, segments(capture, &[&first[..], &second].concat())?).await {
                 Ok(()) => _ = self.warm.insert(capture.id(), segments(capture, &held)?),
                 Err(error) => tracing::debug!(%error, "a capture stays cold for now"),
             }
@@ -91,11 +91,11 @@ fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
     Ok(wanted.flat_map(|relation| relation.segments_for(shards)).collect())
 }
 
-async fn open(engine: &Engine, segments: Vec<Segment>) -> Result<()> {
+async fn open(dataflow: &Dataflow, segments: Vec<Segment>) -> Result<()> {
     for segment in segments {
-        if let Some(terms) = engine.node.open_terms.get_if_room(&engine.cluster, segment).await? {
+        if let Some(terms) = dataflow.node.open_terms.get_if_room(&dataflow.cluster, segment).await? {
             // Not on the bulk lane, where a scenario that needs the same terms would wait for a starved thread.
-            engine.node.lanes.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
+            dataflow.node.lanes.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
         }
     }
     Ok(())

@@ -10,31 +10,31 @@ use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use exact::{Error, Result, Type, Vector};
 use serde::{Deserialize, Serialize};
+use term_executor::Batch;
 
-use super::budget::Held;
-use crate::Batch;
+use crate::budget::Held;
 
 /// A level that is being merged is megabytes from every node, and pings queue behind it. An answer is not.
 const COMPRESSED_ROWS_MIN: usize = 10_000;
 
-pub(crate) fn to_arrow(batch: &Batch) -> RecordBatch {
+pub fn to_arrow(batch: &Batch) -> RecordBatch {
     assemble(batch, Vector::to_arrow)
 }
 
 fn assemble(batch: &Batch, array: impl Fn(&Vector) -> ArrayRef) -> RecordBatch {
-    let schema = execute::schema(batch.columns.iter().map(|column| column.ty));
+    let schema = table_executor::schema(batch.columns.iter().map(|column| column.ty));
     let options = RecordBatchOptions::new().with_row_count(Some(batch.rows));
     RecordBatch::try_new_with_options(schema, batch.columns.iter().map(array).collect(), &options)
         .expect("a batch's columns are of one length")
 }
 
-pub(crate) fn from_arrow(batch: &RecordBatch, types: &[Type]) -> Batch {
+pub fn from_arrow(batch: &RecordBatch, types: &[Type]) -> Batch {
     let columns = batch.columns().iter().zip(types).map(|(array, ty)| Vector::from_arrow(array, *ty)).collect();
     Batch { rows: batch.num_rows(), columns }
 }
 
 /// A view keeps all the buffers that it was cut from. This keeps only what it shows.
-pub(super) fn compacted(array: &ArrayRef) -> ArrayRef {
+pub(crate) fn compacted(array: &ArrayRef) -> ArrayRef {
     match array.data_type() {
         DataType::Utf8View => Arc::new(array.as_string_view().gc()),
         DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
@@ -44,7 +44,7 @@ pub(super) fn compacted(array: &ArrayRef) -> ArrayRef {
 
 /// Rows on their way to another node.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Packed {
+pub(crate) struct Packed {
     types: Vec<Type>,
     ipc: Bytes,
 }
@@ -54,7 +54,7 @@ impl Packed {
         let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
         let is_large = batches.iter().map(|batch| batch.rows).sum::<usize>() >= COMPRESSED_ROWS_MIN;
         let options = IpcWriteOptions::default().try_with_compression(is_large.then_some(CompressionType::LZ4_FRAME));
-        let schema = execute::schema(types.clone());
+        let schema = table_executor::schema(types.clone());
         let writer = options.and_then(|options| StreamWriter::try_new_with_options(vec![], &schema, options));
         let mut writer = writer.map_err(Error::internal)?;
         for batch in batches {

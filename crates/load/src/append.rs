@@ -1,109 +1,29 @@
-//! Getting rows into tables.
-//!
-//! Whatever the rows come from, they become a stream of batches that [`Load::absorb`] routes to shards and stages as
-//! Parquet segments. No reader knows of those until one commit appends them all, so a load that fails, is cancelled
-//! or dies with its node leaves only segments for the cluster to collect. Appends commute: one that finds that another
-//! has come between simply adds its segments to the newer manifest.
-
-mod compact;
-mod contain;
-mod delimited;
-mod files;
-mod lake;
-mod route;
-mod segment;
-mod shared;
-mod stdin;
-mod target;
+//! From a stream of rows to segments, and from those to a table's next manifest.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use algebra::Distribution;
 use cluster::{Change, Place, Write, WriteId};
-use evaluate::Summary;
+use dataflow::{Batches, Staging, Written};
 use exact::{Code, Error, Result, Value};
-use futures::{StreamExt, TryStreamExt, stream};
-use language::{CopyFrom, Insert};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use statement::Call;
+use tables::{Body, Entry, Format, Found, Kind, Relation};
+use term_executor::Summary;
 
-pub(crate) use compact::Compaction;
-pub use contain::is_panic_contained;
-pub(crate) use delimited::Dialect;
-pub use route::shards_of;
-pub(crate) use shared::SharedLoad;
-pub use stdin::CopyIn;
-
-use self::compact::Compacting;
-use self::route::Router;
-use self::target::Target;
-use crate::call::Call;
-use crate::catalog::{Body, Entry, Found, Kind, Scope};
-use crate::dataflow::batch_of;
-use crate::lanes::{Priority, Queue};
-use crate::relation::{Format, Relation};
-use crate::staging::{Staging, Written};
-use crate::{Batches, Engine, Outcome};
-
-/// Loads that a node coordinates at once, and that wait to.
-const MAX_LOADS: usize = 8;
-const MAX_WAITING_LOADS: usize = 64;
-const MAX_WAITING_PARTS: usize = 4096;
-/// Beyond this a load gains little from more cores.
-const MAX_CORES: usize = 8;
-/// More only makes segments larger than they need be.
-const MAX_BUFFER_BYTES: usize = 96 << 20;
-const INTERACTIVE_INSERT_ROWS: usize = 10_000;
-
-/// What the loads on one node share.
-pub(crate) struct Loads {
-    statements: Queue,
-    /// The parts of loads that all nodes share.
-    parts: Queue,
-    buffer_bytes: usize,
-    routers: Arc<AtomicUsize>,
-    compacting: Compacting,
-}
-
-impl Loads {
-    pub fn new(cores: usize, buffer_bytes: usize) -> Loads {
-        Loads {
-            statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS),
-            parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS),
-            buffer_bytes,
-            routers: Arc::default(),
-            compacting: Compacting::default(),
-        }
-    }
-}
-
-/// One router's claim on the memory for buffers, which all share equally.
-struct Share(Arc<AtomicUsize>);
-
-impl Share {
-    fn new(loads: &Loads) -> Share {
-        loads.routers.fetch_add(1, Ordering::Relaxed);
-        Share(loads.routers.clone())
-    }
-
-    fn bytes(&self, loads: &Loads) -> usize {
-        (loads.buffer_bytes / self.0.load(Ordering::Relaxed)).min(MAX_BUFFER_BYTES)
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
-}
+use crate::loader::{Loader, Share};
+use crate::route::Router;
+use crate::segment;
+use crate::target::Target;
 
 /// Where a statement's rows are to go.
 #[derive(Clone, Serialize, Deserialize)]
-struct Load {
-    write: WriteId,
+pub(crate) struct Load {
+    pub write: WriteId,
     /// The table's `created`.
     table: WriteId,
-    target: Arc<Target>,
+    pub target: Arc<Target>,
     distribution: Distribution,
 }
 
@@ -115,7 +35,7 @@ pub(crate) struct Loaded {
 }
 
 impl Loaded {
-    fn append(&mut self, other: Loaded) {
+    pub fn append(&mut self, other: Loaded) {
         self.written.append(other.written);
         add_missing(&mut self.split, &other.split);
     }
@@ -129,35 +49,8 @@ fn add_missing(values: &mut Vec<Value>, more: &[Value]) {
     }
 }
 
-pub(crate) async fn insert(call: &Call, scope: &Scope, insert: &Insert) -> Result<Outcome> {
-    let found = scope.get(Kind::Table, &insert.table)?;
-    let rows = call.binder(scope).insert(insert)?;
-    let batch = batch_of(&found.entry.relations[0].types, &rows);
-    let priority = if batch.rows <= INTERACTIVE_INSERT_ROWS { Priority::Interactive } else { Priority::Bulk };
-    let (write, load) = Load::begin(call, found, found.entry.table.positions(&[])?).await?;
-    let absorbing = load.clone().absorb(call.engine.clone(), stream::iter([Ok(batch)]).boxed(), None);
-    let loaded = call.engine.node.lanes.of(priority).spawn(absorbing).await?;
-    Ok(Outcome::Done(format!("INSERT 0 {}", load.commit(call, write, loaded).await?)))
-}
-
-pub(crate) async fn copy(call: &Call, scope: &Scope, copy: &CopyFrom) -> Result<Outcome> {
-    let found = scope.get(Kind::Table, &copy.table)?;
-    let positions = found.entry.table.positions(&copy.columns)?;
-    let dialect = Dialect::new(&copy.options);
-    let turn = call.engine.node.loads.statements.turn().await?;
-    let (write, load) = Load::begin(call, found, positions).await?;
-    let Some(path) = &copy.path else {
-        let dialect = dialect.ok_or_else(|| {
-            Error::unsupported("Parquet from STDIN").with_hint("Load it from an s3:// URL or an allowed folder.")
-        })?;
-        return Ok(Outcome::CopyIn(Box::new(CopyIn::start(call.clone(), write, load, dialect, turn))));
-    };
-    let loaded = SharedLoad::plan(&call.engine, load.clone(), path, dialect).await?.spread(&call.engine).await?;
-    Ok(Outcome::Done(format!("COPY {}", load.commit(call, write, loaded).await?)))
-}
-
 impl Load {
-    async fn begin(call: &Call, found: &Found, positions: Vec<usize>) -> Result<(Write, Load)> {
+    pub async fn begin(call: &Call, found: &Found, positions: Vec<usize>) -> Result<(Write, Load)> {
         let Entry { table, relations, body: Body::Table { created, .. }, .. } = &*found.entry else {
             unreachable!("the scope was asked for a table")
         };
@@ -169,14 +62,14 @@ impl Load {
     }
 
     /// Routes and stages rows, to be run on a lane. `part` tells which of how many parts of a shared load they are.
-    async fn absorb(self, engine: Engine, mut batches: Batches, part: Option<(u32, u32)>) -> Result<Loaded> {
-        let shards = engine.cluster.shard_count();
+    pub async fn absorb(self, loader: Loader, mut batches: Batches, part: Option<(u32, u32)>) -> Result<Loaded> {
+        let shards = loader.dataflow.cluster.shard_count();
         let mut router = match self.distribution.clone() {
             Distribution::Whole => Router::new(None, vec![], 1, vec![0]),
             Distribution::Sharded { key, split } => Router::new(key, split, shards, dealt_to(part, shards)),
         };
-        let share = Share::new(&engine.node.loads);
-        let mut staging = Staging::new(engine.clone(), self.write);
+        let share = Share::new(&loader.loads);
+        let mut staging = Staging::new(loader.dataflow.clone(), self.write);
         let mut summary = Summary::default();
         let mut more = true;
         while more {
@@ -187,7 +80,7 @@ impl Load {
                 }
                 None => more = false,
             }
-            while (!more || router.buffered_bytes() > share.bytes(&engine.node.loads))
+            while (!more || router.buffered_bytes() > share.bytes(&loader.loads))
                 && let Some((shard, batches)) = router.take_fullest()
             {
                 let place = if self.distribution == Distribution::Whole { Place::Whole } else { Place::Shard(shard) };
@@ -201,7 +94,7 @@ impl Load {
     }
 
     /// Gives the count of rows.
-    async fn commit(&self, call: &Call, write: Write, loaded: Loaded) -> Result<u64> {
+    pub async fn commit(&self, call: &Call, write: Write, loaded: Loaded) -> Result<u64> {
         let name = &self.target.table.name;
         let append = |current: Option<Arc<Entry>>| {
             let (entry, mut summary) = same_table(current, self.table, name)?;
@@ -219,7 +112,6 @@ impl Load {
         };
         call.commit(write, loaded.written.staged(), append).await?;
         metrics::counter!("whatif_loaded_rows_total").increment(loaded.written.summary.rows);
-        compact::start(&call.engine, name);
         Ok(loaded.written.summary.rows)
     }
 }
@@ -234,7 +126,7 @@ fn dealt_to(part: Option<(u32, u32)>, shards: u32) -> Vec<u32> {
 }
 
 /// The entry and its summary, if the name still stands for the table that a write began on.
-fn same_table(current: Option<Arc<Entry>>, table: WriteId, name: &str) -> Result<(Arc<Entry>, Summary)> {
+pub(crate) fn same_table(current: Option<Arc<Entry>>, table: WriteId, name: &str) -> Result<(Arc<Entry>, Summary)> {
     match current.as_ref().map(|entry| (entry, &entry.body)) {
         Some((entry, Body::Table { created, summary })) if *created == table => Ok((entry.clone(), summary.clone())),
         _ => Err(Error::new(Code::UNKNOWN_RELATION, format!("table \"{name}\" was dropped while rows were added"))),

@@ -4,24 +4,20 @@
 //! changes no row. A segment joins a run only if it is not much larger than the rest of the run, so a row is rewritten
 //! a logarithmic number of times, and a shard has a logarithmic number of small segments.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::{Change, Shard, Snapshot, WriteId};
-use evaluate::Summary;
+use cluster::{AnyTask, Change, Shard, Snapshot, WriteId};
+use dataflow::{Job, JobTask, Priority, Request, Staging, Written};
 use exact::{Code, Error, Result, Type};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tables::{Body, Entry, Format, Kind, Note, Piece, Relation, encode, from_cluster, to_cluster};
+use term_executor::Summary;
 
-use super::{same_table, segment};
-use crate::Engine;
-use crate::catalog::{Body, Entry, Kind, Note};
-use crate::errors::{encode, from_cluster, to_cluster};
-use crate::lanes::Priority;
-use crate::relation::{Format, Piece, Relation};
-use crate::staging::{Staging, Written};
-use crate::tasks::{Job, Request};
+use crate::append::same_table;
+use crate::loader::Loader;
+use crate::segment;
 
 const MIN_RUN: usize = 6;
 const MAX_MERGED_ROWS: u64 = 256 << 10;
@@ -31,27 +27,23 @@ const MAX_RATIO: u64 = 2;
 /// Below this many rows, a segment costs the same whatever it holds.
 const TRIVIAL_ROWS: u64 = 4096;
 
-/// The tables that this node is compacting, and whether each has been written to since that began.
-#[derive(Default)]
-pub(super) struct Compacting(Mutex<HashMap<String, bool>>);
-
 /// Returns at once.
-pub(super) fn start(engine: &Engine, name: &str) {
-    if engine.node.loads.compacting.0.lock().insert(name.to_owned(), true).is_some() {
+pub(crate) fn start(loader: &Loader, name: &str) {
+    if loader.loads.compacting.lock().insert(name.to_owned(), true).is_some() {
         return;
     }
-    let (engine, name) = (engine.clone(), name.to_owned());
+    let (loader, name) = (loader.clone(), name.to_owned());
     tokio::spawn(async move {
-        while take_request(&engine, &name) {
-            if let Err(error) = compact(&engine, &name).await {
+        while take_request(&loader, &name) {
+            if let Err(error) = compact(&loader, &name).await {
                 tracing::info!(table = name, %error, "small segments stay as they are until the next write");
             }
         }
     });
 }
 
-fn take_request(engine: &Engine, name: &str) -> bool {
-    let mut compacting = engine.node.loads.compacting.0.lock();
+fn take_request(loader: &Loader, name: &str) -> bool {
+    let mut compacting = loader.loads.compacting.lock();
     let requested = compacting.insert(name.to_owned(), false) == Some(true);
     if !requested {
         compacting.remove(name);
@@ -59,8 +51,8 @@ fn take_request(engine: &Engine, name: &str) -> bool {
     requested
 }
 
-async fn compact(engine: &Engine, name: &str) -> Result<()> {
-    let Some(found) = engine.find(name).await? else { return Ok(()) };
+async fn compact(loader: &Loader, name: &str) -> Result<()> {
+    let Some(found) = tables::find(&loader.dataflow.cluster, name).await? else { return Ok(()) };
     let Body::Table { created, .. } = found.entry.body else { return Ok(()) };
     let relation = &found.entry.relations[0];
     let runs = runs(relation.pieces());
@@ -68,11 +60,11 @@ async fn compact(engine: &Engine, name: &str) -> Result<()> {
         return Ok(());
     }
     let note = encode(&Note { kind: Kind::Table, owner: found.entry.owner.clone() });
-    let write = engine.cluster.begin(name, note).await.map_err(from_cluster)?;
+    let write = loader.dataflow.cluster.begin(name, note).await.map_err(from_cluster)?;
     let mut shards: Vec<_> = runs.iter().map(|run| home(run)).collect();
     shards.dedup();
     let job = Compaction { write: write.id(), types: relation.types.clone(), runs: runs.clone() };
-    let mut reports = engine.spread(job, &shards).await?;
+    let mut reports = JobTask::new(loader.clone(), job).spread(&loader.dataflow.cluster, &shards).await?;
     reports.sort_by_key(|(shard, _)| *shard);
     let segments = reports.into_iter().flat_map(|(_, written)| written.segments).collect();
     let merged = Written { segments, summary: Summary::default() };
@@ -130,21 +122,22 @@ pub(crate) struct Compaction {
 
 #[async_trait]
 impl Job for Compaction {
+    type Request = Compaction;
     /// A segment for each of the shard's runs, in order.
     type Report = (Shard, Written);
 
-    fn request(&self) -> Result<Request> {
-        Ok(Request::Compact(self.clone()))
+    fn request(&self) -> Result<Compaction> {
+        Ok(self.clone())
     }
 
-    async fn run(&self, engine: &Engine, shard: Shard) -> Result<(Shard, Written)> {
-        let _turn = engine.node.loads.parts.turn().await?;
+    async fn run(&self, loader: &Loader, shard: Shard) -> Result<(Shard, Written)> {
+        let _turn = loader.loads.parts.turn().await?;
         let types: Arc<[Type]> = self.types.as_slice().into();
-        let mut staging = Staging::new(engine.clone(), self.write);
+        let mut staging = Staging::new(loader.dataflow.clone(), self.write);
         for run in self.runs.iter().filter(|run| home(run) == shard) {
             let mut contents = vec![];
             for piece in run {
-                contents.push(engine.cluster.read(&piece.segment).await.map_err(from_cluster)?);
+                contents.push(loader.dataflow.cluster.read(&piece.segment).await.map_err(from_cluster)?);
             }
             let (types, place) = (types.clone(), run[0].segment.place());
             let merging = async move {
@@ -153,8 +146,18 @@ impl Job for Compaction {
                 let rows = batches.iter().map(|batch| batch.rows as u64).sum();
                 staging.push(place, &segment::encode(batches)?, rows).await.map(|()| staging)
             };
-            staging = engine.node.lanes.of(Priority::Bulk).spawn(merging).await?;
+            staging = loader.dataflow.node.lanes.of(Priority::Bulk).spawn(merging).await?;
         }
         Ok((shard, staging.finish(Summary::default()).await?))
+    }
+}
+
+#[async_trait]
+impl Request for Compaction {
+    const KIND: &'static str = "compact";
+    type Worker = Loader;
+
+    async fn resolve(self, loader: Loader) -> Result<Arc<dyn AnyTask>> {
+        Ok(JobTask::new(loader, self))
     }
 }

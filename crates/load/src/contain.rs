@@ -19,7 +19,7 @@ pub fn is_panic_contained() -> bool {
 }
 
 /// Whatever `reading` has touched must be dropped after an error.
-pub(super) async fn contain<T>(reading: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) async fn contain<T>(reading: impl Future<Output = Result<T>>) -> Result<T> {
     let mut reading = pin!(reading);
     poll_fn(|context| {
         CONTAINED.set(true);

@@ -7,17 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use dataflow::{Batches, Priority};
 use exact::{Builder, Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{CopyOptions, Format};
 use memchr::{memchr, memchr_iter, memchr3_iter, memrchr};
 use serde::{Deserialize, Serialize};
+use term_executor::Batch;
 
-use super::MAX_CORES;
-use super::target::Target;
-use crate::lanes::Priority;
-use crate::{Batch, Batches, Engine};
+use crate::loader::{Loader, MAX_CORES};
+use crate::target::Target;
 
 const CHUNK_BYTES: usize = 1 << 20;
 const MAX_RECORD_BYTES: usize = 16 << 20;
@@ -25,12 +25,12 @@ const MAX_RECORD_BYTES: usize = 16 << 20;
 const END_MARKER: &[u8] = b"\\.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Dialect {
+pub struct Dialect {
     pub delimiter: u8,
     pub null: String,
     pub header: bool,
     /// Present for CSV. The text format has backslash escapes instead.
-    pub quoting: Option<Quoting>,
+    quoting: Option<Quoting>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,8 +40,8 @@ pub(crate) struct Quoting {
 }
 
 /// The rows in a stream of text, parsed on several cores and given in order.
-pub(super) fn read(
-    engine: &Engine,
+pub(crate) fn read(
+    loader: &Loader,
     text: BoxStream<'static, Result<Bytes>>,
     dialect: Dialect,
     target: Arc<Target>,
@@ -55,7 +55,7 @@ pub(super) fn read(
         }
         Ok(Some((splitter.finish(), None)))
     });
-    let (node, cores) = (engine.node.clone(), engine.node.cores.min(MAX_CORES));
+    let (node, cores) = (loader.dataflow.node.clone(), loader.dataflow.node.cores.min(MAX_CORES));
     let parsed = chunks.map(move |chunk: Result<Chunk>| {
         let (dialect, target) = (dialect.clone(), target.clone());
         node.lanes.of(Priority::Bulk).spawn(async move { chunk?.parse(&dialect, &target) })

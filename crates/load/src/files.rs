@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use bytes::Bytes;
+use dataflow::Batches;
 use exact::{Code, Error, Result, Type};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -22,11 +23,11 @@ use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use super::contain::contain;
-use super::delimited::{self, Dialect};
-use super::lake;
-use super::target::Target;
-use crate::{Batches, Engine};
+use crate::contain::contain;
+use crate::delimited::{self, Dialect};
+use crate::lake;
+use crate::loader::Loader;
+use crate::target::Target;
 
 const MAX_FILES: usize = 100_000;
 const BATCH_BYTES: i64 = 1 << 20;
@@ -36,7 +37,7 @@ const MAX_ROW_GROUP_BYTES: i64 = 512 << 20;
 const NO_SUCH_FILE: Code = Code::new(b"58P01");
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Files {
+pub(crate) struct Files {
     /// Absent for local files. Credentials are not sent: each node has its own.
     bucket: Option<String>,
     /// Absent for Parquet.
@@ -46,7 +47,7 @@ pub(super) struct Files {
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct File {
+pub(crate) struct File {
     key: String,
     bytes: u64,
     modified_us: i64,
@@ -64,7 +65,7 @@ impl File {
 
 impl Files {
     /// One file, or all under a folder but those that programs leave beside their data, such as `_SUCCESS`.
-    pub async fn list(engine: &Engine, path: &str, dialect: Option<Dialect>) -> Result<Files> {
+    pub async fn list(loader: &Loader, path: &str, dialect: Option<Dialect>) -> Result<Files> {
         let (bucket, key) = match Url::parse(path) {
             Ok(url) if url.scheme() == "s3" => {
                 (Some(url.host_str().unwrap_or_default().to_owned()), Key::from_url_path(url.path()))
@@ -73,11 +74,11 @@ impl Files {
                 let hint = "COPY reads STDIN, s3://bucket/prefix, or an absolute path on the server.";
                 return Err(Error::unsupported(format_args!("loading from {}://", url.scheme())).with_hint(hint));
             }
-            Err(_) => (None, Key::from_absolute_path(allowed(engine, Path::new(path))?)),
+            Err(_) => (None, Key::from_absolute_path(allowed(loader, Path::new(path))?)),
         };
         let key = key.map_err(unreadable)?;
         let mut listed = Files { bucket, dialect, files: vec![] };
-        let store = listed.store(engine)?;
+        let store = listed.store(loader)?;
         match if key.as_ref().is_empty() { None } else { Some(store.head(&key).await) } {
             Some(Ok(found)) => listed.files.push(File::new(&found)),
             None | Some(Err(object_store::Error::NotFound { .. })) => {
@@ -104,20 +105,20 @@ impl Files {
         Ok(listed)
     }
 
-    fn store(&self, engine: &Engine) -> Result<Arc<dyn ObjectStore>> {
+    fn store(&self, loader: &Loader) -> Result<Arc<dyn ObjectStore>> {
         Ok(match &self.bucket {
             Some(bucket) => {
-                Arc::new(engine.node.options.s3.clone().with_bucket_name(bucket).build().map_err(unreadable)?)
+                Arc::new(loader.loads.origins.s3.clone().with_bucket_name(bucket).build().map_err(unreadable)?)
             }
             None => Arc::new(LocalFileSystem::new()),
         })
     }
 
     /// Fails unless this node may read the file, and sees the same one as the node that listed it.
-    pub async fn check(&self, engine: &Engine, file: &File) -> Result<()> {
+    pub async fn check(&self, loader: &Loader, file: &File) -> Result<()> {
         if self.bucket.is_none() {
             let (store, key) = (LocalFileSystem::new(), file.key()?);
-            allowed(engine, &store.path_to_filesystem(&key).map_err(unreadable)?)?;
+            allowed(loader, &store.path_to_filesystem(&key).map_err(unreadable)?)?;
             if File::new(&store.head(&key).await.map_err(unreadable)?) != *file {
                 return Err(Error::new(NO_SUCH_FILE, format!("\"/{}\" changed while it was loaded", file.key)));
             }
@@ -125,12 +126,12 @@ impl Files {
         Ok(())
     }
 
-    pub async fn read(&self, engine: &Engine, file: &File, target: Arc<Target>) -> Result<Batches> {
-        let (store, key) = (self.store(engine)?, file.key()?);
+    pub async fn read(&self, loader: &Loader, file: &File, target: Arc<Target>) -> Result<Batches> {
+        let (store, key) = (self.store(loader)?, file.key()?);
         let origin = format!("file {}", key.filename().unwrap_or_default());
         if let Some(dialect) = self.dialect.clone() {
             let bytes = store.get(&key).await.map_err(unreadable)?.into_stream().map_err(unreadable).boxed();
-            let batches = delimited::read(engine, bytes, dialect, target);
+            let batches = delimited::read(loader, bytes, dialect, target);
             return Ok(batches
                 .map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error })
                 .boxed());
@@ -212,8 +213,8 @@ impl AsyncFileReader for Ranges {
 }
 
 /// The path with its links followed, if that lies under an allowed folder. Whether one outside exists is not told.
-fn allowed(engine: &Engine, path: &Path) -> Result<PathBuf> {
-    let folders = &engine.node.options.import_folders;
+fn allowed(loader: &Loader, path: &Path) -> Result<PathBuf> {
+    let folders = &loader.loads.origins.import_folders;
     let real_folders = || folders.iter().filter_map(|folder| folder.canonicalize().ok());
     let is_plain = path.is_absolute() && !path.components().any(|part| part == Component::ParentDir);
     match path.canonicalize() {

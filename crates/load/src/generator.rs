@@ -11,7 +11,7 @@ pub trait Generator: Send + Sync {
     /// Into how many parts the rows at `url` fall, on a cluster of this many shards.
     ///
     /// Rows go to their shards whichever part they are in. But a load is quickest if there is a part for each shard,
-    /// which holds just the rows that [`crate::shards_of`] puts there (and a share of any heavy key's). Then
+    /// which holds just the rows that [`tables::shards_of`] puts there (and a share of any heavy key's). Then
     /// part `n` is made on a node that holds shard `n`, and nothing moves.
     fn parts(&self, url: &Url, shards: u32) -> Result<u32>;
 

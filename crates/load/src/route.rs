@@ -8,8 +8,8 @@
 use std::collections::HashMap;
 
 use exact::{Data, Value, Vector};
-
-use crate::Batch;
+use tables::{key_hashes, shard_of};
+use term_executor::Batch;
 
 /// Fewer rows than this cannot unbalance anything.
 const HEAVY_MIN_ROWS: usize = 10_000;
@@ -18,21 +18,6 @@ const HEAVY_ONE_IN: usize = 3;
 const SAMPLE_ROWS: usize = 256;
 /// Each split key makes joins copy the rows that match it to every shard.
 const MAX_SPLIT_KEYS: usize = 64;
-
-/// The shard that each value of a distribution key belongs to. Equal values agree, whatever their types.
-pub fn shards_of(keys: &Vector, shards: u32) -> Vec<u32> {
-    hashes(keys).into_iter().map(|hash| shard_of(hash, shards)).collect()
-}
-
-fn shard_of(hash: u64, shards: u32) -> u32 {
-    ((u128::from(hash) * u128::from(shards)) >> 64) as u32
-}
-
-fn hashes(keys: &Vector) -> Vec<u64> {
-    let mut hashes = vec![0; keys.len];
-    keys.mix_hashes(&mut hashes);
-    hashes
-}
 
 #[derive(Default)]
 struct Buffer {
@@ -63,9 +48,9 @@ impl Router {
         self.deals += 1;
         let Some(key) = self.key else { return self.buffer(dealt, batch) };
         let keys = &batch.columns[key];
-        let split_hashes = hashes(&Vector::from_values(&self.split, keys.ty));
+        let split_hashes = key_hashes(&Vector::from_values(&self.split, keys.ty));
         let mut rows_by_shard = vec![vec![]; self.buffers.len()];
-        for (row, hash) in hashes(keys).into_iter().enumerate() {
+        for (row, hash) in key_hashes(keys).into_iter().enumerate() {
             let split = split_hashes.contains(&hash) && self.split.contains(&keys.value(row));
             let shard = if split { dealt } else { shard_of(hash, self.buffers.len() as u32) as usize };
             rows_by_shard[shard].push(row as u32);

@@ -2,23 +2,22 @@
 
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use dataflow::{from_arrow, to_arrow};
 use exact::{Error, Result, Type};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
 use parquet::schema::types::ColumnPath;
-
-use crate::Batch;
-use crate::dataflow::{from_arrow, to_arrow};
+use term_executor::Batch;
 
 const ROW_GROUP_ROWS: usize = 256 << 10;
 /// A column with more distinct values than fit is stored plainly, and the sooner that is known the better.
 const DICTIONARY_BYTES: usize = 128 << 10;
 
 /// Lets go of each batch as it is written. There must be one.
-pub(super) fn encode(batches: Vec<Batch>) -> Result<Vec<u8>> {
-    let schema = execute::schema(batches[0].columns.iter().map(|column| column.ty));
+pub(crate) fn encode(batches: Vec<Batch>) -> Result<Vec<u8>> {
+    let schema = table_executor::schema(batches[0].columns.iter().map(|column| column.ty));
     let mut properties = WriterProperties::builder()
         .set_writer_version(WriterVersion::PARQUET_2_0)
         .set_statistics_enabled(EnabledStatistics::Chunk)
@@ -44,7 +43,7 @@ pub(super) fn encode(batches: Vec<Batch>) -> Result<Vec<u8>> {
     writer.into_inner().map_err(Error::internal)
 }
 
-pub(super) fn decode(content: Bytes, types: &[Type]) -> Result<Vec<Batch>> {
+pub(crate) fn decode(content: Bytes, types: &[Type]) -> Result<Vec<Batch>> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(content).and_then(|builder| builder.build());
     let batches = reader.map_err(Error::internal)?;
     batches.map(|batch| Ok(from_arrow(&batch.map_err(Error::internal)?, types))).collect()

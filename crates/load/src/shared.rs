@@ -7,18 +7,18 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::Shard;
+use cluster::{AnyTask, Shard};
+use dataflow::{Batches, Job, JobTask, Priority, Request};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use super::delimited::Dialect;
-use super::files::Files;
-use super::{Load, Loaded};
-use crate::lanes::Priority;
-use crate::tasks::{Job, Request};
-use crate::{Batches, Engine, Generator};
+use crate::append::{Load, Loaded};
+use crate::delimited::Dialect;
+use crate::files::Files;
+use crate::generator::Generator;
+use crate::loader::Loader;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SharedLoad {
@@ -42,12 +42,12 @@ pub(crate) struct Report {
 }
 
 impl SharedLoad {
-    pub(super) async fn plan(engine: &Engine, load: Load, path: &str, dialect: Option<Dialect>) -> Result<SharedLoad> {
-        let shards = engine.cluster.shard_count();
-        let (origin, items) = match generator(engine, path) {
+    pub(crate) async fn plan(loader: &Loader, load: Load, path: &str, dialect: Option<Dialect>) -> Result<SharedLoad> {
+        let shards = loader.dataflow.cluster.shard_count();
+        let (origin, items) = match generator(loader, path) {
             Some((generator, url)) => (Origin::Generated { url: path.to_owned() }, generator.parts(&url, shards)?),
             None => {
-                let files = Files::list(engine, path, dialect).await?;
+                let files = Files::list(loader, path, dialect).await?;
                 let count = files.files.len() as u32;
                 (Origin::Files(files), count)
             }
@@ -55,12 +55,14 @@ impl SharedLoad {
         Ok(SharedLoad { load, origin: Arc::new(origin), items, parts: items.min(shards) })
     }
 
-    pub(super) async fn spread(self, engine: &Engine) -> Result<Loaded> {
+    pub(crate) async fn spread(self, loader: &Loader) -> Result<Loaded> {
         let parts: Vec<_> = (0..self.parts).collect();
-        let Report { mut loaded, unseen } = Self::merge(engine.spread(self.clone(), &parts).await?).remove(0);
+        let Report { mut loaded, unseen } =
+            Self::merge(JobTask::new(loader.clone(), self.clone()).spread(&loader.dataflow.cluster, &parts).await?)
+                .remove(0);
         for part in unseen {
-            self.check(engine, part).await?;
-            loaded.append(self.load_part(engine, part).await?);
+            self.check(loader, part).await?;
+            loaded.append(self.load_part(loader, part).await?);
         }
         Ok(loaded)
     }
@@ -69,30 +71,30 @@ impl SharedLoad {
         (part..self.items).step_by(self.parts as usize)
     }
 
-    async fn check(&self, engine: &Engine, part: u32) -> Result<()> {
+    async fn check(&self, loader: &Loader, part: u32) -> Result<()> {
         if let Origin::Files(files) = &*self.origin {
             for item in self.items_of(part) {
-                files.check(engine, &files.files[item as usize]).await?;
+                files.check(loader, &files.files[item as usize]).await?;
             }
         }
         Ok(())
     }
 
-    async fn load_part(&self, engine: &Engine, part: u32) -> Result<Loaded> {
-        let _turn = engine.node.loads.parts.turn().await?;
-        let (shared, reading) = (self.clone(), engine.clone());
+    async fn load_part(&self, loader: &Loader, part: u32) -> Result<Loaded> {
+        let _turn = loader.loads.parts.turn().await?;
+        let (shared, reading) = (self.clone(), loader.clone());
         let batches = stream::iter(self.items_of(part)).then(move |item| shared.clone().read(reading.clone(), item));
         let absorbing =
-            self.load.clone().absorb(engine.clone(), batches.try_flatten().boxed(), Some((part, self.parts)));
-        engine.node.lanes.of(Priority::Bulk).spawn(absorbing).await
+            self.load.clone().absorb(loader.clone(), batches.try_flatten().boxed(), Some((part, self.parts)));
+        loader.dataflow.node.lanes.of(Priority::Bulk).spawn(absorbing).await
     }
 
-    async fn read(self, engine: Engine, item: u32) -> Result<Batches> {
+    async fn read(self, loader: Loader, item: u32) -> Result<Batches> {
         let target = self.load.target;
         match &*self.origin {
-            Origin::Files(files) => files.read(&engine, &files.files[item as usize], target).await,
+            Origin::Files(files) => files.read(&loader, &files.files[item as usize], target).await,
             Origin::Generated { url } => {
-                let (generator, url) = generator(&engine, url).ok_or_else(|| Error::unsupported(url))?;
+                let (generator, url) = generator(&loader, url).ok_or_else(|| Error::unsupported(url))?;
                 let (origin, mut rows) = (format!("part {item}"), 0);
                 let batches = generator.generate(&url, item, self.items)?;
                 let adopt =
@@ -103,25 +105,26 @@ impl SharedLoad {
     }
 }
 
-fn generator<'a>(engine: &'a Engine, path: &str) -> Option<(&'a Arc<dyn Generator>, Url)> {
+fn generator<'a>(loader: &'a Loader, path: &str) -> Option<(&'a Arc<dyn Generator>, Url)> {
     let url = Url::parse(path).ok()?;
-    Some((engine.node.options.generators.iter().find(|generator| generator.scheme() == url.scheme())?, url))
+    Some((loader.loads.origins.generators.iter().find(|generator| generator.scheme() == url.scheme())?, url))
 }
 
 #[async_trait]
 impl Job for SharedLoad {
+    type Request = SharedLoad;
     type Report = Report;
 
-    fn request(&self) -> Result<Request> {
-        Ok(Request::Load(self.clone()))
+    fn request(&self) -> Result<SharedLoad> {
+        Ok(self.clone())
     }
 
-    async fn run(&self, engine: &Engine, part: Shard) -> Result<Report> {
-        if let Err(error) = self.check(engine, part).await {
+    async fn run(&self, loader: &Loader, part: Shard) -> Result<Report> {
+        if let Err(error) = self.check(loader, part).await {
             tracing::debug!(%error, part, "a part of a load is left to its coordinator");
             return Ok(Report { loaded: Loaded::default(), unseen: vec![part] });
         }
-        Ok(Report { loaded: self.load_part(engine, part).await?, unseen: vec![] })
+        Ok(Report { loaded: self.load_part(loader, part).await?, unseen: vec![] })
     }
 
     fn merge(reports: Vec<Report>) -> Vec<Report> {
@@ -131,5 +134,15 @@ impl Job for SharedLoad {
             merged.unseen.extend(report.unseen);
         }
         vec![merged]
+    }
+}
+
+#[async_trait]
+impl Request for SharedLoad {
+    const KIND: &'static str = "load";
+    type Worker = Loader;
+
+    async fn resolve(self, loader: Loader) -> Result<Arc<dyn AnyTask>> {
+        Ok(JobTask::new(loader, self))
     }
 }

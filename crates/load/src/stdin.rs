@@ -2,15 +2,17 @@
 
 use bytes::Bytes;
 use cluster::Write;
+use dataflow::{Priority, Spawned, Turn};
 use exact::{Error, Result};
 use futures::StreamExt;
+use statement::Call;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::delimited::{self, Dialect};
-use super::{Load, Loaded};
-use crate::call::Call;
-use crate::lanes::{Priority, Spawned, Turn};
+use crate::append::{Load, Loaded};
+use crate::compact;
+use crate::delimited::{self, Dialect};
+use crate::loader::Loader;
 
 /// Clients may send a row at a time, which is too little to wake another thread for.
 const PARCEL_BYTES: usize = 256 << 10;
@@ -20,6 +22,7 @@ const PARCELS_AHEAD: usize = 4;
 pub struct CopyIn {
     pub columns: usize,
     call: Call,
+    loader: Loader,
     write: Write,
     load: Load,
     parcel: Vec<u8>,
@@ -31,13 +34,13 @@ pub struct CopyIn {
 }
 
 impl CopyIn {
-    pub(super) fn start(call: Call, write: Write, load: Load, dialect: Dialect, turn: Turn) -> CopyIn {
+    pub(crate) fn start(call: Call, loader: Loader, write: Write, load: Load, dialect: Dialect, turn: Turn) -> CopyIn {
         let (parcels, received) = mpsc::channel(PARCELS_AHEAD);
-        let engine = &call.engine;
-        let batches = delimited::read(engine, ReceiverStream::new(received).boxed(), dialect, load.target.clone());
-        let absorbing = engine.node.lanes.of(Priority::Bulk).spawn(load.clone().absorb(engine.clone(), batches, None));
+        let batches = delimited::read(&loader, ReceiverStream::new(received).boxed(), dialect, load.target.clone());
+        let absorbing =
+            loader.dataflow.node.lanes.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();
-        CopyIn { columns, call, write, load, parcel: vec![], parcels, absorbing, absorbed: None, _turn: turn }
+        CopyIn { columns, call, loader, write, load, parcel: vec![], parcels, absorbing, absorbed: None, _turn: turn }
     }
 
     /// Takes the next bytes, cut anywhere. Waits while the load is behind.
@@ -58,14 +61,14 @@ impl CopyIn {
     /// Commits, and gives the count of rows.
     pub async fn finish(mut self) -> Result<u64> {
         self.send().await?;
-        let CopyIn { call, write, load, parcels, absorbing, absorbed, .. } = self;
+        let CopyIn { call, loader, write, load, parcels, absorbing, absorbed, .. } = self;
         drop(parcels);
         let finishing = async {
             let loaded = match absorbed {
                 Some(absorbed) => absorbed?,
                 None => absorbing.await?,
             };
-            load.commit(&call, write, loaded).await
+            load.commit(&call, write, loaded).await.inspect(|_| compact::start(&loader, &load.target.table.name))
         };
         call.interrupt.guard(finishing).await
     }

@@ -8,8 +8,7 @@ use exact::{Code, Error, Expr, Function, Result, Vector};
 use itertools::Itertools;
 use language::{Table, TableColumn};
 use serde::{Deserialize, Serialize};
-
-use crate::Batch;
+use term_executor::Batch;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Target {

@@ -4,9 +4,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use engine::{Description, Notices, Outcome, Rows, Session, User};
 use exact::{Result, Type, Value};
 use language::{Argument, Command, Statement};
+use session::{Description, Notices, Outcome, Rows, Session, User};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::{Entry, Label};

@@ -1,10 +1,10 @@
 //! Accounts, which live in the catalog, and the statements that change them.
 
 use cluster::Cluster;
-use engine::{Role, User, from_cluster};
 use exact::{Code, Error, Result};
 use language::{UserAction, UserChange};
 use serde::{Deserialize, Serialize};
+use session::{Role, User, from_cluster};
 
 use crate::limits;
 use crate::verifier::Verifier;

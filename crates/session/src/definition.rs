@@ -2,15 +2,13 @@
 
 use algebra::Distribution;
 use cluster::{Change, Snapshot};
-use evaluate::Summary;
 use exact::{Code, Error, Result};
 use language::{CreateTable, Layout, Name, Table};
+use statement::Call;
+use tables::{Entry, Format, Kind, Relation, check_name, from_cluster, to_cluster, unknown};
+use term_executor::Summary;
 
-use crate::Outcome;
-use crate::call::Call;
-use crate::catalog::{Entry, Kind, unknown};
-use crate::errors::{from_cluster, to_cluster};
-use crate::relation::{Format, Relation};
+use crate::outcome::Outcome;
 
 pub(crate) async fn create(call: &Call, create: &CreateTable) -> Result<Outcome> {
     let table = &create.table;
@@ -32,16 +30,6 @@ pub(crate) async fn create(call: &Call, create: &CreateTable) -> Result<Outcome>
     Ok(Outcome::Done("CREATE TABLE".into()))
 }
 
-/// Whether a table or a capture may be given this name.
-pub(crate) fn check_name(name: &str) -> Result<()> {
-    match name.split_once('.') {
-        Some((schema @ ("whatif" | "pg_catalog" | "information_schema"), _)) => {
-            Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for schema {schema}")))
-        }
-        _ => Ok(()),
-    }
-}
-
 fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
     let can_be_key = |position: &usize| table.columns.get(*position).is_some_and(|column| !column.ty.is_float());
     let key = match layout {
@@ -57,17 +45,17 @@ fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
 /// Each name is dropped by a commit of its own, so all are checked before any is dropped.
 pub(crate) async fn drop(call: &Call, kind: Kind, names: &[Name], if_exists: bool) -> Result<Outcome> {
     for name in names {
-        match call.engine.find(&name.text).await? {
-            Some(found) => found.entry.check_removable(kind, &call.user).map_err(|error| error.at(name.position))?,
+        match tables::find(&call.dataflow.cluster, &name.text).await? {
+            Some(found) => call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?,
             None if if_exists => {}
             None => return Err(unknown(kind, name)),
         }
     }
     call.interrupt.pass_point_of_no_return()?;
-    let allow = |snapshot: &Snapshot| Entry::of(snapshot)?.check_removable(kind, &call.user);
+    let allow = |snapshot: &Snapshot| call.user.check_may_remove(&*Entry::of(snapshot)?, kind);
     let mut dropped_any = false;
     for name in names {
-        match call.engine.cluster.remove(&name.text, |snapshot| allow(snapshot).map_err(to_cluster)).await {
+        match call.dataflow.cluster.remove(&name.text, |snapshot| allow(snapshot).map_err(to_cluster)).await {
             Ok(true) => dropped_any = true,
             Ok(false) if !if_exists && !dropped_any => return Err(unknown(kind, name)),
             Ok(false) => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),

@@ -4,25 +4,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cluster::Cluster;
+use dataflow::{Dataflow, Node, Requests};
 use exact::Result;
 use language::Table;
+use load::{Generator, Loader, Loads, Origins};
 use object_store::aws::AmazonS3Builder;
-use tokio::runtime::Handle;
+use statement::{Settings, User};
+use tables::Kind;
 
-use crate::dataflow::{Budget, OpenTerms, StandIns};
-use crate::lanes::{Lanes, Queue};
-use crate::load::Loads;
-use crate::settings::Settings;
-use crate::tasks::Requests;
-use crate::{Generator, Kind, Session, User};
+use crate::session::Session;
 
 /// By default a node takes three quarters of the machine's memory, but no more than this for each core.
 const MAX_BYTES_PER_CORE: usize = 3 << 30;
 /// Each core runs a shard of its own, so cores beyond what the memory can feed are left idle.
 const MIN_BYTES_PER_CORE: usize = 768 << 20;
-/// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
-const MAX_SHUFFLES: usize = 2;
-const MAX_WAITING_SHUFFLES: usize = 256;
 
 #[derive(Clone)]
 pub struct Options {
@@ -67,72 +62,40 @@ pub struct Listed {
     pub table: Table,
 }
 
-/// Cheap to clone.
+/// Everything on one node that runs statements. Cheap to clone.
 #[derive(Clone)]
 pub struct Engine {
-    pub(crate) cluster: Cluster,
-    pub(crate) node: Arc<Node>,
-    /// The session's setting of this name.
-    pub(crate) gather_limit_rows: u64,
-}
-
-/// What all statements on a node share.
-pub(crate) struct Node {
-    pub options: Options,
-    pub cores: usize,
-    pub lanes: Lanes,
-    /// Whatever talks to other nodes is spawned here, where no computation can starve it.
-    pub network: Handle,
-    pub general: execute::Executor,
-    /// For the results of stages, between the stage that makes them and the one that reads them.
-    pub transit: Arc<Budget>,
-    pub open_terms: OpenTerms,
-    pub loads: Loads,
-    pub shuffles: Queue,
-    pub stand_ins: StandIns,
+    dataflow: Dataflow,
+    loads: Arc<Loads>,
 }
 
 impl Engine {
     /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
-        let cores = (options.memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
-        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms keep theirs filled.
-        let share = |sixteenths: usize| options.memory_bytes / 16 * sixteenths;
-        // A node that was killed may have left spilled rows behind.
-        if options.scratch.exists() {
-            std::fs::remove_dir_all(&options.scratch).map_err(crate::errors::from_io)?;
-        }
-        let node = Node {
-            cores,
-            lanes: Lanes::new(cores)?,
-            network: Handle::current(),
-            general: execute::Executor::new(share(5), &options.scratch)?,
-            transit: Budget::new(share(4)),
-            open_terms: OpenTerms::new(share(6)),
-            loads: Loads::new(cores, share(2)),
-            shuffles: Queue::new("queries that move rows between shards", MAX_SHUFFLES, MAX_WAITING_SHUFFLES),
-            stand_ins: StandIns::new(share(4)),
-            options,
-        };
-        let engine =
-            Engine { cluster, node: Arc::new(node), gather_limit_rows: Settings::default().gather_limit_rows() };
-        engine.cluster.serve(Arc::new(Requests(engine.clone())));
-        engine.cluster.mount(engine.shuffler().routes());
-        tokio::spawn(crate::warm::keep_warm(engine.clone()));
-        Ok(engine)
+        let Options { scratch, import_folders, s3, memory_bytes, generators } = options;
+        let cores = (memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
+        let node = Arc::new(Node::new(cores, memory_bytes, &scratch)?);
+        let dataflow = Dataflow { cluster, node, gather_limit_rows: Settings::default().gather_limit_rows() };
+        let loads = Arc::new(Loads::new(Origins { import_folders, s3, generators }, cores, memory_bytes / 8));
+        let mut requests = Requests::default();
+        Loader { dataflow: dataflow.clone(), loads: loads.clone() }.serve(&mut requests);
+        dataflow.serve(requests, capture::prepare);
+        Ok(Engine { dataflow, loads })
     }
 
+    /// This node's part in the cluster.
     pub fn cluster(&self) -> &Cluster {
-        &self.cluster
+        &self.dataflow.cluster
     }
 
+    /// A new conversation with a user who has signed in.
     pub fn session(&self, user: User) -> Session {
-        Session::new(self.clone(), user)
+        Session::new(self.dataflow.clone(), self.loads.clone(), user)
     }
 
     /// All tables and committed captures, by name.
     pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = self.entries().await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
+        let entries = tables::entries(self.cluster()).await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
         Ok(entries
             .map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() })
             .collect())

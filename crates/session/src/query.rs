@@ -1,16 +1,15 @@
 //! Plain queries, and results as `COPY` sends them.
 
-use algebra::{Goal, Plan, Runs};
 use bytes::Bytes;
+use dataflow::{Executor, facts};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{CopyOptions, Select};
+use load::Dialect;
+use statement::{Call, Rows, Scope};
+use term_executor::Batch;
 
-use crate::call::Call;
-use crate::catalog::Scope;
-use crate::dataflow::{Executor, Inputs, facts};
-use crate::load::Dialect;
-use crate::{Batch, CopyOut, Rows};
+use crate::outcome::CopyOut;
 
 /// A `SELECT` that reads only tables and views.
 pub(crate) async fn select(call: &Call, scope: &Scope, select: &Select, explain: bool) -> Result<Rows> {
@@ -18,28 +17,10 @@ pub(crate) async fn select(call: &Call, scope: &Scope, select: &Select, explain:
     let inputs = scope.inputs();
     let plan = algebra::optimize(query.plan, &facts(&inputs))?;
     if explain {
-        return Ok(Rows::explanation(stages(call, plan, &inputs)?));
+        return Ok(Rows::explanation(call.dataflow.explain(plan, &inputs)?));
     }
-    let flow = call.engine.run(plan, inputs, Executor::General).await?;
+    let flow = call.dataflow.run(plan, inputs, Executor::Tables).await?;
     Ok(Rows { fields: query.fields, batches: flow.batches, tag: None })
-}
-
-/// Lines that tell how an optimised plan would run.
-pub(crate) fn stages(call: &Call, plan: Plan, inputs: &Inputs) -> Result<Vec<String>> {
-    let cluster = &call.engine.cluster;
-    let mut lines = vec![];
-    for (number, stage) in call.engine.stage(plan, inputs, Goal::Answer)?.stages.iter().enumerate() {
-        lines.push(match (&stage.runs, cluster.shard_count(), cluster.node_count()) {
-            (Runs::Once, ..) => format!("Stage {number}, once"),
-            (_, shards, 1) => format!("Stage {number}, for each of {shards} shards on 1 node"),
-            (_, shards, nodes) => format!("Stage {number}, for each of {shards} shards on {nodes} nodes"),
-        });
-        if let Runs::Shuffled { key } = stage.runs {
-            lines.push(format!("  Shuffle by #{}", stage.plan.columns()[key].id));
-        }
-        lines.extend(stage.plan.to_string().lines().map(|line| format!("  {line}")));
-    }
-    Ok(lines)
 }
 
 pub(crate) fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {

@@ -3,41 +3,31 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use capture::{ask, build, explore, scenarios, why_not};
+use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
 use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
+use load::{Copying, Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
+use statement::{Call, Canceller, Interrupt, Notices, Role, Rows, Scope, User};
+use tables::Kind;
 
-use crate::call::{Call, Canceller, Interrupt};
-use crate::catalog::{Kind, Scope};
+use crate::outcome::{Description, Outcome};
 use crate::transaction::{State, Transaction};
-use crate::{Description, Engine, Notices, Outcome, Rows, load, query, tables};
-use crate::{ask, capture, explore, scenarios, why_not};
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct User {
-    pub name: String,
-    pub role: Role,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// May ask, capture, and replace or drop their own captures.
-    Analyst,
-    /// May also create, load and drop tables, and replace or drop any capture.
-    Administrator,
-}
+use crate::{definition, names, query};
 
 pub struct Session {
-    engine: Engine,
+    dataflow: Dataflow,
+    loads: Arc<Loads>,
     user: Arc<User>,
     state: State,
     canceller: Canceller,
 }
 
 impl Session {
-    pub(crate) fn new(engine: Engine, user: User) -> Session {
-        Session { engine, user: Arc::new(user), state: State::default(), canceller: Canceller::default() }
+    pub(crate) fn new(dataflow: Dataflow, loads: Arc<Loads>, user: User) -> Session {
+        Session { dataflow, loads, user: Arc::new(user), state: State::default(), canceller: Canceller::default() }
     }
 
     pub fn user(&self) -> &User {
@@ -81,8 +71,10 @@ impl Session {
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
-        let scope = self.engine().scope(statement.relations()).await?;
-        let statement = self.engine().with_scenarios(statement, &scope, self.state.settings().scenario()).await?;
+        let scope = names::scope(&self.dataflow().cluster, statement.relations()).await?;
+        let statement =
+            scenarios::with_scenarios(&self.dataflow().cluster, statement, &scope, self.state.settings().scenario())
+                .await?;
         let mut binder = Binder::new(&scope, &arguments);
         let fields = match &statement.command {
             Command::Select { explain, what_if, select } => {
@@ -90,10 +82,9 @@ impl Session {
                 ask::scenarios(&mut binder, &scope, what_if.as_ref())?;
                 Some(if *explain { Rows::explanation(vec![]).fields } else { query.fields })
             }
-            Command::CreateCapture(create) => create.explain.then(capture::size_fields),
+            Command::CreateCapture(create) => create.explain.then(build::size_fields),
             Command::ShowPolynomial { capture: name, condition, .. } => {
-                let fields = &scope.capture(name)?.1.fields;
-                condition.as_ref().map(|condition| binder.condition(condition, &name.text, fields)).transpose()?;
+                ask::check_condition(&mut binder, &scope, name, condition.as_ref())?;
                 Some(ask::polynomial_fields())
             }
             Command::WhyNot { what_if, capture, condition } => {
@@ -147,26 +138,28 @@ impl Session {
             _ => {
                 let settings = self.state.settings().clone();
                 let interrupt = Interrupt::new(&self.canceller, settings.statement_timeout());
-                let (engine, user) = (self.engine(), self.user.clone());
                 let call = Call {
-                    engine,
-                    user,
+                    dataflow: self.dataflow(),
+                    user: self.user.clone(),
                     settings,
                     arguments: arguments.into(),
                     point: Arc::default(),
                     notices: notices.clone(),
                     interrupt,
                 };
-                return call.interrupt.guard(run(&call, statement)).await;
+                let loader = Loader { dataflow: call.dataflow.clone(), loads: self.loads.clone() };
+                return call.interrupt.guard(run(&call, &loader, statement)).await;
             }
         };
         Ok(Outcome::Done(tag.into()))
     }
 
-    /// The engine, with this session's patience for nodes that are out of reach, and its bound on gathering.
-    fn engine(&self) -> Engine {
-        let cluster = self.engine.cluster.with_timeout(self.state.settings().unreachable_timeout());
-        Engine { cluster, node: self.engine.node.clone(), gather_limit_rows: self.state.settings().gather_limit_rows() }
+    /// The dataflow, with this session's timeout for nodes that are out of reach, and its bound on gathering.
+    fn dataflow(&self) -> Dataflow {
+        let settings = self.state.settings();
+        let shared = &self.dataflow;
+        let cluster = shared.cluster.with_timeout(settings.unreachable_timeout());
+        Dataflow { cluster, node: shared.node.clone(), gather_limit_rows: settings.gather_limit_rows() }
     }
 
     /// Whether the transaction and the role allow the command now. The server asks too, for those that it runs itself.
@@ -234,10 +227,11 @@ fn heap_mib() -> Result<String> {
 }
 
 /// Runs a statement that reads or writes what is stored.
-async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
-    let scope = &Arc::new(call.engine.scope(statement.relations()).await?);
-    let statement = call.engine.with_scenarios(statement, scope, call.settings.scenario()).await?;
-    match (carry_out(call, scope, &statement).await, statement.command.what_if()) {
+async fn run(call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
+    let scope = &Arc::new(names::scope(&call.dataflow.cluster, statement.relations()).await?);
+    let statement =
+        scenarios::with_scenarios(&call.dataflow.cluster, statement, scope, call.settings.scenario()).await?;
+    match (carry_out(call, loader, scope, &statement).await, statement.command.what_if()) {
         // The statements of a sweep or a search mean nothing apart from a point.
         (Err(error), Some(Some(what_if))) if !matches!(statement.command, Command::Explore { .. }) => {
             Err(ask::first_fault(call, scope, what_if, error).boxed().await)
@@ -246,25 +240,35 @@ async fn run(call: &Call, statement: &Statement) -> Result<Outcome> {
     }
 }
 
-async fn carry_out(call: &Call, scope: &Arc<Scope>, statement: &Statement) -> Result<Outcome> {
+async fn carry_out(call: &Call, loader: &Loader, scope: &Arc<Scope>, statement: &Statement) -> Result<Outcome> {
     match &statement.command {
-        Command::CreateTable(create) => tables::create(call, create).await,
-        Command::DropTables { names, if_exists } => tables::drop(call, Kind::Table, names, *if_exists).await,
-        Command::DropCaptures { names, if_exists } => tables::drop(call, Kind::Capture, names, *if_exists).await,
-        Command::CreateScenario(create) => scenarios::create(call, create).boxed().await,
-        Command::DropScenarios { names, if_exists } => tables::drop(call, Kind::Scenario, names, *if_exists).await,
+        Command::CreateTable(create) => definition::create(call, create).await,
+        Command::DropTables { names, if_exists } => definition::drop(call, Kind::Table, names, *if_exists).await,
+        Command::DropCaptures { names, if_exists } => definition::drop(call, Kind::Capture, names, *if_exists).await,
+        Command::CreateScenario(create) => {
+            scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
+        }
+        Command::DropScenarios { names, if_exists } => definition::drop(call, Kind::Scenario, names, *if_exists).await,
         Command::Explore { what_if, how, select } => {
             explore::answer(call, scope, what_if.as_ref(), how, select).boxed().await.map(Outcome::Rows)
         }
-        Command::Insert(insert) => load::insert(call, scope, insert).await,
-        Command::CopyFrom(copy) => load::copy(call, scope, copy).await,
+        Command::Insert(insert) => {
+            Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))
+        }
+        Command::CopyFrom(copy) => Ok(match load::copy(call, loader, scope, copy).await? {
+            Copying::Done(rows) => Outcome::Done(format!("COPY {rows}")),
+            Copying::FromClient(copy) => Outcome::CopyIn(copy),
+        }),
         Command::CopyTo(CopyTo { what_if, select, options }) => {
             query::copy_out(rows(call, scope, what_if.as_ref(), select, false).await?, options).map(Outcome::CopyOut)
         }
         Command::Select { explain, what_if, select } => {
             rows(call, scope, what_if.as_ref(), select, *explain).await.map(Outcome::Rows)
         }
-        Command::CreateCapture(create) => capture::create(call, scope, create).boxed().await,
+        Command::CreateCapture(create) => {
+            let sizes = build::create(call, scope, create).boxed().await?;
+            Ok(sizes.map_or_else(|| Outcome::Done("CREATE CAPTURE".into()), Outcome::Rows))
+        }
         Command::ShowPolynomial { capture, condition, limit } => {
             let rows = ask::show_polynomial(call, scope, capture, condition.as_ref(), *limit).await?;
             Ok(Outcome::Rows(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows }))

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use language::{Transaction as Control, TransactionMode};
-
-use crate::Notices;
-use crate::settings::{Settings, TRANSACTION_MODES};
+use statement::{Notices, Settings, TRANSACTION_MODES};
 
 const MAX_SAVEPOINTS: usize = 1024;
 

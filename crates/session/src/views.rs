@@ -1,14 +1,11 @@
 //! The system views, in the schema `whatif`.
 
 use algebra::Distribution;
+use cluster::Cluster;
+use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
 use language::{Table, TableColumn};
-
-use crate::Engine;
-use crate::catalog::{Entry, Kind, Note};
-use crate::dataflow::Input;
-use crate::errors::{decode, from_cluster};
-use crate::relation::Relation;
+use tables::{Entry, Kind, Note, Relation, decode, from_cluster};
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -54,7 +51,12 @@ const HEALTH: Columns = &[
     ("losses_survived", Type::Int4),
 ];
 
-impl Engine {
+/// The system views of one cluster.
+pub(crate) struct Views<'a> {
+    pub cluster: &'a Cluster,
+}
+
+impl Views<'_> {
     /// A view's columns and its rows as of now, if there is one of this name.
     pub(crate) async fn view(&self, name: &str) -> Result<Option<(Table, Input)>> {
         let (columns, rows) = match name {
@@ -74,7 +76,7 @@ impl Engine {
         // In this order, a capture that commits meanwhile is listed twice rather than not at all.
         let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
-        for entry in self.entries().await?.iter().filter(|entry| entry.kind() == Kind::Capture) {
+        for entry in tables::entries(self.cluster).await?.iter().filter(|entry| entry.kind() == Kind::Capture) {
             let terms = entry.relations.iter().map(|relation| relation.facts.rows).sum();
             let bytes = Relation::bytes_of(&entry.relations);
             let (name, owner) = (text(&entry.table.name), text(&entry.owner));
@@ -93,7 +95,7 @@ impl Engine {
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {
         let row = |entry: &Entry| Some([&entry.table.name, &entry.owner, entry.scenario_text()?].map(text).to_vec());
-        Ok(self.entries().await?.iter().filter_map(|entry| row(entry)).collect())
+        Ok(tables::entries(self.cluster).await?.iter().filter_map(|entry| row(entry)).collect())
     }
 
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
@@ -111,7 +113,12 @@ impl Engine {
             let counts = [split_keys, relation.facts.rows, relation.bytes(), relation.pieces().len() as u64, largest];
             [text(&table.name), text(&distribution)].into_iter().chain(counts.map(count)).collect()
         };
-        Ok(self.entries().await?.iter().filter(|entry| entry.kind() == Kind::Table).map(|entry| row(entry)).collect())
+        Ok(tables::entries(self.cluster)
+            .await?
+            .iter()
+            .filter(|entry| entry.kind() == Kind::Table)
+            .map(|entry| row(entry))
+            .collect())
     }
 
     async fn nodes(&self) -> Result<Vec<Vec<Value>>> {

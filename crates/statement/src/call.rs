@@ -5,21 +5,23 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cluster::{Change, Snapshot, Staged, Write};
+use dataflow::Dataflow;
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate};
+use tables::{Entry, Kind, Note, encode, from_cluster, to_cluster};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::catalog::{Entry, Kind, Note, Scope};
-use crate::errors::{encode, from_cluster, to_cluster};
+use crate::rows::Notices;
+use crate::scope::Scope;
 use crate::settings::Settings;
-use crate::{Engine, Notices, User};
+use crate::user::User;
 
 #[derive(Clone)]
-pub(crate) struct Call {
-    pub engine: Engine,
+pub struct Call {
+    pub dataflow: Dataflow,
     pub user: Arc<User>,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
@@ -43,7 +45,7 @@ impl Call {
     /// Registers a write. It fails if it is dropped.
     pub async fn begin(&self, kind: Kind, name: &str) -> Result<Write> {
         let note = encode(&Note { kind, owner: self.user.name.clone() });
-        self.engine.cluster.begin(name, note).await.map_err(from_cluster)
+        self.dataflow.cluster.begin(name, note).await.map_err(from_cluster)
     }
 
     /// `decide` sees what the name stands for now, and is called again if another write comes between.
@@ -71,7 +73,7 @@ impl Canceller {
 
 /// An error from a write means that it takes no effect. So once a commit has begun, nothing interrupts it.
 #[derive(Clone)]
-pub(crate) struct Interrupt {
+pub struct Interrupt {
     cancels: watch::Receiver<()>,
     deadline: Option<Instant>,
     committing: Arc<AtomicBool>,

@@ -13,8 +13,7 @@ const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 4096;
 
 /// Of these, each transaction has its own value, which starts as that of `default_` and the same name.
-pub(crate) const TRANSACTION_MODES: [&str; 3] =
-    ["transaction_deferrable", "transaction_isolation", "transaction_read_only"];
+pub const TRANSACTION_MODES: [&str; 3] = ["transaction_deferrable", "transaction_isolation", "transaction_read_only"];
 
 /// In rising order.
 const MESSAGE_LEVELS: &[&str] =
@@ -82,7 +81,7 @@ const COUNT_UNITS: &[(&str, u64)] = &[("k", 1000), ("M", 1_000_000)];
 const SIZE_UNITS: &[(&str, u64)] = &[("B", 1), ("kB", 1 << 10), ("MB", 1 << 20), ("GB", 1 << 30), ("TB", 1 << 40)];
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Settings {
+pub struct Settings {
     /// Those that differ from the default, by lower-case name.
     changed: BTreeMap<String, String>,
 }
@@ -206,7 +205,7 @@ impl Settings {
         self.amount("long_scan_terms", COUNT_UNITS)
     }
 
-    /// Whether scenarios run on the fast executor. Answers are the same either way.
+    /// Whether scenarios run on the term executor. Answers are the same either way.
     pub fn fast_paths(&self) -> bool {
         self.get("fast_paths") == Ok("on")
     }

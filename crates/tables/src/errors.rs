@@ -23,7 +23,7 @@ pub fn from_cluster(error: cluster::Error) -> Error {
 }
 
 /// What came from the cluster goes back as it was, so that a gather knows to try another copy.
-pub(crate) fn to_cluster(error: Error) -> cluster::Error {
+pub fn to_cluster(error: Error) -> cluster::Error {
     match error.code {
         Code::UNREACHABLE => cluster::Error::Unreachable(error.message),
         Code::DISK_FULL => cluster::Error::DiskFull(error.message),
@@ -32,14 +32,14 @@ pub(crate) fn to_cluster(error: Error) -> cluster::Error {
     }
 }
 
-pub(crate) fn from_io(error: std::io::Error) -> Error {
+pub fn from_io(error: std::io::Error) -> Error {
     from_cluster(error.into())
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+pub fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("our types can all be serialised").into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|cause| Error::internal(format!("cannot read what a node wrote: {cause}")))
 }

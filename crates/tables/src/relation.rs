@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use algebra::{ColumnFacts, Distribution, Facts};
 use cluster::{Place, Segment, Shard};
-use evaluate::Summary;
 use exact::{Type, Value};
 use serde::{Deserialize, Serialize};
+use term_executor::Summary;
 
 /// A table's rows, or one of a capture's tables of terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Relation {
+pub struct Relation {
     pub types: Vec<Type>,
     pub format: Format,
     pub facts: Facts,
@@ -22,13 +22,13 @@ pub(crate) struct Relation {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Format {
+pub enum Format {
     Parquet,
     Terms,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Piece {
+pub struct Piece {
     pub segment: Segment,
     pub rows: u64,
 }

@@ -6,10 +6,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use algebra::{Fresh, JoinKind, Plan, Source};
-use evaluate::{Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
 use exact::Function::*;
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, Vector};
 use rand::prelude::*;
+use term_executor::{Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -175,8 +175,9 @@ impl Bench {
         );
     }
 
-    fn answer(&self, plan: &Plan) -> evaluate::Answer {
-        evaluate::run(plan, &self.inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: usize::MAX }).unwrap()
+    fn answer(&self, plan: &Plan) -> term_executor::Answer {
+        term_executor::run(plan, &self.inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: usize::MAX })
+            .unwrap()
     }
 
     fn run(&self, plan: &Plan) -> Batch {

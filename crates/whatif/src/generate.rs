@@ -23,7 +23,7 @@ pub struct Larkspur {
     pub rows_made: Arc<AtomicU64>,
 }
 
-impl engine::Generator for Larkspur {
+impl session::Generator for Larkspur {
     fn scheme(&self) -> &'static str {
         "larkspur"
     }
@@ -59,7 +59,7 @@ fn customers(generator: &Generator, shard: u32, shards: u32) -> Vec<u64> {
     let chunks = (0..count).step_by(step).map(|start| start..count.min(start + step as u64));
     let in_shard = chunks.flat_map(|ids| {
         let keys = Vector::narrow(ids.clone().map(|id| id as i64).collect(), Type::Int8, None);
-        ids.zip(engine::shards_of(&keys, shards)).filter(|&(_, home)| home == shard).map(|(id, _)| id)
+        ids.zip(session::shards_of(&keys, shards)).filter(|&(_, home)| home == shard).map(|(id, _)| id)
     });
     in_shard.collect()
 }

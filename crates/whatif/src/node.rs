@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cluster::Cluster;
-use engine::Engine;
 use server::{Access, Server, Tls};
+use session::Engine;
 use tokio::net::TcpListener;
 
 use crate::clustering::{self, ClusterFlags};
 use crate::generate::Larkspur;
 use crate::process;
 
-const LOG_FILTER: &str = "warn,audit=info,whatif=info,server=info,engine=info,cluster=info";
+const LOG_FILTER: &str =
+    "warn,audit=info,whatif=info,server=info,session=info,capture=info,load=info,dataflow=info,cluster=info";
 
 #[derive(clap::Parser)]
 pub struct NodeFlags {
@@ -99,9 +100,9 @@ impl Node {
     }
 }
 
-fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> engine::Options {
-    let defaults = engine::Options::new(flags.data.join("scratch"));
-    engine::Options {
+fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> session::Options {
+    let defaults = session::Options::new(flags.data.join("scratch"));
+    session::Options {
         import_folders: flags.import_folders.clone(),
         memory_bytes: flags.memory_mib.map_or(defaults.memory_bytes, |mib| mib << 20),
         generators: vec![Arc::new(larkspur)],

@@ -42,7 +42,7 @@ fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some(server::PG_CATALOG_THREAD) && !engine::is_panic_contained() {
+        if std::thread::current().name() != Some(server::PG_CATALOG_THREAD) && !session::is_panic_contained() {
             std::process::abort();
         }
     }));

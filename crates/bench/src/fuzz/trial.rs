@@ -14,7 +14,7 @@ use crate::{Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 5] = ["Read directly", "Factorised", "Corrected", "fast executor", "general executor"];
+pub const WAYS: [&str; 5] = ["Read directly", "Factorised", "Corrected", "term executor", "table executor"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {

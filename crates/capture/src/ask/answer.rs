@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 
 use algebra::{Fresh, Plan, Source};
+use dataflow::{Executor, Flow, Inputs};
 use exact::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use provenance::{Polynomials, Route, Terrain, Valuation, Way};
+use statement::Call;
+use tables::Found;
 
-use crate::call::Call;
-use crate::capture::Shelved;
-use crate::catalog::Found;
-use crate::dataflow::{Executor, Flow, Inputs};
+use crate::stored::Shelved;
 
 /// A plan, some of whose sources are captures under a scenario.
 pub(crate) struct Question<'a> {
@@ -32,13 +32,13 @@ pub(crate) struct Asked<'a> {
 impl Question<'_> {
     /// The rows, and the boldest way that gave them.
     pub async fn answer(&self, call: &Call) -> Result<(Flow, Way)> {
-        let executor = if call.settings.fast_paths() { Executor::Fast } else { Executor::General };
+        let executor = if call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
         let mut boldest = Way::Corrected;
         loop {
             let routes = self.routes(call, boldest)?;
             let way = routes.iter().map(|route| route.way).max().unwrap_or(Way::Direct);
             let (plan, inputs) = self.compose(routes);
-            let running = call.engine.run(plan, inputs, executor);
+            let running = call.dataflow.run(plan, inputs, executor);
             let Some(plainer) = way.plainer() else { return Ok((running.await?, way)) };
             // No row may reach the client before it is known that this way holds.
             let whole = async {
@@ -54,7 +54,7 @@ impl Question<'_> {
     }
 
     pub(super) fn routes(&self, call: &Call, boldest: Way) -> Result<Vec<Route>> {
-        let shards = call.engine.cluster.shard_count().into();
+        let shards = call.dataflow.cluster.shard_count().into();
         let terrain = Terrain { long_scan_terms: call.settings.long_scan_terms(), shards };
         self.asked.iter().map(|asked| asked.polynomials.reader.route(&asked.valuation, boldest, terrain)).collect()
     }

@@ -1,29 +1,28 @@
 //! `DESCRIBE CAPTURE`: what a scenario may set and read, a row for each column of each class, with what is known of its
 //! values. A person learns from it what can be asked, and the workbench makes its controls from it.
 
+use dataflow::Executor;
 use exact::{Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Action, Class, Domain, Field, Name};
+use statement::{Call, Rows, Scope};
+use tables::Found;
 
 use super::read;
-use crate::Rows;
-use crate::call::Call;
-use crate::capture::Capture;
-use crate::catalog::{Found, Scope};
-use crate::dataflow::Executor;
+use crate::stored::Capture;
 
 /// A column's values are listed only if they are few, and quick to find.
 const VALUES_LISTED_MAX: u64 = 32;
 const VARIABLES_READ_MAX: u64 = 20_000_000;
 
-pub(crate) fn fields() -> Vec<Field> {
+pub fn fields() -> Vec<Field> {
     let texts = ["class", "action", "table", "scope", "use", "column", "type", "default", "least", "greatest"];
     let fields = texts.map(|name| (name, Type::Text)).into_iter().chain([("values", Type::Json)]);
     fields.map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }
 
-pub(crate) async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
-    let (found, capture) = scope.capture(name)?;
+pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
+    let (found, capture) = Capture::named(scope, name)?;
     let mut rows = vec![];
     for class in &capture.declaration.classes {
         let columns = &capture.declaration.tables[&class.table].columns;
@@ -93,7 +92,7 @@ async fn captured(call: &Call, found: &Found, capture: &Capture, class: &Class, 
     let (plan, rows, facts) = capture.variables.reader.values(table, position);
     let mut known = Known { range: facts.range.clone(), values: None };
     if facts.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
-        let batches = read(call, found, &capture.variables, plan, Executor::Fast).await?.batches;
+        let batches = read(call, found, &capture.variables, plan, Executor::Terms).await?.batches;
         let batches: Vec<_> = batches.try_collect().await?;
         let values = batches.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.columns[0].value(row)));
         known.values.insert(values.collect()).sort_by(Value::compare);

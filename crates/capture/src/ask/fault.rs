@@ -6,13 +6,13 @@
 
 use exact::{Code, Error, Result};
 use language::WhatIf;
+use statement::{Call, Scope};
 
 use super::{admit, scenarios};
-use crate::call::Call;
-use crate::catalog::Scope;
+use crate::stored::Capture;
 
 /// The error to report, given the one that asking under the scenario raised.
-pub(crate) async fn first_fault(call: &Call, scope: &Scope, what_if: &WhatIf, mut error: Error) -> Error {
+pub async fn first_fault(call: &Call, scope: &Scope, what_if: &WhatIf, mut error: Error) -> Error {
     // Without its captures a scenario cannot be judged.
     if !is_fault(error.code) || error.code == Code::UNKNOWN_RELATION {
         return error;
@@ -31,8 +31,10 @@ pub(crate) async fn first_fault(call: &Call, scope: &Scope, what_if: &WhatIf, mu
     }
     // Mending a value in a statement that no class admits would be of no use.
     let leading = what_if.first(faulty);
-    let mut refusals =
-        scope.captures().filter_map(|(.., capture)| capture.admission(&leading.outline(&capture.declaration)).err());
+    let mut refusals = Capture::all(scope)
+        .into_iter()
+        .flatten()
+        .filter_map(|(.., capture)| capture.admission(&leading.outline(&capture.declaration)).err());
     refusals.find(|refusal| refusal.code == Code::UNDECLARED).unwrap_or(error)
 }
 
@@ -43,7 +45,7 @@ fn is_fault(code: Code) -> bool {
 
 async fn try_out(call: &Call, scope: &Scope, what_if: &WhatIf) -> Result<()> {
     let scenarios = scenarios(&mut call.binder(scope), scope, Some(what_if))?;
-    for ((_, found, capture), scenario) in scope.captures().zip(&scenarios) {
+    for ((_, found, capture), scenario) in Capture::all(scope)?.into_iter().zip(&scenarios) {
         admit(call, found, &capture.admission(scenario)?).await?;
     }
     Ok(())

@@ -4,42 +4,30 @@
 //! terms, which takes the place of its name in the `SELECT`, and the whole goes to the dataflow.
 
 mod answer;
-pub(crate) mod describe;
+pub mod describe;
 mod explain;
 mod fault;
 
 use algebra::{Plan, Source};
+use dataflow::{Executor, Flow, facts};
 use exact::{Code, Error, Result, Type, Value};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use language::{Binder, Condition, Field, Name, Scenario, Select, WhatIf};
 use provenance::{Admission, Valuation, Variables};
+use statement::{Call, Rows, Scope};
+use tables::{Found, Kind};
 
-use crate::Rows;
-use crate::call::Call;
-use crate::capture::{Capture, Shelved};
-use crate::catalog::{Found, Kind, Scope};
-use crate::dataflow::{Executor, Flow, facts};
+use crate::stored::{Capture, Shelved};
 pub(crate) use answer::{Asked, Question, splice};
-pub(crate) use fault::first_fault;
+pub use fault::first_fault;
 
 /// How many terms `SHOW POLYNOMIAL` prints unless told.
 const SHOWN_TERMS: u64 = 100;
 
-impl Scope {
-    pub fn captures(&self) -> impl Iterator<Item = (&String, &Found, &Capture)> {
-        self.stored.iter().filter_map(|(name, found)| Some((name, found, found.entry.capture()?)))
-    }
-
-    pub fn capture(&self, name: &Name) -> Result<(&Found, &Capture)> {
-        let found = self.get(Kind::Capture, name)?;
-        Ok((found, found.entry.capture().expect("it is a capture")))
-    }
-}
-
 /// What the statements mean to each of the scope's captures.
-pub(crate) fn scenarios(binder: &mut Binder, scope: &Scope, what_if: Option<&WhatIf>) -> Result<Vec<Scenario>> {
-    let declarations: Vec<_> = scope.captures().map(|(.., capture)| &capture.declaration).collect();
+pub fn scenarios(binder: &mut Binder, scope: &Scope, what_if: Option<&WhatIf>) -> Result<Vec<Scenario>> {
+    let declarations: Vec<_> = Capture::all(scope)?.into_iter().map(|(.., capture)| &capture.declaration).collect();
     let Some(what_if) = what_if else { return Ok(vec![Scenario::default(); declarations.len()]) };
     if let Some((table, _)) = scope.stored.iter().find(|(_, found)| found.entry.kind() == Kind::Table) {
         return Err(Error::new(Code::UNDECLARED, format!("\"{table}\" is a table, and WHAT IF asks only captures"))
@@ -50,7 +38,7 @@ pub(crate) fn scenarios(binder: &mut Binder, scope: &Scope, what_if: Option<&Wha
 }
 
 /// A `SELECT` that reads captures.
-pub(crate) async fn select(
+pub async fn select(
     call: &Call,
     scope: &Scope,
     what_if: Option<&WhatIf>,
@@ -61,12 +49,14 @@ pub(crate) async fn select(
         let mut binder = call.binder(scope);
         (binder.query(select)?, scenarios(&mut binder, scope, what_if)?)
     };
-    let admissions = scope.captures().zip(&scenarios).map(|((.., capture), scenario)| capture.admission(scenario));
+    let admissions =
+        Capture::all(scope)?.into_iter().zip(&scenarios).map(|((.., capture), scenario)| capture.admission(scenario));
     let admissions = admissions.collect::<Result<Vec<_>>>()?;
     let tables = scope.inputs();
     let plan = if is_bare(&query.plan) { query.plan } else { algebra::optimize(query.plan, &facts(&tables))? };
+    let captures = Capture::all(scope)?;
     let question_of = |valuations: Vec<_>| {
-        let asked = scope.captures().zip(valuations).map(|((name, found, capture), valuation)| Asked {
+        let asked = captures.iter().copied().zip(valuations).map(|((name, found, capture), valuation)| Asked {
             source: Source::Named(name.clone()),
             found,
             polynomials: &capture.polynomials,
@@ -80,7 +70,10 @@ pub(crate) async fn select(
         question.answer(call).await?
     } else {
         // The trials nearly always pass, so the answer is worked out beside them.
-        let trying = scope.captures().zip(&admissions).map(|((_, found, _), admission)| admit(call, found, admission));
+        let trying = Capture::all(scope)?
+            .into_iter()
+            .zip(&admissions)
+            .map(|((_, found, _), admission)| admit(call, found, admission));
         let (admitted, flow) = try_join(try_join_all(trying), question.answer(call).map(Ok)).boxed().await?;
         if admitted.iter().eq(admissions.iter().map(Admission::hoped)) {
             flow?
@@ -109,13 +102,13 @@ impl Capture {
 
 /// Runs a scenario's trials on the capture's variables.
 pub(crate) async fn admit<'a>(call: &Call, found: &Found, admission: &Admission<'a>) -> Result<Valuation<'a>> {
-    let variables = &found.entry.capture().expect("it is a capture").variables;
+    let variables = &Capture::of(&found.entry)?.expect("it is a capture").variables;
     let trials: Vec<_> = admission.trials().map(|plan| outcome(call, found, variables, plan.clone())).collect();
     admission.conclude(&try_join_all(trials).await?)
 }
 
 async fn outcome(call: &Call, found: &Found, variables: &Shelved<Variables>, trial: Plan) -> Result<Vec<Value>> {
-    let batches: Vec<_> = read(call, found, variables, trial, Executor::Fast).await?.batches.try_collect().await?;
+    let batches: Vec<_> = read(call, found, variables, trial, Executor::Terms).await?.batches.try_collect().await?;
     let row = batches.iter().find(|batch| batch.rows > 0).ok_or_else(|| Error::internal("a trial gave no row"))?;
     Ok(row.columns.iter().map(|column| column.value(0)).collect())
 }
@@ -123,21 +116,21 @@ async fn outcome(call: &Call, found: &Found, variables: &Shelved<Variables>, tri
 /// Runs a plan over one reader's tables of terms.
 async fn read<T>(call: &Call, found: &Found, shelved: &Shelved<T>, plan: Plan, executor: Executor) -> Result<Flow> {
     let inputs = shelved.inputs(found, plan.sources());
-    call.engine.run(plan, inputs, executor).await
+    call.dataflow.run(plan, inputs, executor).await
 }
 
-pub(crate) fn polynomial_fields() -> Vec<Field> {
+pub fn polynomial_fields() -> Vec<Field> {
     ["cell", "term"].into_iter().map(|name| Field { name: name.into(), ty: Type::Text }).collect()
 }
 
-pub(crate) async fn show_polynomial(
+pub async fn show_polynomial(
     call: &Call,
     scope: &Scope,
     name: &Name,
     condition: Option<&Condition>,
     limit: Option<u64>,
 ) -> Result<Rows> {
-    let (found, capture) = scope.capture(name)?;
+    let (found, capture) = Capture::named(scope, name)?;
     let condition = match condition {
         Some(condition) => call.binder(scope).condition(condition, &name.text, &capture.fields)?,
         None => true.into(),
@@ -145,6 +138,12 @@ pub(crate) async fn show_polynomial(
     let polynomials = &capture.polynomials;
     let plan =
         polynomials.reader.spelled(&capture.declaration, &capture.fields, &condition, limit.unwrap_or(SHOWN_TERMS))?;
-    let flow = read(call, found, polynomials, algebra::prune(plan), Executor::General).await?;
+    let flow = read(call, found, polynomials, algebra::prune(plan), Executor::Tables).await?;
     Ok(Rows { fields: polynomial_fields(), batches: flow.batches, tag: None })
+}
+
+/// Checks a condition on a capture's rows, without asking anything.
+pub fn check_condition(binder: &mut Binder, scope: &Scope, name: &Name, condition: Option<&Condition>) -> Result<()> {
+    let (_, capture) = Capture::named(scope, name)?;
+    condition.map_or(Ok(()), |condition| binder.condition(condition, &name.text, &capture.fields).map(drop))
 }

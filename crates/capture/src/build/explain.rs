@@ -4,18 +4,17 @@ use algebra::{Plan, Sources};
 use exact::{Error, Result, Type, Value};
 use language::{Declaration, Definition, Field, OperatorKind};
 use provenance::{Classes, Subject};
+use statement::{Call, Rows};
 
 use super::subject;
-use crate::Rows;
-use crate::call::Call;
-use crate::why_not::Relaxed;
+use super::why_not::Relaxed;
 
 /// What a term's column takes on average, as a dictionary code or a narrow number.
 const BYTES_A_VALUE: u64 = 2;
 /// By how much pinning a filter must cut the rows that a capture works on, to be suggested.
 const DEAR_FILTER_GAIN: f64 = 2.2;
 
-pub(crate) fn size_fields() -> Vec<Field> {
+pub fn size_fields() -> Vec<Field> {
     let fields = [("class", Type::Text), ("terms", Type::Int8), ("bytes", Type::Int8)];
     fields.into_iter().map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }

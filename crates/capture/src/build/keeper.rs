@@ -5,16 +5,16 @@ use std::time::Instant;
 
 use algebra::{Facts, Plan, Source};
 use cluster::Write;
-use evaluate::Layout;
+use dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget, facts};
 use exact::{Code, Error, Result};
 use parking_lot::Mutex;
 use provenance::{Grouping, Keeper, Order, Widened, Wider};
+use statement::Call;
+use tables::Relation;
+use term_executor::Layout;
 use tokio::sync::{oneshot, watch};
 
-use super::Shelved;
-use crate::call::Call;
-use crate::dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget, facts};
-use crate::relation::Relation;
+use crate::stored::Shelved;
 
 /// A client is told of progress in steps of at least this share.
 const NOTICE_STEP: f32 = 0.1;
@@ -166,14 +166,14 @@ impl Shelves<'_> {
         };
         tracing::trace!(%plan, grouping = ?storing.layout, "storing terms");
         // How many orders will follow is not known, so each takes a part of what is left.
-        let (executor, part) = if reads_tables(&plan) { (Executor::General, 0.7) } else { (Executor::Fast, 0.2) };
+        let (executor, part) = if reads_tables(&plan) { (Executor::Tables, 0.7) } else { (Executor::Terms, 0.2) };
         let (span, mut reported) = (self.share * part, 0.0);
         self.share -= span;
         let mut report = |done: f32| {
             let done = done.max(reported);
             self.provision.advance(span * (done - std::mem::replace(&mut reported, done)), self.doing);
         };
-        let mut storing = std::pin::pin!(call.engine.materialize(plan, &self.riders, inputs, executor, storing));
+        let mut storing = std::pin::pin!(call.dataflow.materialize(plan, &self.riders, inputs, executor, storing));
         loop {
             tokio::select! {
                 stored = &mut storing => return stored.inspect(|_| report(1.0)),

@@ -5,83 +5,47 @@
 
 mod explain;
 mod keeper;
+mod why_not;
 
 use std::sync::Arc;
 
-use algebra::{Source, Sources};
+use algebra::Sources;
 use cluster::{Change, Write};
+use dataflow::{Stored, facts};
 use exact::{Error, Result};
 use futures::FutureExt;
 use futures::future::{join, try_join};
-use language::{CreateCapture, Declaration, Definition, Field, Table};
+use language::{CreateCapture, Definition, Table};
 use provenance::{Classes, Keeper, Polynomials, Subject, Variables};
-use serde::{Deserialize, Serialize};
+use statement::{Call, Rows, Scope};
+use tables::{Body, Encoded, Entry, Kind, from_cluster};
 use whynot::Purpose;
 
-use crate::Outcome;
-use crate::call::Call;
-use crate::catalog::{Body, Entry, Found, Kind, Scope};
-use crate::dataflow::{Input, Inputs, Stored, facts};
-use crate::errors::from_cluster;
-use crate::why_not::WhyNot;
-pub(crate) use explain::{classes, size_fields};
+use crate::stored::{Capture, WhyNot};
+pub(crate) use explain::classes;
+pub use explain::size_fields;
 pub(crate) use keeper::{Ahead, Provision, Shelves};
+pub(crate) use why_not::switches;
 
-/// What a capture's manifest holds besides its relations.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Capture {
-    pub query_text: String,
-    pub fields: Vec<Field>,
-    pub declaration: Declaration,
-    pub polynomials: Shelved<Polynomials>,
-    pub variables: Shelved<Variables>,
-    pub why_not: Option<WhyNot>,
-}
-
-/// Something that reads tables of terms, which are among a capture's relations.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Shelved<T> {
-    pub reader: T,
-    /// The place of the relation that it calls `Source::Terms(0)`.
-    first: usize,
-}
-
-impl<T> Shelved<T> {
-    pub fn input(&self, found: &Found, terms: u32) -> Input {
-        found.input(self.first + terms as usize)
-    }
-
-    /// The inputs for those of the sources that are tables of terms.
-    pub fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
-        let input = |source| if let Source::Terms(id) = source { Some((source, self.input(found, id))) } else { None };
-        sources.into_iter().filter_map(input).collect()
-    }
-}
-
-impl Entry {
-    pub fn capture(&self) -> Option<&Capture> {
-        if let Body::Capture(capture) = &self.body { Some(capture) } else { None }
-    }
-}
-
-pub(crate) async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Outcome> {
-    if let Some(name) = scope.views.keys().chain(scope.captures().map(|(name, ..)| name)).next() {
+/// Makes the capture, or with `EXPLAIN` gives its estimated sizes.
+pub async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Option<Rows>> {
+    if let Some(name) = scope.views.keys().chain(Capture::all(scope)?.into_iter().map(|(name, ..)| name)).next() {
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
     let definition = call.binder(scope).capture(create)?;
     let tables = facts(&scope.inputs());
     if create.explain {
-        return explain::sizes(call, &definition, &tables).map(Outcome::Rows);
+        return explain::sizes(call, &definition, &tables).map(Some);
     }
-    crate::tables::check_name(&create.name.text)?;
+    tables::check_name(&create.name.text)?;
     let name = &create.name.text;
     let may_take_name = |current: Option<&Entry>| match current {
-        Some(entry) if create.or_replace => entry.check_removable(Kind::Capture, &call.user),
+        Some(entry) if create.or_replace => call.user.check_may_remove(entry, Kind::Capture),
         Some(entry) => Err(entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
     };
-    may_take_name(call.engine.find(name).await?.as_ref().map(|found| &*found.entry))?;
+    may_take_name(tables::find(&call.dataflow.cluster, name).await?.as_ref().map(|found| &*found.entry))?;
 
     let write = call.begin(Kind::Capture, name).await?;
     let (capture, kept) = match provision(call, scope, &write, create, &definition, &tables).await {
@@ -94,16 +58,16 @@ pub(crate) async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -
     let (relations, staged): (Vec<_>, Vec<_>) = kept.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
     let body =
-        Entry { owner: call.user.name.clone(), table, relations, body: Body::Capture(Box::new(capture)) }.encode();
+        Entry { owner: call.user.name.clone(), table, relations, body: Body::Capture(Encoded::new(&capture)) }.encode();
     let decide =
         |current: Option<Arc<Entry>>| may_take_name(current.as_deref()).map(|()| Change::Replace(body.clone()));
     call.commit(write, staged.concat(), decide).await?;
-    call.notice(match call.engine.cluster.losses_survived() {
+    call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),
         _ => "committed in three copies; it survives the loss of any two nodes".to_owned(),
     });
-    Ok(Outcome::Done("CREATE CAPTURE".into()))
+    Ok(None)
 }
 
 fn subject<'a>(definition: &'a Definition, tables: &'a Sources, always: &'a Classes) -> Subject<'a> {
@@ -120,7 +84,7 @@ async fn provision<'a>(
 ) -> Result<(Capture, Vec<Stored>)> {
     let budget_bytes = match call.settings.capture_budget() {
         Some(bytes) => bytes,
-        None => call.engine.cluster.spare_bytes().await.map_err(from_cluster)?,
+        None => call.dataflow.cluster.spare_bytes().await.map_err(from_cluster)?,
     };
     let (provision, declaration) = (Provision::new(call, write, scope.inputs(), budget_bytes), &definition.declaration);
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);

@@ -10,29 +10,14 @@ use futures::FutureExt;
 use futures::future::try_join;
 use language::{Declaration, Definition};
 use provenance::{Classes, Line, Polynomials, Subject, Wider};
-use serde::{Deserialize, Serialize};
+use statement::Call;
 use whynot::{Purpose, Relaxations};
 
-use super::unless_about_data;
-use crate::call::Call;
-use crate::capture::{Ahead, Provision, Shelved, Shelves};
+use crate::build::{Ahead, Provision, Shelves};
+use crate::data_error::unless_about_data;
+use crate::stored::{Kept, WhyNot};
 
 const DOING: &str = "terms for WHY NOT";
-
-/// It has at least one of the two.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct WhyNot {
-    /// Absent if only some scenario lets the query run.
-    pub baseline: Option<Kept>,
-    /// Absent if the capture declares nothing else.
-    pub scenarios: Option<Kept>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Kept {
-    pub relaxations: Relaxations,
-    pub polynomials: Shelved<Polynomials>,
-}
 
 /// The relaxable query, ready to be captured.
 pub(crate) struct Relaxed {
@@ -59,7 +44,7 @@ impl Relaxed {
     }
 }
 
-pub(super) fn switches(relaxations: &Relaxations) -> Classes {
+pub(crate) fn switches(relaxations: &Relaxations) -> Classes {
     relaxations.switches().map(Line::Parameter).collect()
 }
 

@@ -6,15 +6,13 @@
 
 use std::cmp::Ordering;
 
+use dataflow::{Batches, Priority, batch_of};
 use exact::{Code, Error, Numeric, Result, Type, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use language::{Field, Name};
 
 use super::{Subject, collect};
-use crate::Batches;
-use crate::dataflow::batch_of;
-use crate::lanes::Priority;
 
 /// Both answers are held in memory, as single values.
 const VALUES_MAX: usize = 1_000_000;
@@ -120,7 +118,7 @@ pub(super) async fn answer(
                 let rows: Vec<_> = pairs.map(|pair| roles.pair(pair, head.clone())).collect();
                 Ok(Some((batch_of(&types, &rows), (steps, after))))
             };
-            subject.call.engine.node.lanes.of(Priority::Scan).spawn(pairing).await
+            subject.call.dataflow.node.lanes.of(Priority::Scan).spawn(pairing).await
         }
     };
     Ok(stream::try_unfold((steps.into_iter(), baseline), next).into_stream().boxed())
@@ -134,7 +132,7 @@ async fn side(subject: &Subject, roles: &Roles, count: usize) -> Result<Vec<Row>
     };
     let rows = subject.ask(&subject.what_if.first(count), &subject.select, vec![]).await?;
     let (rows, roles) = (collect(rows, VALUES_MAX, too_many).await?, roles.clone());
-    subject.call.engine.node.lanes.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
+    subject.call.dataflow.node.lanes.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
 }
 
 fn text(text: &str) -> Value {

@@ -16,10 +16,10 @@ use exact::{Code, Error, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::{Axis, Binder, Coordinate, Exploration, Field, Name, Select, Ticks, WhatIf};
+use statement::{Call, Rows, Scope};
 
-use crate::call::Call;
-use crate::catalog::Scope;
-use crate::{Rows, ask};
+use crate::ask;
+use crate::stored::Capture;
 
 /// How many of a statement's questions are under way at a time. Other clients' questions queue among them.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -32,7 +32,7 @@ struct Subject {
     select: Select,
 }
 
-pub(crate) async fn answer(
+pub async fn answer(
     call: &Call,
     scope: &Arc<Scope>,
     what_if: Option<&WhatIf>,
@@ -54,7 +54,7 @@ pub(crate) async fn answer(
 }
 
 /// Checks the statement, at the first point if it has axes, and gives its columns.
-pub(crate) fn describe(
+pub fn describe(
     binder: &mut Binder,
     scope: &Scope,
     what_if: &WhatIf,
@@ -102,7 +102,7 @@ fn axes_of(how: &Exploration) -> &[Axis] {
 /// a flat line would pass for an answer.
 fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Select) -> Result<WhatIf> {
     let read = select.relations();
-    let asked = scope.captures().filter(|(name, ..)| read.contains(*name));
+    let asked = Capture::all(scope)?.into_iter().filter(|(name, ..)| read.contains(*name));
     let asked: Vec<_> = asked.map(|(.., capture)| &capture.declaration).collect();
     let is_parameter = |name: &Name| asked.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text);
     for Axis { name, .. } in axes.iter().filter(|axis| is_parameter(&axis.name)) {
@@ -120,7 +120,7 @@ fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Selec
 }
 
 fn ticks(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
-    let declarations: Vec<_> = scope.captures().map(|(.., capture)| &capture.declaration).collect();
+    let declarations: Vec<_> = Capture::all(scope)?.into_iter().map(|(.., capture)| &capture.declaration).collect();
     axes.iter().map(|axis| axis.ticks(what_if.scale_assigned(&axis.name.text, &declarations))).collect()
 }
 

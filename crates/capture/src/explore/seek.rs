@@ -7,13 +7,14 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
+use dataflow::Batches;
 use exact::{Code, Error, Numeric, Result, Type, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use language::{Axis, Field, Select, Ticks, WhatIf};
+use statement::Rows;
 
 use super::{QUESTIONS_AT_ONCE, Subject, blame, collect, shown, ticks};
-use crate::{Batches, Rows};
 
 /// Into how many stretches the survey cuts the range.
 const STRETCHES: u64 = 32;

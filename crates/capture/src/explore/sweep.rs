@@ -1,11 +1,12 @@
 //! `SWEEP`: the rows at each point of a grid, behind the point's coordinates. The last axis moves fastest.
 
+use dataflow::Batches;
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{Axis, Coordinate, Field, Ticks};
+use term_executor::Batch;
 
 use super::{QUESTIONS_AT_ONCE, Subject, blame, ticks, together};
-use crate::{Batch, Batches};
 
 const POINTS_MAX: u64 = 100_000;
 const AXES_MAX: usize = 8;

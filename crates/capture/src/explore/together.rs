@@ -10,23 +10,24 @@
 use std::sync::Arc;
 
 use algebra::{Fresh, Plan, Source};
+use dataflow::{Executor, Input, Inputs, facts};
 use exact::{Code, Expr, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Coordinate, Declaration, Domain, Field, Parameter};
 use provenance::{Admission, Line, Terrain, Way};
+use tables::Found;
+use term_executor::Batch;
 
 use super::Subject;
 use super::lift::Lifter;
 use super::roll_up::roll_up;
-use crate::capture::Capture;
-use crate::catalog::Found;
-use crate::dataflow::{Executor, Input, Inputs, facts};
-use crate::{Batch, ask};
+use crate::ask;
+use crate::stored::Capture;
 
 /// With fewer points, or more terms, asking one by one is as quick.
 const POINTS_MIN: usize = 8;
 const TERMS_MAX: u64 = 4096;
-/// Points are taken some at a time, so that their pairs with the terms stay few enough for the fast executor.
+/// Points are taken some at a time, so that their pairs with the terms stay few enough for the term executor.
 const PAIRS_AT_ONCE: u64 = 1 << 17;
 /// The most pairs of a point and a variable.
 const PAIRS_MAX: u64 = 16_000_000;
@@ -39,7 +40,9 @@ pub(super) async fn answer(
 ) -> Result<Option<Vec<Batch>>> {
     let scope = &subject.scope;
     let is_alone = scope.stored.len() == 1 && scope.views.is_empty();
-    let Some((name, found, capture)) = scope.captures().next().filter(|_| is_alone) else { return Ok(None) };
+    let Some((name, found, capture)) = Capture::all(scope)?.into_iter().next().filter(|_| is_alone) else {
+        return Ok(None);
+    };
     let has_column_types =
         |point: &Vec<Coordinate>| point.iter().zip(fields).all(|(input, field)| input.ty == field.ty);
     if points.len() < POINTS_MIN || !points.iter().all(has_column_types) || !subject.call.settings.fast_paths() {
@@ -79,7 +82,7 @@ impl Together<'_> {
         }
         let terrain = Terrain {
             long_scan_terms: call.settings.long_scan_terms(),
-            shards: call.engine.cluster.shard_count().into(),
+            shards: call.dataflow.cluster.shard_count().into(),
         };
         let route = capture.polynomials.reader.route(admission.hoped(), Way::Direct, terrain)?;
         let over = |rows: &Plan| {
@@ -98,7 +101,7 @@ impl Together<'_> {
         let Some(terms) = self.gather(focus.terms).await? else { return Ok(None) };
         let Some(plan) = self.lifter(&focus.residual).by_point(focus.residual) else { return Ok(None) };
         let at_once = PAIRS_AT_ONCE / rows_of(&terms).max(1);
-        let mut answer = call.engine.node.transit.hold();
+        let mut answer = call.dataflow.node.transit.hold();
         for points in self.points.chunks(at_once as usize) {
             let Some(batches) = self.run(plan.clone(), terms.clone(), points).await? else { return Ok(None) };
             batches.into_iter().try_for_each(|batch| answer.push(batch))?;
@@ -120,11 +123,11 @@ impl Together<'_> {
 
     /// The rows of the term queries, unless there are too many.
     async fn gather(&self, queries: Vec<(u32, Plan)>) -> Result<Option<Inputs>> {
-        let (engine, mut terms, mut count) = (&self.subject.call.engine, Inputs::new(), 0);
+        let (dataflow, mut terms, mut count) = (&self.subject.call.dataflow, Inputs::new(), 0);
         for (id, query) in queries {
             let stored = self.capture.polynomials.inputs(self.found, query.sources());
-            let mut batches = engine.run(query, stored, Executor::Fast).await?.batches;
-            let mut held = engine.node.transit.hold();
+            let mut batches = dataflow.run(query, stored, Executor::Terms).await?.batches;
+            let mut held = dataflow.node.transit.hold();
             while let Some(batch) = batches.try_next().await? {
                 count += batch.rows as u64;
                 if count > TERMS_MAX {
@@ -148,10 +151,10 @@ impl Together<'_> {
         if pairs > PAIRS_MAX || plan.sources().iter().any(|source| !inputs.contains_key(source)) {
             return Ok(None);
         }
-        let engine = &self.subject.call.engine;
+        let dataflow = &self.subject.call.dataflow;
         let plan = algebra::optimize(plan, &facts(&inputs))?;
         let (mut batches, mut held) =
-            (engine.run(plan, inputs, Executor::Fast).await?.batches, engine.node.transit.hold());
+            (dataflow.run(plan, inputs, Executor::Terms).await?.batches, dataflow.node.transit.hold());
         while let Some(batch) = batches.try_next().await? {
             held.push(batch)?;
         }

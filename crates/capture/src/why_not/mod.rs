@@ -4,26 +4,25 @@
 //! and leaves the switches open. Each set of operators then gets a quick trial (`trials`), and one that passes is run in
 //! full, since it explains the row only if its whole query runs.
 
-mod keep;
 mod trials;
 
 use algebra::Plan;
+use dataflow::{Batches, Executor, Inputs};
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use language::{Binder, Condition, Name, Scenario, WhatIf};
 use provenance::{Terrain, Valuation, Way};
+use statement::{Call, Rows, Scope};
+use tables::Found;
 use whynot::{Findings, Report, Set};
 
-use self::keep::Kept;
-pub(crate) use self::keep::{Relaxed, WhyNot};
 use self::trials::Trials;
-use crate::call::Call;
-use crate::catalog::{Found, Scope};
-use crate::dataflow::{Executor, Inputs};
-use crate::{Batches, Rows, ask};
+use crate::ask;
+use crate::data_error::unless_about_data;
+use crate::stored::{Capture, Kept};
 
 /// A question, checked.
-pub(crate) struct Question {
+pub struct Question {
     scenario: Scenario,
     whole: Expr,
     /// Its conjuncts, each with its text.
@@ -38,7 +37,7 @@ impl Question {
         name: &Name,
         row: &Condition,
     ) -> Result<Question> {
-        let (_, capture) = scope.capture(name)?;
+        let (_, capture) = Capture::named(scope, name)?;
         let mut bind = |condition: &Condition| binder.condition(condition, &name.text, &capture.fields);
         let whole = bind(row)?;
         let parts = row.conjuncts().into_iter().filter_map(|(text, part)| Some((text, bind(&part).ok()?))).collect();
@@ -46,8 +45,8 @@ impl Question {
     }
 }
 
-pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Question) -> Result<Rows> {
-    let (found, capture) = scope.capture(name)?;
+pub async fn answer(call: &Call, scope: &Scope, name: &Name, question: Question) -> Result<Rows> {
+    let (found, capture) = Capture::named(scope, name)?;
     let Some(why_not) = &capture.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
             .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
@@ -100,14 +99,6 @@ pub(crate) async fn answer(call: &Call, scope: &Scope, name: &Name, question: Qu
     Ok(Rows::of_values(whynot::fields(), &rows))
 }
 
-/// None for an error that the relaxed query itself would raise. Any other ends the search, which is whole or refused.
-fn unless_about_data<T>(outcome: Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(error) if error.code.is_about_data() => Ok(None),
-        other => other.map(Some),
-    }
-}
-
 /// A capture's relaxable query under one scenario.
 struct Inquiry<'a> {
     call: &'a Call,
@@ -119,7 +110,7 @@ struct Inquiry<'a> {
 
 impl<'a> Inquiry<'a> {
     fn new(call: &'a Call, found: &'a Found, kept: &'a Kept, valuation: &Valuation) -> Result<Inquiry<'a>> {
-        let (long_scan_terms, shards) = (call.settings.long_scan_terms(), call.engine.cluster.shard_count().into());
+        let (long_scan_terms, shards) = (call.settings.long_scan_terms(), call.dataflow.cluster.shard_count().into());
         let route = kept.polynomials.reader.route(valuation, Way::Direct, Terrain { long_scan_terms, shards })?;
         Ok(Inquiry { call, found, kept, plan: route.plan })
     }
@@ -129,8 +120,8 @@ impl<'a> Inquiry<'a> {
         let mut inputs =
             self.kept.polynomials.inputs(self.found, plan.sources().into_iter().filter(|s| !at_hand.contains_key(s)));
         inputs.extend(at_hand.clone());
-        let executor = if self.call.settings.fast_paths() { Executor::Fast } else { Executor::General };
-        Ok(self.call.engine.run(plan, inputs, executor).await?.batches)
+        let executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
+        Ok(self.call.dataflow.run(plan, inputs, executor).await?.batches)
     }
 
     /// All rows of the query with `set` relaxed, each with its answers to the questions last.

@@ -7,14 +7,15 @@
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
+use dataflow::{Input, Inputs};
 use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
 use language::Declaration;
 use whynot::{Search, Set};
 
-use super::keep::switches;
-use super::{Inquiry, unless_about_data};
-use crate::dataflow::{Input, Inputs};
+use super::Inquiry;
+use crate::build::switches;
+use crate::data_error::unless_about_data;
 
 pub(super) struct Trials {
     /// Has a row if the question has a matching one. Its switches are open.
@@ -42,7 +43,7 @@ impl Trials {
         let focus = inquiry.kept.polynomials.reader.focus(plan, declaration, &switches(relaxations), cautious)?;
         let (mut plan, mut at_hand) = (focus.residual, Inputs::new());
         for (id, query) in focus.terms {
-            let mut held = inquiry.call.engine.node.transit.hold();
+            let mut held = inquiry.call.dataflow.node.transit.hold();
             let mut batches = inquiry.run(query, &Inputs::new()).await?;
             while let Some(batch) = batches.try_next().await? {
                 held.push(batch)?;

@@ -10,8 +10,8 @@ use axum::http::uri::Authority;
 use axum::middleware::Next;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use engine::User;
 use exact::{Code, Error, Result};
+use session::User;
 
 use super::Refusal;
 use crate::users::ADMINISTRATOR;

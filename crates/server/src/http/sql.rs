@@ -10,12 +10,12 @@ use axum::extract::{ConnectInfo, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::{Extension, Json};
-use engine::{Notices, Outcome, Rows, User};
 use exact::{Code, Error, Result};
 use futures::TryStreamExt;
 use language::{Argument, Command, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use session::{Notices, Outcome, Rows, User};
 
 use super::Refusal;
 use crate::Server;

@@ -16,10 +16,10 @@ use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
-use engine::{Kind, Listed, Role};
 use exact::Type;
 use futures::TryStreamExt;
 use language::TableColumn;
+use session::{Kind, Listed, Role};
 
 use super::results::texts;
 use super::rewrite::rewrite;

@@ -18,10 +18,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
-use engine::{Listed, Rows, User};
 use exact::{Error, Result};
 use futures::FutureExt;
 use language::{Argument, Command, Statement};
+use session::{Listed, Rows, User};
 use tokio::sync::{mpsc, oneshot};
 
 use self::context::Context;

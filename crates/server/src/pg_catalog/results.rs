@@ -4,10 +4,10 @@ use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::{DataFusionError, SchemaError};
-use engine::{Batch, Rows};
 use exact::{Code, Error, Result, Type, Value, Vector};
 use futures::StreamExt;
 use language::Field;
+use session::{Batch, Rows};
 
 pub fn rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Rows> {
     let fields = schema.fields().iter();

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use engine::Canceller;
 use parking_lot::Mutex;
+use session::Canceller;
 
 /// What the protocol calls a process id, and a secret. Both are random, so there are 63 bits to guess.
 pub type Key = (i32, i32);

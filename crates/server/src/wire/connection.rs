@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use engine::{CopyIn, CopyOut, Notices, Outcome, Transaction};
 use exact::{Code, Error};
 use futures::StreamExt;
 use language::{Argument, Command, Statement};
@@ -12,6 +11,7 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
+use session::{CopyIn, CopyOut, Notices, Outcome, Transaction};
 
 use super::cancel::Registration;
 use super::extended::{Portal, PreparedStatements};

@@ -7,7 +7,6 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use engine::Description;
 use exact::{Code, Error, Type, Value};
 use language::{Argument, Field};
 use pgwire::messages::data::NoData;
@@ -16,6 +15,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use session::Description;
 
 use super::connection::{Connection, Preface, Running};
 use super::rows::{Formats, write_description, write_message};

@@ -1,10 +1,10 @@
 //! Results, written straight from their vectors into the connection's buffer.
 
-use engine::{Batch, Rows};
 use exact::Vector;
 use futures::StreamExt;
 use language::Field;
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
+use session::{Batch, Rows};
 
 use super::socket::Socket;
 use super::{Result, violation};

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
-use engine::Notices;
 use exact::{Code, Error};
 use pgwire::messages::copy::CopyData;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::startup::PasswordMessageFamily;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
+use session::Notices;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 

@@ -199,7 +199,7 @@ async fn parquet_and_csv_are_loaded_from_s3() {
 
 struct Tens;
 
-impl engine::Generator for Tens {
+impl session::Generator for Tens {
     fn scheme(&self) -> &'static str {
         "tens"
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cluster::{Cluster, Config};
-use engine::{Engine, Options, Outcome, Role, Session, User};
 use exact::{Error, Result};
 use futures::TryStreamExt;
+use session::{Engine, Options, Outcome, Role, Session, User};
 use tempfile::TempDir;
 
 pub struct Node {
@@ -51,7 +51,7 @@ pub struct Client {
 impl Client {
     /// The outcome of the last statement.
     pub async fn execute(&mut self, sql: &str) -> Result<Outcome> {
-        let notices: engine::Notices = Arc::new(|_| {});
+        let notices: session::Notices = Arc::new(|_| {});
         let mut last = None;
         for statement in language::parse(sql)? {
             last = Some(self.session.execute(&statement, &[], &notices).await?);
@@ -90,7 +90,7 @@ impl Client {
         self.error(sql).await.code.as_str().to_owned()
     }
 
-    pub async fn start_copy(&mut self, sql: &str) -> Result<engine::CopyIn> {
+    pub async fn start_copy(&mut self, sql: &str) -> Result<session::CopyIn> {
         let Outcome::CopyIn(copy) = self.execute(sql).await? else { panic!("{sql} wants no data") };
         Ok(*copy)
     }
@@ -112,7 +112,7 @@ impl Client {
     }
 }
 
-fn lines(batch: &engine::Batch) -> Vec<String> {
+fn lines(batch: &session::Batch) -> Vec<String> {
     let value = |row, column: &exact::Vector| column.value(row).to_text(column.ty).unwrap_or_else(|| "NULL".into());
     let line = |row| batch.columns.iter().map(|column| value(row, column)).collect::<Vec<_>>().join("|");
     (0..batch.rows).map(line).collect()

@@ -1,7 +1,7 @@
 //! Transactions, settings, roles and cancelling.
 
-use engine::{Role, Transaction};
 use exact::Type;
+use session::{Role, Transaction};
 
 use crate::node::Node;
 

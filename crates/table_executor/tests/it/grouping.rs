@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Source};
 use exact::{Aggregate, Code, Expr, Fold, Function, Numeric, Type, Value};
-use execute::Inputs;
 use futures::StreamExt;
 use proptest::prelude::*;
+use table_executor::Inputs;
 
 use crate::random::call;
 use crate::{RUNTIME, Rows, bag, executor, input, run};

@@ -11,8 +11,8 @@ use std::sync::LazyLock;
 use algebra::Plan;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use exact::{Result, Type, Value, Vector};
-use execute::{Executor, Input, Inputs};
 use futures::TryStreamExt;
+use table_executor::{Executor, Input, Inputs};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -31,7 +31,7 @@ fn input(rows: &[Vec<Value>], types: &[Type], batch_rows: usize) -> Input {
         };
         let arrays = types.iter().enumerate().map(array).collect();
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        RecordBatch::try_new_with_options(execute::schema(types.to_vec()), arrays, &options).unwrap()
+        RecordBatch::try_new_with_options(table_executor::schema(types.to_vec()), arrays, &options).unwrap()
     };
     Input::Batches(rows.chunks(batch_rows).map(batch).collect())
 }

@@ -7,9 +7,9 @@ use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use bytes::Bytes;
 use exact::{Code, Error, Result, Type};
-use execute::{Addressed, Batches, Ends, Shuffle, Shuffler};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use table_executor::{Addressed, Batches, Ends, Shuffle, Shuffler};
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Server};
 

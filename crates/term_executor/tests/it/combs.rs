@@ -1,9 +1,9 @@
 //! Terms that are stored in combs, and added up in vectors.
 
 use algebra::{Fresh, Plan, Source};
-use evaluate::{Inputs, Layout, Trace};
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
 use rand::prelude::*;
+use term_executor::{Inputs, Layout, Trace};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, call, group, rows, run, sorted, stored};

@@ -9,8 +9,8 @@ mod twin;
 use std::sync::atomic::AtomicBool;
 
 use algebra::Plan;
-use evaluate::{Answer, Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
 use exact::{Expr, Function, Result, Type, Value, Vector};
+use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -42,7 +42,7 @@ fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
 }
 
 fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {
-    evaluate::run(plan, inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 30 })
+    term_executor::run(plan, inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 30 })
 }
 
 fn group(positions: impl IntoIterator<Item = usize>) -> Layout {

@@ -3,9 +3,9 @@
 use std::sync::atomic::AtomicBool;
 
 use algebra::{Fresh, JoinKind, Plan, Source};
-use evaluate::{Inputs, Layout, Limits, Trace};
 use exact::{Aggregate, Code, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
 use rand::prelude::*;
+use term_executor::{Inputs, Layout, Limits, Trace};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, call, group, rows, run, sorted, stored};
@@ -228,7 +228,7 @@ fn memory_is_given_back_after_each_segment() {
     let plan = by_amount.aggregate(vec![], vec![(shop.fresh.column(Type::Int8), Aggregate::count_rows())]);
     let segment = shop.inputs[&Source::Terms(0)][0].clone();
     let inputs = Inputs::from([(Source::Terms(0), vec![segment; 50])]);
-    evaluate::run(&plan, &inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 20 }).unwrap();
+    term_executor::run(&plan, &inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 20 }).unwrap();
 }
 
 #[test]
@@ -237,6 +237,6 @@ fn a_run_declines_when_too_large_and_stops_when_canceled() {
     let product = shop.orders().join(JoinKind::Inner, shop.orders().renumbered(&mut shop.fresh), vec![]);
     for (cancel, code) in [(false, Code::OUT_OF_MEMORY), (true, Code::CANCELED)] {
         let limits = Limits { cancel: &AtomicBool::new(cancel), memory_bytes: 32 << 20 };
-        assert_eq!(evaluate::run(&product, &shop.inputs, limits).unwrap_err().code, code);
+        assert_eq!(term_executor::run(&product, &shop.inputs, limits).unwrap_err().code, code);
     }
 }

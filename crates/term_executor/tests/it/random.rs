@@ -1,10 +1,10 @@
 //! Random plans over random tables in random layouts, held equal to the twin.
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Source};
-use evaluate::{Inputs, Layout, Part};
 use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
+use term_executor::{Inputs, Layout, Part};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, batch, group, rows, run, sorted, stored};

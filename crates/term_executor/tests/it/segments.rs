@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 
 use algebra::{Fresh, Plan, Source};
-use evaluate::{Batch, Encoder, Inputs, Layout, Part, Terms};
 use exact::{Aggregate, Expr, Fold, Function, Type, Value, Vector};
 use proptest::prelude::{any, prop, proptest};
 use rand::prelude::*;
+use term_executor::{Batch, Encoder, Inputs, Layout, Part, Terms};
 
 use crate::random::{TYPES, layout, table};
 use crate::twin;

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use engine::{Notices, Outcome, Session};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use larkspur::{Capture, Generator, Workload};
+use session::{Notices, Outcome, Session};
 
 use self::show::{heading, sql};
 use crate::generate::Larkspur;

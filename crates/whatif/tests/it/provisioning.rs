@@ -165,7 +165,7 @@ fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Res
 #[test]
 fn variables_and_clues_are_made_on_the_pass_for_the_terms() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(300_000)?;
-    larkspur.service.restart_with(0, &[("WHATIF_LOG", "engine::capture=debug")])?;
+    larkspur.service.restart_with(0, &[("WHATIF_LOG", "capture::build=debug")])?;
     larkspur.client = larkspur.service.connect(0)?;
     larkspur.client.execute("SET merge_limit_terms = 100000")?;
     larkspur.finest(&revenue(), "UPDATE customers SET plan_id; UPDATE calls SET discount BY (seconds); WHY NOT")?;

@@ -1,0 +1,79 @@
+//! A capture, as its manifest holds it.
+
+use algebra::Source;
+use dataflow::{Input, Inputs};
+use exact::Result;
+use language::{Declaration, Field, Name};
+use provenance::{Polynomials, Variables};
+use serde::{Deserialize, Serialize};
+use statement::Scope;
+use tables::{Body, Entry, Found, Kind};
+use whynot::Relaxations;
+
+/// What a capture's manifest holds besides its relations.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Capture {
+    pub query_text: String,
+    pub fields: Vec<Field>,
+    pub declaration: Declaration,
+    pub polynomials: Shelved<Polynomials>,
+    pub variables: Shelved<Variables>,
+    pub why_not: Option<WhyNot>,
+}
+
+/// Something that reads tables of terms, which are among a capture's relations.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shelved<T> {
+    pub reader: T,
+    /// The place of the relation that it calls `Source::Terms(0)`.
+    pub first: usize,
+}
+
+impl<T> Shelved<T> {
+    pub fn input(&self, found: &Found, terms: u32) -> Input {
+        Input::Committed(found.clone(), self.first + terms as usize)
+    }
+
+    /// The inputs for those of the sources that are tables of terms.
+    pub fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
+        let input = |source| if let Source::Terms(id) = source { Some((source, self.input(found, id))) } else { None };
+        sources.into_iter().filter_map(input).collect()
+    }
+}
+
+/// What a capture keeps for `WHY NOT`. It has at least one of the two.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WhyNot {
+    /// Absent if only some scenario lets the query run.
+    pub baseline: Option<Kept>,
+    /// Absent if the capture declares nothing else.
+    pub scenarios: Option<Kept>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Kept {
+    pub relaxations: Relaxations,
+    pub polynomials: Shelved<Polynomials>,
+}
+
+impl Capture {
+    /// Absent if the entry is no capture's.
+    pub fn of(entry: &Entry) -> Result<Option<&Capture>> {
+        if let Body::Capture(encoded) = &entry.body { encoded.get().map(Some) } else { Ok(None) }
+    }
+
+    /// The capture of this name.
+    pub fn named<'a>(scope: &'a Scope, name: &Name) -> Result<(&'a Found, &'a Capture)> {
+        let found = scope.get(Kind::Capture, name)?;
+        Ok((found, Capture::of(&found.entry)?.expect("it is a capture")))
+    }
+
+    /// All captures that a statement names.
+    pub fn all(scope: &Scope) -> Result<Vec<(&String, &Found, &Capture)>> {
+        let mut captures = vec![];
+        for (name, found) in &scope.stored {
+            captures.extend(Capture::of(&found.entry)?.map(|capture| (name, found, capture)));
+        }
+        Ok(captures)
+    }
+}

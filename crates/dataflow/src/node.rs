@@ -1,0 +1,75 @@
+//! One node's means of running plans.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use cluster::{Cluster, Shard};
+use exact::Result;
+use futures::stream::BoxStream;
+use tables::from_io;
+use term_executor::Batch;
+use tokio::runtime::Handle;
+
+use crate::budget::Budget;
+use crate::lanes::{Lanes, Queue};
+use crate::open_terms::OpenTerms;
+use crate::stand_in::StandIns;
+
+/// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
+const MAX_SHUFFLES: usize = 2;
+const MAX_WAITING_SHUFFLES: usize = 256;
+
+/// Dropping the stream frees the work behind it, on every node. After an error it yields nothing more.
+pub type Batches = BoxStream<'static, Result<Batch>>;
+
+/// Runs plans on the cluster, with this node as their coordinator. Cheap to clone.
+#[derive(Clone)]
+pub struct Dataflow {
+    pub cluster: Cluster,
+    pub node: Arc<Node>,
+    /// The most rows that are expected to be brought to one node, or copied to all, where a shuffle would do instead.
+    pub gather_limit_rows: u64,
+}
+
+/// What all statements on a node share.
+pub struct Node {
+    pub cores: usize,
+    pub lanes: Lanes,
+    /// Whatever talks to other nodes is spawned here, where no computation can starve it.
+    pub network: Handle,
+    /// For the results of stages, between the stage that makes them and the one that reads them.
+    pub transit: Arc<Budget>,
+    pub(crate) table_executor: table_executor::Executor,
+    pub(crate) open_terms: OpenTerms,
+    pub(crate) shuffles: Queue,
+    pub(crate) stand_ins: StandIns,
+}
+
+impl Node {
+    /// To be called in the Tokio runtime that runs the network. Queries spill into `scratch`, which is emptied.
+    pub fn new(cores: usize, memory_bytes: usize, scratch: &Path) -> Result<Node> {
+        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms keep theirs filled.
+        let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
+        // A node that was killed may have left spilled rows behind.
+        if scratch.exists() {
+            std::fs::remove_dir_all(scratch).map_err(from_io)?;
+        }
+        Ok(Node {
+            cores,
+            lanes: Lanes::new(cores)?,
+            network: Handle::current(),
+            transit: Budget::new(share(4)),
+            table_executor: table_executor::Executor::new(share(5), scratch)?,
+            open_terms: OpenTerms::new(share(6)),
+            shuffles: Queue::new("queries that move rows between shards", MAX_SHUFFLES, MAX_WAITING_SHUFFLES),
+            stand_ins: StandIns::new(share(4)),
+        })
+    }
+}
+
+impl Dataflow {
+    /// All the cluster's shards.
+    pub fn shards(&self) -> Vec<Shard> {
+        (0..self.cluster.shard_count()).collect()
+    }
+}

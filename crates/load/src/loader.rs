@@ -1,0 +1,83 @@
+//! One node's means of loading.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use dataflow::{Dataflow, Queue};
+use object_store::aws::AmazonS3Builder;
+use parking_lot::Mutex;
+
+use crate::generator::Generator;
+
+/// Loads that a node coordinates at once, and that wait to.
+const MAX_LOADS: usize = 8;
+const MAX_WAITING_LOADS: usize = 64;
+const MAX_WAITING_PARTS: usize = 4096;
+/// Beyond this a load gains little from more cores.
+pub(crate) const MAX_CORES: usize = 8;
+/// More only makes segments larger than they need be.
+const MAX_BUFFER_BYTES: usize = 96 << 20;
+
+/// Loads rows into the cluster's tables. Cheap to clone.
+#[derive(Clone)]
+pub struct Loader {
+    pub dataflow: Dataflow,
+    pub loads: Arc<Loads>,
+}
+
+/// Where `COPY … FROM` may get rows, besides from its client.
+pub struct Origins {
+    /// The only local folders under which it may read.
+    pub import_folders: Vec<PathBuf>,
+    /// The endpoint and credentials for `s3://`.
+    pub s3: AmazonS3Builder,
+    pub generators: Vec<Arc<dyn Generator>>,
+}
+
+/// What the loads on one node share.
+pub struct Loads {
+    pub(crate) origins: Origins,
+    pub(crate) statements: Queue,
+    /// The parts of loads that all nodes share.
+    pub(crate) parts: Queue,
+    buffer_bytes: usize,
+    routers: Arc<AtomicUsize>,
+    /// The tables that this node is compacting, and whether each has been written to since that began.
+    pub(crate) compacting: Mutex<HashMap<String, bool>>,
+}
+
+impl Loads {
+    /// All loads together hold at most `buffer_bytes` of rows that wait for their segment to fill.
+    pub fn new(origins: Origins, cores: usize, buffer_bytes: usize) -> Loads {
+        Loads {
+            origins,
+            statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS),
+            parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS),
+            buffer_bytes,
+            routers: Arc::default(),
+            compacting: Mutex::default(),
+        }
+    }
+}
+
+/// One router's claim on the memory for buffers, which all share equally.
+pub(crate) struct Share(Arc<AtomicUsize>);
+
+impl Share {
+    pub fn new(loads: &Loads) -> Share {
+        loads.routers.fetch_add(1, Ordering::Relaxed);
+        Share(loads.routers.clone())
+    }
+
+    pub fn bytes(&self, loads: &Loads) -> usize {
+        (loads.buffer_bytes / self.0.load(Ordering::Relaxed)).min(MAX_BUFFER_BYTES)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,61 @@
+//! `INSERT` and `COPY … FROM`.
+
+use dataflow::{Priority, batch_of};
+use exact::{Error, Result};
+use futures::{StreamExt, stream};
+use language::{CopyFrom, Insert};
+use statement::{Call, Scope};
+use tables::Kind;
+
+use crate::append::Load;
+use crate::compact;
+use crate::delimited::Dialect;
+use crate::loader::Loader;
+use crate::shared::SharedLoad;
+use crate::stdin::CopyIn;
+
+const INTERACTIVE_INSERT_ROWS: usize = 10_000;
+
+/// How far a `COPY … FROM` has got.
+pub enum Copying {
+    /// It has committed so many rows.
+    Done(u64),
+    /// It goes on when the client sends its data.
+    FromClient(Box<CopyIn>),
+}
+
+/// Gives the count of rows.
+pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert) -> Result<u64> {
+    let found = scope.get(Kind::Table, &insert.table)?;
+    let rows = call.binder(scope).insert(insert)?;
+    let batch = batch_of(&found.entry.relations[0].types, &rows);
+    let priority = if batch.rows <= INTERACTIVE_INSERT_ROWS { Priority::Interactive } else { Priority::Bulk };
+    let (write, load) = Load::begin(call, found, found.entry.table.positions(&[])?).await?;
+    let absorbing = load.clone().absorb(loader.clone(), stream::iter([Ok(batch)]).boxed(), None);
+    let loaded = loader.dataflow.node.lanes.of(priority).spawn(absorbing).await?;
+    load.commit(call, write, loaded).await.inspect(|_| compact::start(loader, &insert.table.text))
+}
+
+/// Loads from files or a generator, or gets ready for the client's rows.
+pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) -> Result<Copying> {
+    let found = scope.get(Kind::Table, &copy.table)?;
+    let positions = found.entry.table.positions(&copy.columns)?;
+    let dialect = Dialect::new(&copy.options);
+    let turn = loader.loads.statements.turn().await?;
+    let (write, load) = Load::begin(call, found, positions).await?;
+    let Some(path) = &copy.path else {
+        let dialect = dialect.ok_or_else(|| {
+            Error::unsupported("Parquet from STDIN").with_hint("Load it from an s3:// URL or an allowed folder.")
+        })?;
+        return Ok(Copying::FromClient(Box::new(CopyIn::start(
+            call.clone(),
+            loader.clone(),
+            write,
+            load,
+            dialect,
+            turn,
+        ))));
+    };
+    let loaded = SharedLoad::plan(loader, load.clone(), path, dialect).await?.spread(loader).await?;
+    load.commit(call, write, loaded).await.inspect(|_| compact::start(loader, &copy.table.text)).map(Copying::Done)
+}

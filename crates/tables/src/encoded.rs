@@ -1,0 +1,32 @@
+//! A part of an entry whose type only a higher crate knows.
+
+use std::any::Any;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use exact::Result;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::errors::{decode, encode};
+
+/// A value that is decoded when it is first read, and then kept. Listing an entry therefore does not decode it.
+#[derive(Serialize, Deserialize)]
+pub struct Encoded {
+    bytes: Bytes,
+    #[serde(skip)]
+    decoded: OnceLock<Result<Box<dyn Any + Send + Sync>>>,
+}
+
+impl Encoded {
+    /// Encodes the value.
+    pub fn new(value: &impl Serialize) -> Encoded {
+        Encoded { bytes: encode(value), decoded: OnceLock::new() }
+    }
+
+    /// The value. Every reader must ask for the type that was written.
+    pub fn get<T: DeserializeOwned + Send + Sync + 'static>(&self) -> Result<&T> {
+        let decoded = self.decoded.get_or_init(|| Ok(Box::new(decode::<T>(&self.bytes)?)));
+        Ok(decoded.as_ref().map_err(Clone::clone)?.downcast_ref().expect("it is always read as one type"))
+    }
+}
