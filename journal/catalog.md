@@ -4,7 +4,7 @@
 assumes that neither happens. An earlier trial had lost an acknowledged write to a wiped voter and a lagging one, and
 an old disk cannot be told from a current one by looking at it.
 
-**With a quorum** the answer is known: remove the seat, add the node as a learner, promote it. We do that after every
+**With a quorum** the answer is known: remove the member, add the node as a learner, promote it. We do that after every
 stop, since we cannot know which stops were harmless. Founding uses the same steps, from one voter up to five;
 `cluster up --nodes 12` took 1.9 s in all.
 
@@ -31,18 +31,18 @@ written: each has to read what happened instead. The simulation repeats one tran
   and the load was gone. A change now waits for a fourth voter (2c28b0c). Five nodes with two down cannot have one, and
   refuse changes ([why](faults.md)). That wait was at first bounded by `unreachable_timeout`, and on a crowded machine a capture was
   refused while two lost voters were still being replaced. It now lasts longer if the catalog answers and four nodes are up.
-- **The test still failed after that**, with two voters paused. A new etcd asks every seat for its version and waits
-  long for a paused one: the first learner took 21 s, and the second, with no paused seat left, 3 s. Silent seats are
+- **The test still failed after that**, with two voters paused. A new etcd asks every member for its version and waits
+  long for a paused one: the first learner took 21 s, and the second, with no paused member left, 3 s. Silent members are
   now all removed before a learner starts.
 - **A node lost the catalog while the catalog was well.** The test that loses two voters three times over got
-  `WI002` on one node. Nodes checked their roster only after a failed request or once a minute, so one whose favourite
+  `WI002` on one node. Nodes checked their membership only after a failed request or once a minute, so one whose favourite
   voter lasted could be left knowing none of the five. Now each change of the map prompts a check, and a node that finds
   no leader also asks the first nodes of the map (76d63e3).
-- **200 nodes took 100 s to start**, 61 s of it with nothing happening. The steward waits for five voters before it
+- **200 nodes took 100 s to start**, 61 s of it with nothing happening. The controller waits for five voters before it
   founds the cluster, and the same one-minute check stood between it and the news (5d0074a).
   The next start took 27 s, at the same load.
 - In that run (load average 170 on 32 cores) two working voters were replaced because their reports took over a
   second. Reports now get two.
-- **A retired node came back from the dead**, through a late copy of one of its beats (8 of 4,000 simulated runs).
-  Beats now say whether they ask to join, and it takes two that do. The first fix counted any two beats, and 2 of about
+- **A retired node came back from the dead**, through a late copy of one of its heartbeats (8 of 4,000 simulated runs).
+  Beats now say whether they ask to join, and it takes two that do. The first fix counted any two heartbeats, and 2 of about
   30,000 runs still failed.

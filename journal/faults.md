@@ -64,7 +64,7 @@ the first is not promised. Such writes now get `WI002`, until a node returns or 
 ## 4. The cluster never returned, because a learner still believed in its leader (fixed in 2b96375)
 
 **Seen** once, after more than 1,200 faults (seed 83). Three voters restarted in the second during which a fourth
-seat was being handed to a learner. Two minutes later no node served, and no voter had resumed.
+member was being handed to a learner. Two minutes later no node served, and no voter had resumed.
 
 **Cause.** Stopped voters resume from their disks only if no node reports a leader; otherwise they wait for
 that leader to add them again. A Raft learner never stands for election, so it never gives a dead leader
@@ -77,11 +77,11 @@ stranded both of two clusters, at the second and the fourth try. After it the sa
 
 Found when a tenth of the check's scenarios were given `gather_limit_rows = 0`. On 12 machines they waited up to 5.5 s for two
 silent nodes, 12 s for two that came back empty, and 17 s behind a partial partition. On 26 nodes nine were refused. A shuffle had
-a capture's patience, chose its nodes by the coordinator's suspicions alone, watched them for 1.5 s after a failure, and gave up
+a capture's ping timeout, chose its nodes by the coordinator's suspicions alone, watched them for 1.5 s after a failure, and gave up
 after four attempts rather than at the timeout.
 
 The shuffle itself was mended first. Each attempt now begins with a roll call, which is an empty gather, so it uses the nodes that a
-gather would. It has the gather's patience, also in staging, and its idle links are pinged. That is enough for nodes that are down.
+gather would. It has the gather's ping timeout, also in staging, and its idle links are pinged. That is enough for nodes that are down.
 But it still needs the catalog, every disk and every link, and no choice of nodes by the coordinator sees a cut between two others.
 So after 0.4 s, and 0.5 µs for each row, a plan without shuffles races it.
 
@@ -109,7 +109,7 @@ once, and would hold an open segment for many more shards. `docs/operating.md` g
 **Seen** in the first run that retired nodes (seed 109). A node exited, as `cluster retire` says it will, and was started at once
 on an empty disk. It joined, served, and exited again, three times over. Nothing was wrong or lost.
 
-**Cause.** The order to retire was kept by address until the steward had seen that address down, which each restart put off.
+**Cause.** The order to retire was kept by address until the controller had seen that address down, which each restart put off.
 
 We first made the episode wait until `whatif.nodes` had dropped the node, as the crate's own test did. On review that was looser
 than the interface, which says that a node's command works on an empty disk. So the wait was taken out again, and a node now exits
@@ -148,7 +148,7 @@ proposed. It now looks last.
 **A second reader found that the fix could lose a table**, before any run did. A writer that outlived the forgetting removed its
 record, which was all that kept its manifest from the collector, and the proposal then named nothing. Our test had always killed the
 writer. A proposal now protects its segments itself. The same reader saw that a voter which takes 1 to 2 s to answer would have a
-proposal suspended and resumed for ever, so a resumed one gets more patience.
+proposal suspended and resumed for ever, so a resumed one gets more time.
 
 Two more holes turned up while we read the code for this. "In touch" was a voter's own word, up to a second old, and now it is a
 linearizable read from each. And a notice was kept until the catalog's revision passed it, though a catalog that has forgotten
@@ -180,23 +180,23 @@ On those 8 cores two captures at d70c072 also took over 60 s, and writes with a 
 ## 9. A leader that had lost its quorum removed the voter that would have restored it
 
 **Seen** three times in 1,479 faults at 93ed84e (seeds 403, 501 and 512). In the first there were five nodes, two down, and a third restarted within 1.3 s. The leader had not yet stepped down, saw a
-stopped voter, and proposed to remove its seat. That waited in the log until the same voter resumed and voted for it, which left two of
-four. A leader now changes no seat unless a quorum of voters has just said that it works.
+stopped voter, and proposed to remove its member. That waited in the log until the same voter resumed and voted for it, which left two of
+four. A leader now changes no member unless a quorum of voters has just said that it works.
 
 ## 10. Five waits in a row
 
 **Seen** in one of 100,000 simulated runs (seed 26661), where a read took 2.1 s. The two dead nodes were the reader's first two relays,
-a holder, and the first two nodes through which a new manifest enters their cell. Each cost 450 ms, found out by a different node. After
-one silent door a node now goes to the manifest's holders.
+a holder, and the first two nodes through which a new manifest enters their placement group. Each cost 450 ms, found out by a different node. After
+one silent proxy a node now goes to the manifest's holders.
 
-Seed 74069 took 2.03 s without any door: the two dead relays were also two holders of one shard, and the third relay found each of them
+Seed 74069 took 2.03 s without any proxy: the two dead relays were also two holders of one shard, and the third relay found each of them
 silent anew. An order now tells which nodes were silent before it. Telling only the relay was not enough, as a new holder was
 fetching from the same two. Such chains are shorter now, not bounded: each link is 450 ms, and five would break the 2 s.
 
 ## 11. A retiring node left with a copy that a write was counting on
 
 **Seen** in simulated seed 7233, once the last fix had shifted its timing: a commit on two copies. A retiring node waited only for writes
-that had begun before it was told to go. But a node whose map is a beat old still gave it a later write's copy, the writer confirmed that, and
+that had begun before it was told to go. But a node whose map is a heartbeat old still gave it a later write's copy, the writer confirmed that, and
 the node left before the swap. It now waits for every write of which it has a segment.
 
 ## 12. Refused before a timeout that was longer than the default (fixed in f415de5)
@@ -221,7 +221,7 @@ neither them nor the code under test.
 | 85f86a8, the large table and harder forgetful voters | Only adds. |
 | 32ae350, a refusal after the last fault counts against promise 1 | As strict: the same calls fail a run, under another heading. |
 | df5a6c9, always an old disk for the forgetful voter | **Lost a case:** an *empty* disk with no spare nodes was never tried again. It is back, as `blank_voter_without_spares`. |
-| 110ce44, the pair of disks is chosen after the blackout | Stricter on a planted bug, but **looser on a sound system**, where no file has just two copies: the pair was then any two, and no longer two holders of one shard. In several cells they would seldom share one. Ties now go to two holders. |
+| 110ce44, the pair of disks is chosen after the blackout | Stricter on a planted bug, but **looser on a sound system**, where no file has just two copies: the pair was then any two, and no longer two holders of one shard. In several placement groups they would seldom share one. Ties now go to two holders. |
 | ed521ab, the planted voter runs on five nodes | Justified: a larger cluster gives that bug no occasion. |
 | 4c2652d and cb13dc4, episodes aimed at bugs 1 and 4 | Only add, but **neither was in the deck**, so no ordinary run played them. Now both are. |
 | The simulation subtracts a reader's holding time only if it held (within 1a49785) | Stricter: less is taken off the wait. |
@@ -240,7 +240,7 @@ neither them nor the code under test.
 
 ## Mistakes of the check
 
-- On five nodes, with two gone for good, it waited for `under_replicated` to be 0 (seed 125). But three nodes cannot seat five voters,
+- On five nodes, with two gone for good, it waited for `under_replicated` to be 0 (seed 125). But three nodes cannot run five voters,
   and the view was right to say 2. Now it demands exactly that, with no copy missing.
 - A client's thread that crashed took its share of the load with it, and the run could still pass. Now the run fails.
 - It asked etcd for its leader with a certificate that etcd does not admit, found no voters, and blamed

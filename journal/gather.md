@@ -6,8 +6,8 @@ or none. A doubtful order races a new cover of the same shards, and one side win
 
 ## The tree
 
-Up to 24 cells there are two levels, a relay for each cell. Above that there is a third, a hub for each district of
-cells. Long work has hubs from 13 cells on, since a level that is being merged is megabytes from every cell.
+Up to 24 placement groups there are two levels, a relay for each placement group. Above that there is a third, a branch relay for each branch of
+placement groups. Long work has branch relays from 13 placement groups on, since a level that is being merged is megabytes from every placement group.
 
 | Shape | Where | Result |
 |---|---|---|
@@ -30,9 +30,9 @@ order was also repeated when it took three times its siblings' median plus 300 m
 forty full scans at once took 8 s at the median and 18 s at worst, and in a later run 23 s and 34 s, at 21
 CPU-seconds a request where 8 do now. Our reading, from the code and that CPU figure and not from a trace:
 
-- A relay is as late as its latest node. Repeating a *relay's* order had a second relay run the whole cell again, which
-  made that cell later still.
-- Each of a cell's dozen relays pinged each busy node twenty times a second.
+- A relay is as late as its latest node. Repeating a *relay's* order had a second relay run the whole placement group again, which
+  made that placement group later still.
+- Each of a placement group's dozen relays pinged each busy node twenty times a second.
 - The threshold that was too eager under overload was too lazy otherwise: 300 ms is ten scans.
 
 **Now (015fb11).** Three changes, which were only measured together:
@@ -43,10 +43,10 @@ CPU-seconds a request where 8 do now. Our reading, from the code and that CPU fi
   over the median, plus 25 ms. Second copies are kept open for this.
 - Silence is now only the backstop: a ping after 150 ms, and 300 ms for its answer.
 
-Spare orders against none, on 60 machines whose scans took 21 to 58 ms, one run each
+Hedged requests against none, on 60 machines whose scans took 21 to 58 ms, one run each
 ([raw](../scale/results/60-trials/spare-orders.txt)):
 
-| | No spare orders | With them |
+| | No hedged requests | With them |
 |---|--:|--:|
 | One analyst, fan-out scenarios: median; longest of about 170 | 35 ms; 138 ms | 35 ms; 113 ms |
 | CPU-seconds for one of those | 0.53 | 0.57 |
@@ -55,16 +55,16 @@ Spare orders against none, on 60 machines whose scans took 21 to 58 ms, one run 
 
 So they cost 7% more CPU when it is plentiful, and 2% when it is not.
 
-**Spare orders for long work lost.** They were built (015fb11, removed in e838d01). A shard that is slow because it is
+**Hedged requests for long work lost.** They were built (015fb11, removed in e838d01). A shard that is slow because it is
 *large* lags on every node, and the simulation showed half of such a capture being done twice. On 60 machines as many
 captures were committed with them as without (4 in 45 s).
 
 ## What went wrong
 
-- **A relay's death undid its whole cell's work**, since dropping a call is how work is cancelled. For long tasks the
+- **A relay's death undid its whole placement group's work**, since dropping a call is how work is cancelled. For long tasks the
   workers now run on for a while and keep their results, and the coordinator says when to stop (`linger.rs`, f5a5424).
-- **Only holders were asked.** With a map one beat old, a holder just retired and two away, the simulation had reads
-  refused although a copy was near. As a last resort any node of the cell now takes the shard and fetches it (dba30b2).
+- **Only holders were asked.** With a map one heartbeat old, a holder just retired and two away, the simulation had reads
+  refused although a copy was near. As a last resort any node of the placement group now takes the shard and fetches it (dba30b2).
 - **A holder that had declined was never asked again** while another's order was still out. The independent fault
   check saw a node refuse a query for a shard that it held itself. One list had served for "failed this round" and for
   "still has the order"; they are now told apart (0a8298d). Over 40,000 simulated runs had not shown it, because their wild runs allow

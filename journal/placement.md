@@ -2,19 +2,19 @@
 
 **The problem.** The busiest node may do 1.5 times the median's work, with only four shards a node. Placing by hash
 cannot give that: a node's count would be about Poisson with mean 4, and among 200 nodes some would get 9 or 10. That
-was reckoned, not run. So the map lists the holders, and the steward balances each rank (first, second, third holder)
-within each cell.
+was reckoned, not run. So the map lists the holders, and the controller balances each rank (first, second, third holder)
+within each placement group.
 
 **Measured.** The tests in `placement/balance.rs` hold every node to exactly 4 first places at 1, 2, 3, 5, 12, 25,
 200 and 1,000 nodes, and a loss to at most 16 copies moved where 12 were lost. A real cluster of 200 came out as 16
-cells of 12 or 13, every node with 12 shards. After two of its nodes were lost, `under_replicated` was 0 again in 45 s,
+placement groups of 12 or 13, every node with 12 shards. After two of its nodes were lost, `under_replicated` was 0 again in 45 s,
 with little data and at a load average of 190 on 32 cores; 22 s of that is waiting to be sure.
 
 **A new holder must not get work before it has data.** A node declines an order for a shard that its last repair pass
 found incomplete. That costs one hop and needs no record of who is ready.
 
 **Where substitutes' copies are is not recorded.** Manifests are immutable, and copies move. A node that the holders
-cannot help asks the cell, and then everyone.
+cannot help asks the placement group, and then everyone.
 
 **Segments are named by write as well as by content.** With content alone, a collector could remove a file just as a
 new write counted on the same bytes. With the write's number (a catalog revision) in the name, garbage stays garbage,
@@ -23,11 +23,11 @@ and a collector needs neither a lock nor a fresh view. The cost is that equal co
 ## Levelling work
 
 **The problem.** With four shards each, the busiest of 200 machines still used 1.6 times the median's CPU time, because like machines
-differ in speed. Spare orders hide that from one scan, but not from forty, nor from a capture.
+differ in speed. Hedged requests hide that from one scan, but not from forty, nor from a capture.
 
 | Way | Why not, or why |
 |---|---|
-| Each relay picks the holder with the shorter queue | Not built. A relay sees only its own orders, and a cell has a dozen relays. |
+| Each relay picks the holder with the shorter queue | Not built. A relay sees only its own orders, and a placement group has a dozen relays. |
 | Time a fixed loop on each node | Not built. It would miss large shards, and nodes with other duties. |
 | Trade a shard's first two ranks by the CPU time that nodes report | Built (e3445d9). No data moves, and the second copy is open already. |
 

@@ -6,12 +6,12 @@ core and 4 GiB, and 15 million calls each. Most comparisons here are single runs
 
 ## 1. Merging a level on one node
 
-The first capture on 200 machines ran out of memory: every cell's share of a level that was to be merged lay
+The first capture on 200 machines ran out of memory: every placement group's share of a level that was to be merged lay
 on the coordinator at once. Its other way, a shuffle, failed with `WI002` while 200 nodes opened 199 connections each.
 Outputs are now combined as they arrive, and a level that is known to merge into few terms is never shuffled (73ea8f2).
 That made `revenue` possible, in 52 s.
 
-**Wrong guess:** that the rest was the coordinator's fan-in. Hubs and compression (97bb8c6, 8c91e53) left it at 56 s.
+**Wrong guess:** that the rest was the coordinator's fan-in. Branch relays and compression (97bb8c6, 8c91e53) left it at 56 s.
 The time went into work on *every* node, and into stages that ran one after another (`capture.md`). It is 10 s now.
 
 ## 2. Voters that also held shards
@@ -33,7 +33,7 @@ the catalog stayed unreachable for minutes. Three things grew with the square of
   holder has *said* that it lacks the segment, or none is up.
 - Links were never closed. One that is unused for a minute or two now is.
 - A call to the catalog was sent again every 400 ms, so by our reckoning a slow catalog got a dozen times its load. That wait now grows
-  with the cluster, and there are half as many beats.
+  with the cluster, and there are half as many heartbeats.
 
 After that (be44088), 1,000 processes on 11 machines, with each voter alone on one core:
 
@@ -99,11 +99,11 @@ On paper, in the order in which we expect it:
    listed customer to its shard would.
 2. **Manifests.** They list every segment, and every node keeps every manifest, so the cluster's memory for them grows
    with the square of the nodes: about 1 MB a capture and node for each 1,000 nodes, so 10 MB at 10,000, decoded on the
-   thread that serves scenarios. They would have to be split by district.
-3. **The catalog.** Holding it to 100 calls a second means a beat every 100 s and a lease of 200. A dead node would hold
-   up writes, and its own repair, for minutes. Beats would have to be batched by cell. The map is one value of about 70
+   thread that serves scenarios. They would have to be split by branch.
+3. **The catalog.** Holding it to 100 calls a second means a heartbeat every 100 s and a lease of 200. A dead node would hold
+   up writes, and its own repair, for minutes. Beats would have to be batched by placement group. The map is one value of about 70
    bytes a node, which every node reads at each change; at 20,000 nodes it passes etcd's limit.
 4. **The slowest machine.** A capture waits for it, and with 10,000 some are always failing.
-5. **The tree** holds: 28 districts of 28 cells, and about 120 warm links a node.
+5. **The tree** holds: 28 branches of 28 placement groups, and about 120 warm links a node.
 
 Shuffles are at their limit already: on 200 machines one needed four attempts.

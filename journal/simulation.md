@@ -12,7 +12,7 @@ covers a minute or more of faults under load and costs about 30 ms. The voters, 
 
 At 71244ae, 75,907 of those seeds were run before the machine was needed for other work. One failed (6524), and is
 fixed in 446bfb4. All 100,000 passed at 78c356d, after the gather was reworked, and again at d9156a9 and f201bf8. One run in 16
-has two cells, and none has hubs.
+has two placement groups, and none has branch relays.
 
 **It can fail.** Each of these was planted at 71244ae and run on seeds 0 to 199:
 

@@ -126,7 +126,7 @@ class Cluster:
 
     def cells(self):
         """The nodes of each cell, in the order in which they joined. Empty if no node will tell."""
-        sql = "SELECT cell, sql FROM whatif.nodes ORDER BY id"
+        sql = "SELECT placement_group, sql FROM whatif.nodes ORDER BY id"
         rows = next(filter(None, (ask(node.address, sql) for node in self.nodes)), [])
         by_address, cells = {node.address: node for node in self.nodes}, defaultdict(list)
         for cell, address in rows:

@@ -10,15 +10,22 @@ use tonic::service::Routes;
 use tonic::transport::Channel;
 
 use crate::catalog::record;
+use crate::catalog::snapshot::Snapshot;
+use crate::commit::committer::WriteStatus;
+use crate::commit::write::Write;
+use crate::config::Config;
+use crate::context::UNREACHABLE_TIMEOUT;
+use crate::control::health::NodeStatus;
 use crate::disk::blocking;
-use crate::node::{Node, UNREACHABLE_TIMEOUT};
-use crate::peers::Patience;
+use crate::file::SegmentFile;
+use crate::gather::receipt::Complete;
+use crate::gather::task::{Handler, Task};
+use crate::machine::Machine;
+use crate::node::Node;
 use crate::placement::losses_survived;
-use crate::start::Machine;
-use crate::{
-    Complete, Config, Handler, Health, NodeStatus, Pace, Place, Result, Segment, SegmentFile, Shard, Snapshot, Staged,
-    Task, Write, WriteId, WriteStatus,
-};
+use crate::transport::latency::{LatencyClass, PingTimeout};
+use crate::transport::message::Health;
+use crate::{Place, Result, Segment, Shard, Staged, WriteId};
 
 /// This node's handle on the cluster.
 #[derive(Clone)]
@@ -26,14 +33,14 @@ pub struct Cluster {
     node: Arc<Node>,
     machine: Arc<Machine>,
     timeout: Option<Duration>,
-    patience: Patience,
+    ping_timeout: PingTimeout,
 }
 
 impl Cluster {
     /// Returns when the node is a member and knows the catalog, however long that takes.
     pub async fn open(config: Config) -> Result<Cluster> {
         let (node, machine) = Machine::start(config).await?;
-        Ok(Cluster { node, machine: Arc::new(machine), timeout: None, patience: Patience::Long })
+        Ok(Cluster { node, machine: Arc::new(machine), timeout: None, ping_timeout: PingTimeout::Long })
     }
 
     /// The same cluster, with another bound on the wait for a shard or the catalog.
@@ -41,14 +48,15 @@ impl Cluster {
         Cluster { timeout: Some(timeout), ..self.clone() }
     }
 
-    /// The same cluster, with the patience of a gather at this pace in [`Cluster::silence`] and [`Cluster::stage`].
-    pub fn with_pace(&self, pace: Pace) -> Cluster {
-        Cluster { patience: if pace == Pace::Interactive { Patience::Short } else { Patience::Long }, ..self.clone() }
+    /// The same cluster, with the ping timeout of a gather of this class in [`Cluster::silence`] and
+    /// [`Cluster::stage`].
+    pub fn with_latency_class(&self, latency: LatencyClass) -> Cluster {
+        Cluster { ping_timeout: latency.ping_timeout(), ..self.clone() }
     }
 
     /// How long a statement waits for what it cannot reach.
     pub fn timeout(&self) -> Duration {
-        self.timeout.unwrap_or_else(|| self.node.unreachable_timeout())
+        self.timeout.unwrap_or_else(|| self.node.context.unreachable_timeout())
     }
 
     fn timed<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
@@ -57,7 +65,7 @@ impl Cluster {
 
     /// Starts to take tasks from other nodes. Only the first handler counts.
     pub fn serve(&self, handler: Arc<dyn Handler>) {
-        self.node.handler.get_or_init(|| handler);
+        self.node.gatherer.handler.get_or_init(|| handler);
     }
 
     /// Serves more gRPC services on the peer port, if there is one. Only the first call counts.
@@ -67,12 +75,12 @@ impl Cluster {
 
     /// A connection to a peer, for calling what it has mounted. Bulk that waits on it holds up no ping.
     pub fn channel(&self, address: &str) -> Result<Channel> {
-        self.machine.bulk_links.channel(address)
+        self.machine.bulk_connections.channel(address)
     }
 
     /// Returns when a peer has stopped answering. It then comes last among the [`Cluster::holders`].
     pub async fn silence(&self, address: &str) {
-        self.node.silence(address, self.patience.duration()).await;
+        self.node.peers.silence(address, self.ping_timeout.duration()).await;
     }
 
     /// Stops background work and lets go of the folder.
@@ -88,44 +96,46 @@ impl Cluster {
     /// After [`Cluster::close`], a retired node waits to be struck off the map. Until then, whatever starts at its
     /// address would be taken to be retiring too.
     pub async fn struck_off(&self) {
-        self.node.await_removal().await;
+        self.node.monitor.await_removal().await;
     }
 
+    /// How many shards every table has. It never changes.
     pub fn shard_count(&self) -> u32 {
-        self.node.view().map.shard_count()
+        self.node.catalog.view().map.shard_count()
     }
 
     /// This node's peer address.
     pub fn address(&self) -> &str {
-        &self.node.settings.address
+        &self.node.context.settings.address
     }
 
     /// The peer addresses of the nodes that hold a shard, the best to ask first.
     pub fn holders(&self, shard: Shard) -> Vec<String> {
-        let map = self.node.view().map;
-        let holders = self.node.likeliest_first(&map, map.holders(shard).to_vec());
+        let map = self.node.catalog.view().map;
+        let holders = self.node.peers.likeliest_first(&map, map.holders(shard).to_vec());
         holders.into_iter().map(|node| map.address(node).into()).collect()
     }
 
     /// The shards that this node holds, each with how many holders are asked for it first.
     pub fn held_shards(&self) -> Vec<(Shard, usize)> {
-        let view = self.node.view();
+        let view = self.node.catalog.view();
         let place = |shard| view.map.holders(shard).iter().position(|&node| Some(node) == view.me);
         (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?))).collect()
     }
 
     /// Returns when names or placement may have changed since it last returned. For one caller only.
     pub async fn changed(&self) {
-        self.node.lease.changed.notified().await;
+        self.node.catalog.changed.notified().await;
     }
 
+    /// Returns once the node has been closed.
     pub async fn closed(&self) {
-        self.node.stop.cancelled().await;
+        self.node.context.stop.cancelled().await;
     }
 
     /// How many nodes have not been retired.
     pub fn node_count(&self) -> usize {
-        self.node.view().map.node_count()
+        self.node.catalog.view().map.node_count()
     }
 
     /// How many nodes can be lost at once without losing anything: 2 from five nodes up.
@@ -134,48 +144,48 @@ impl Cluster {
     }
 
     /// How many more bytes fit, counted for one copy.
-    pub async fn spare_bytes(&self) -> Result<u64> {
-        self.node.spare_bytes().await
+    pub async fn available_bytes(&self) -> Result<u64> {
+        self.node.monitor.available_bytes().await
     }
 
     /// What a name stands for. No I/O in the usual case.
     pub async fn lookup(&self, name: &str) -> Result<Option<Snapshot>> {
-        self.timed(self.node.lookup(name)).await
+        self.timed(self.node.manifests.lookup(name)).await
     }
 
     /// Every name, in order.
     pub async fn list(&self) -> Result<Vec<(String, Snapshot)>> {
-        let bindings = self.timed(self.node.bindings(record::NAMES)).await?.into_iter();
-        let (names, versions): (Vec<_>, Vec<_>) = bindings.filter_map(|(name, to)| Some((name, to.version?))).unzip();
-        let snapshots = self.timed(try_join_all(versions.into_iter().map(|version| self.node.load(version)))).await?;
+        let bindings = self.timed(self.node.catalog.bindings(record::NAMES)).await?.into_iter();
+        let (names, pins): (Vec<_>, Vec<_>) = bindings.filter_map(|(name, to)| Some((name, to.pin?))).unzip();
+        let snapshots = self.timed(try_join_all(pins.into_iter().map(|pin| self.node.manifests.load(pin)))).await?;
         Ok(names.into_iter().zip(snapshots).collect())
     }
 
     /// The snapshot with this id, which the task's coordinator holds.
     pub async fn snapshot(&self, id: Segment) -> Result<Snapshot> {
-        self.timed(self.node.load(self.node.versions.pin(id))).await
+        self.timed(self.node.manifests.load(self.node.catalog.pins.pin(id))).await
     }
 
     /// Drops a name, if `allow` agrees. Tells whether it existed.
     pub async fn remove(&self, name: &str, allow: impl Fn(&Snapshot) -> Result<()> + Send + Sync) -> Result<bool> {
-        self.timed(self.node.remove(name, &allow)).await
+        self.timed(self.node.committer.remove(name, &allow)).await
     }
 
     /// Registers a write to a name. `note` is kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
-        self.timed(self.node.await_margin()).await?;
+        self.timed(self.node.catalog.await_margin()).await?;
         self.begin_scratch(name, note).await
     }
 
     /// The same for a write that will be discarded. Reads make those, so a bare quorum of voters has to do.
     pub async fn begin_scratch(&self, name: &str, note: Bytes) -> Result<Write> {
-        self.timed(self.node.begin(name, note)).await
+        self.timed(self.node.committer.begin(name, note)).await
     }
 
     /// Running writes and the latest that failed, oldest first. It reads the catalog, so a [`Cluster::list`]
     /// that follows has every write that is no longer here.
     pub async fn writes(&self) -> Result<Vec<WriteStatus>> {
-        self.timed(self.node.write_statuses()).await
+        self.timed(self.node.committer.write_statuses()).await
     }
 
     /// A blocking `std::io::Write` for a segment to be staged.
@@ -186,16 +196,17 @@ impl Cluster {
     /// Syncs a segment on three nodes. Any node may stage for any place.
     pub async fn stage(&self, write: WriteId, place: Place, writer: SegmentWriter) -> Result<Staged> {
         let segment = Segment(blocking(move || Ok(writer.finish(write.0, place.tag())?)).await?);
-        self.timed(self.node.stage(segment, self.patience)).await
+        self.timed(self.node.replicator.stage(segment, self.ping_timeout)).await
     }
 
+    /// The same for a segment that is in memory.
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
-        self.timed(self.node.stage_bytes(write, place, content)).await
+        self.timed(self.node.replicator.stage_bytes(write, place, content)).await
     }
 
     /// A verified copy of a segment, aligned to 64 bytes. Each call reads it anew, from another node if need be.
     pub async fn read(&self, segment: &Segment) -> Result<Bytes> {
-        self.timed(self.node.read(*segment)).await
+        self.timed(self.node.fetcher.read(*segment)).await
     }
 
     /// A segment, for reading ranges of it. It is fetched now if it is not here, but holds no file until it is read.
@@ -204,30 +215,38 @@ impl Cluster {
     }
 
     /// Runs a task for each of these shards on a node that holds it. Dropping the future cancels it everywhere.
-    pub async fn gather<T: Task>(&self, task: Arc<T>, shards: &[Shard], pace: Pace) -> Result<Complete<T::Output>> {
-        self.timed(self.node.gather(task, shards, pace)).await
+    pub async fn gather<T: Task>(
+        &self,
+        task: Arc<T>,
+        shards: &[Shard],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
+        self.timed(self.node.gatherer.gather(task, shards, latency)).await
     }
 
+    /// How each node is, found out afresh.
     pub async fn nodes(&self) -> Result<Vec<NodeStatus>> {
-        self.timed(self.node.node_statuses()).await
+        self.timed(self.node.monitor.node_statuses()).await
     }
 
+    /// How the cluster is, found out afresh.
     pub async fn health(&self) -> Result<Health> {
-        self.timed(self.node.health()).await
+        self.timed(self.node.monitor.health()).await
     }
 
     /// One of the small values, such as users, which are cached like names.
     pub async fn value(&self, key: &str) -> Result<Option<Bytes>> {
-        Ok(self.node.binding(&format!("{}{key}", record::VALUES)).await?.map(|binding| binding.value))
+        Ok(self.node.catalog.binding(&format!("{}{key}", record::VALUES)).await?.map(|binding| binding.value))
     }
 
     /// The values whose keys start with a prefix, under their full keys.
     pub async fn values(&self, prefix: &str) -> Result<Vec<(String, Bytes)>> {
-        let values = self.timed(self.node.bindings(record::VALUES)).await?.into_iter();
+        let values = self.timed(self.node.catalog.bindings(record::VALUES)).await?.into_iter();
         Ok(values.filter(|(key, _)| key.starts_with(prefix)).map(|(key, binding)| (key, binding.value)).collect())
     }
 
+    /// Sets or removes a value. Returns once no node can answer with the old one.
     pub async fn set_value(&self, key: &str, value: Option<Bytes>) -> Result<()> {
-        self.timed(self.node.set_value(key, value)).await
+        self.timed(self.node.committer.set_value(key, value)).await
     }
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+/// What a node is started with.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The folder that holds all the node's state.
@@ -18,12 +19,14 @@ pub struct Config {
 }
 
 impl Config {
+    /// A node that runs alone in this folder, with the default settings.
     pub fn alone(data: impl Into<PathBuf>) -> Config {
         let unreachable_timeout = Duration::from_secs(10);
         Config { data: data.into(), shards: None, unreachable_timeout, label: String::new(), peering: None }
     }
 }
 
+/// How a node finds its cluster.
 #[derive(Clone, Debug)]
 pub struct Peering {
     /// `HOST:PORT` at which the other nodes reach this one, and its identity. A voter uses the next two ports too.

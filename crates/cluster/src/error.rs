@@ -5,6 +5,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// The outcome of anything that the cluster does.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Unless it is `OutcomeUnknown`, an error from a write means that the write never takes effect.
@@ -16,15 +17,14 @@ pub enum Error {
     OutcomeUnknown(String),
     /// A write was given up for dead, or kept losing to others. Safe to retry.
     Aborted(String),
+    /// A disk has no room.
     DiskFull(String),
+    /// A disk failed, or gave bytes that make no sense. Another node may do better.
     Io(String),
     /// The node's settings do not fit each other, its folder or its cluster, or a request makes no sense.
     Invalid(String),
     /// The caller's own error, from a task or a commit's decision, carried back unread.
-    Task {
-        reason: String,
-        detail: Bytes,
-    },
+    Task { reason: String, detail: Bytes },
 }
 
 impl fmt::Display for Error {

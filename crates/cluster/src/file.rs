@@ -9,16 +9,17 @@ use parking_lot::Mutex;
 use store::SegmentReader;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::context::UNREACHABLE_TIMEOUT;
 use crate::disk::joined;
-use crate::fetch::FETCHES_A_READ_MAX;
-use crate::node::{Node, UNREACHABLE_TIMEOUT};
-use crate::start::Machine;
+use crate::machine::Machine;
+use crate::node::Node;
+use crate::replication::fetch::FETCHES_A_READ_MAX;
 use crate::{Error, Result, Segment};
 
 /// A segment as a file whose bytes are always right.
 ///
-/// If the local copy turns out to be damaged or gone, another is fetched and the read goes on. The reader never learns of
-/// it, so a scan that has already produced rows need not start again.
+/// If the local copy turns out to be damaged or gone, another is fetched and the read goes on. The reader never learns
+/// of it, so a scan that has already produced rows need not start again.
 pub struct SegmentFile {
     node: Arc<Node>,
     machine: Arc<Machine>,
@@ -68,7 +69,7 @@ impl SegmentFile {
             }
         }
         let (node, segment) = (self.node.clone(), self.segment);
-        let content = self.on_network(async move { node.read(segment).await }).await?;
+        let content = self.on_network(async move { node.fetcher.read(segment).await }).await?;
         *self.open.lock() = Some(Open::InMemory(content.clone()));
         Ok(content.slice(range.start as usize..range.end as usize))
     }
@@ -96,7 +97,7 @@ impl SegmentFile {
     /// Tells whether the disk had room for it.
     async fn fetch(&self) -> Result<bool> {
         let (node, segment) = (self.node.clone(), self.segment);
-        match self.on_network(async move { node.bring(segment).await }).await {
+        match self.on_network(async move { node.fetcher.bring(segment).await }).await {
             Err(Error::DiskFull(_)) => Ok(false),
             brought => brought.map(|()| true),
         }

@@ -1,73 +1,68 @@
 //! The machines: catalog, placement, repair and gather. Nothing here knows SQL or polynomials.
 //!
 //! Data lives in immutable segments. Each belongs to a shard, and the map gives every shard three holders
-//! within one cell of nodes. A name stands for a manifest, which lists segments; the catalog holds only
-//! the names, the map and the running writes. A node that runs alone is the same code with one holder a
-//! shard, an embedded catalog and no port.
+//! within one *placement group* of one or two dozen nodes. A name stands for a manifest, which lists segments; the
+//! catalog holds only the names, the map and the running writes. A node that runs alone is the same code with one
+//! holder a shard, an embedded catalog and no port.
 //!
-//! | To learn how | Read |
+//! Each folder uses only those above it:
+//!
+//! | Folder | Tells how |
 //! |---|---|
-//! | a write becomes visible all at once | `write`, then `copies` and `proposal` |
-//! | a node gets a segment that it lacks | `fetch` |
-//! | a node answers without asking the catalog | `lease` |
-//! | an answer is gathered, and known to be whole | `gather`, `receipt`, `peers` |
-//! | lost copies return and garbage goes | `repair` |
-//! | nodes come and go, and shards move | `steward`, `placement` |
-//! | the catalog outlives its voters | `voter` |
+//! | `placement` | shards are spread over nodes |
+//! | `disk` | a node uses its disk |
+//! | `catalog` | a node answers without asking the catalog, and how a change is made that cannot be forgotten |
+//! | `transport` | nodes call each other, and tell the slow from the dead |
+//! | `replication` | a segment gets its copies, is read from another node, is repaired and is collected |
+//! | `commit` | a write becomes visible all at once |
+//! | `gather` | an answer is gathered from the shards, and known to be whole |
+//! | `control` | nodes come and go, and how healthy they are |
+//! | `etcd` | the catalog outlives its voters |
+//!
+//! `node` puts the parts together, `machine` gives them a real disk and network, `simulation` gives them false ones,
+//! and [`Cluster`] is the handle through which the engine uses it all.
 
-mod address;
-mod background;
 mod catalog;
 mod cluster;
+mod commit;
 mod config;
-mod copies;
-mod credentials;
+mod context;
+mod control;
 mod disk;
+mod encoding;
 mod error;
-mod fetch;
+mod etcd;
 mod file;
-mod folder;
 mod gather;
-mod grpc;
-mod health;
-mod lease;
-mod linger;
-mod message;
+mod machine;
 mod node;
-mod peers;
 mod placement;
-mod proposal;
-mod receipt;
 mod remote;
-mod repair;
+mod replication;
 mod segment;
 #[cfg(test)]
 mod simulation;
-mod snapshot;
-mod start;
 mod statement;
-mod steward;
-mod task;
-mod tree;
-mod view;
-mod voter;
-mod write;
+mod transport;
 
-pub use address::{PEER_PORTS, listen};
-pub use background::{BACKGROUND_NICENESS, lower_priority};
+pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
+pub use commit::committer::WriteStatus;
+pub use commit::write::{Change, Write};
 pub use config::{Config, Peering};
-pub use credentials::{has_credentials, make_credentials};
+pub use control::health::NodeStatus;
+pub use disk::background::{BACKGROUND_NICENESS, lower_priority};
+pub use disk::folder::process_using;
 pub use error::{Error, Result};
 pub use file::SegmentFile;
-pub use folder::process_using;
-pub use health::{Health, NodeStatus};
-pub use placement::{NodeId, losses_survived};
-pub use receipt::Complete;
+pub use gather::receipt::Complete;
+pub use gather::task::{AnyTask, Handler, Task};
+pub use placement::losses_survived;
 pub use remote::Remote;
-pub use segment::{Place, Segment, Shard, Staged, WriteId};
-pub use snapshot::Snapshot;
+pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;
 pub use store::SegmentWriter;
-pub use task::{AnyTask, Handler, Pace, Task};
-pub use write::{Change, Write, WriteStatus};
+pub use transport::address::{PEER_PORTS, listen};
+pub use transport::credentials::{has_credentials, make_credentials};
+pub use transport::latency::LatencyClass;
+pub use transport::message::Health;

@@ -1,156 +1,113 @@
-//! One node's logic, over a catalog, a network and a disk that are passed in.
+//! One node's logic, put together from its parts, over a catalog, a network and a disk that are passed in.
 //!
-//! Nothing here or in the modules that extend [`Node`] opens a socket or a file, draws a random number,
-//! iterates over a hash table or reads any clock but tokio's. That is what lets the simulation replay it.
+//! No part opens a socket or a file, draws a random number, iterates over a hash table or reads any clock but tokio's.
+//! That is what lets the simulation replay a node from a seed.
 
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use tokio::time::{sleep, timeout};
+use async_trait::async_trait;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog::{Catalog, Outcome, Transaction};
+use crate::Result;
+use crate::catalog::Catalog;
+use crate::catalog::lease::CatalogClient;
+use crate::commit::committer::Committer;
+use crate::context::{Context, RETRY_AFTER, Settings};
+use crate::control::controller::stand_for_controller;
+use crate::control::health::Monitor;
 use crate::disk::Disk;
-use crate::fetch::Fetches;
-use crate::lease::Lease;
-use crate::linger::Lingering;
-use crate::message::{Network, Reply, Request};
-use crate::peers::Peers;
-use crate::repair::Repair;
-use crate::snapshot::Versions;
-use crate::write::Writes;
-use crate::{Error, Handler, Result};
+use crate::gather::gatherer::Gatherer;
+use crate::replication::copies::Replicator;
+use crate::replication::fetch::Fetcher;
+use crate::replication::manifests::Manifests;
+use crate::replication::repair::Repair;
+use crate::transport::message::{Network, Reply, Request, Responder};
+use crate::transport::peers::Peers;
 
-/// The pause before something that failed is tried again.
-pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
-
-tokio::task_local! {
-    /// Overrides the node's `unreachable_timeout` for all that one statement does, on every node.
-    pub(crate) static UNREACHABLE_TIMEOUT: Duration;
-}
-
-#[derive(Clone)]
-pub(crate) struct Settings {
-    pub address: String,
-    pub label: String,
-    /// Differs from one start to the next.
-    pub incarnation: u64,
-    /// With `shard_count`, what the cluster is founded with, if it does not exist yet.
-    pub founders: usize,
-    pub shard_count: u32,
-    pub unreachable_timeout: Duration,
-    /// The processor time that the node has used so far, for each of its cores.
-    pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
-}
-
+/// Each part knows only those that are listed before it.
 pub(crate) struct Node {
-    pub settings: Settings,
-    pub catalog: Arc<dyn Catalog>,
-    pub network: Arc<dyn Network>,
+    pub context: Arc<Context>,
     pub disk: Arc<dyn Disk>,
-    pub handler: OnceLock<Arc<dyn Handler>>,
-    pub stop: CancellationToken,
-    pub lease: Lease,
-    pub versions: Versions,
-    pub writes: Writes,
-    pub peers: Peers,
-    pub fetches: Fetches,
-    pub repair: Repair,
-    pub lingering: Lingering,
-    /// Held while a spare order runs.
-    pub spare_turn: tokio::sync::Mutex<()>,
+    pub catalog: Arc<CatalogClient>,
+    pub peers: Arc<Peers>,
+    pub fetcher: Arc<Fetcher>,
+    pub manifests: Arc<Manifests>,
+    pub repair: Arc<Repair>,
+    pub replicator: Arc<Replicator>,
+    pub committer: Arc<Committer>,
+    pub gatherer: Arc<Gatherer>,
+    pub monitor: Monitor,
 }
 
 impl Node {
     pub fn new(
         settings: Settings,
-        catalog: Arc<dyn Catalog>,
+        backend: Arc<dyn Catalog>,
         network: Arc<dyn Network>,
         disk: Arc<dyn Disk>,
         stop: CancellationToken,
     ) -> Arc<Node> {
-        Arc::new(Node {
-            settings,
-            catalog,
-            network,
-            disk,
-            stop,
-            handler: OnceLock::new(),
-            lease: Lease::default(),
-            versions: Versions::default(),
-            writes: Writes::default(),
-            peers: Peers::default(),
-            fetches: Fetches::default(),
-            repair: Repair::default(),
-            lingering: Lingering::default(),
-            spare_turn: tokio::sync::Mutex::default(),
+        Arc::new_cyclic(|node: &Weak<Node>| {
+            let context = Arc::new(Context { settings, stop });
+            let catalog = CatalogClient::new(&context, backend);
+            let peers = Peers::new(&context, &catalog, network, node.clone());
+            let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
+            let manifests = Manifests::new(&catalog, &fetcher);
+            let repair = Repair::new(&disk, &catalog, &peers, &fetcher, &manifests);
+            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &repair);
+            let committer = Committer::new(&context, &catalog, &peers, &manifests, &replicator);
+            let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
+            let monitor = Monitor::new(&context, &disk, &catalog, &peers, &manifests, &repair);
+            Node { context, disk, catalog, peers, fetcher, manifests, repair, replicator, committer, gatherer, monitor }
         })
     }
 
     /// Starts the node's work, and returns once the map has it as up. `claim` is told which cluster this is,
     /// before anything on the disk is judged by its catalog.
-    pub async fn join(self: &Arc<Self>, claim: impl FnOnce(u64) -> Result<()>) -> Result<()> {
-        self.spawn(self.clone().keep_lease());
-        self.spawn(self.clone().stand_for_steward());
-        while !self.view().is_up() {
+    pub async fn join(&self, claim: impl FnOnce(u64) -> Result<()>) -> Result<()> {
+        self.context.spawn(self.catalog.clone().keep_lease());
+        self.context.spawn(stand_for_controller(self.context.clone(), self.catalog.clone()));
+        while !self.catalog.view().is_up() {
             sleep(RETRY_AFTER / 10).await;
         }
-        claim(self.view().map.cluster)?;
-        self.spawn(self.clone().tend_proposals());
-        self.spawn(self.clone().keep_links_warm());
-        self.spawn(self.clone().keep_copies());
-        self.spawn(self.clone().keep_scrubbing());
+        claim(self.catalog.view().map.cluster)?;
+        self.context.spawn(self.catalog.clone().tend_proposals());
+        self.context.spawn(self.peers.clone().keep_connections_warm());
+        self.context.spawn(self.repair.clone().keep_copies());
+        self.context.spawn(self.repair.clone().keep_scrubbing());
         Ok(())
     }
 
-    /// Runs something in the background until the node stops.
-    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
-    }
-
-    pub fn unreachable_timeout(&self) -> Duration {
-        UNREACHABLE_TIMEOUT.try_get().unwrap_or(self.settings.unreachable_timeout)
-    }
-
-    pub async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
-        self.with_catalog(self.catalog.transact(transaction)).await
-    }
-
-    /// Bounds something that waits for the catalog.
-    pub async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        timeout(self.unreachable_timeout(), work).await.map_err(|_| catalog_is_unreachable())?
-    }
-
-    pub fn answer(self: &Arc<Self>, request: Request) -> BoxFuture<'_, Reply> {
-        self.try_answer(request).map(|reply| reply.unwrap_or_else(Reply::Failed)).boxed()
-    }
-
-    async fn try_answer(self: &Arc<Self>, request: Request) -> Result<Reply> {
+    async fn dispatch(&self, request: Request) -> Result<Reply> {
         Ok(match request {
             Request::Ping => Reply::Done,
-            Request::Notice(notice) => self.take_notice(notice).map(|()| Reply::Done)?,
+            Request::Notice(notice) => self.catalog.take_notice(notice).map(|()| Reply::Done)?,
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
-            Request::Read { segment, offset } => self.read_chunk(segment, offset).await?,
-            Request::Holds { segments, map } => Reply::Held(self.confirm(&segments, map).await?),
-            Request::Relay { requests, patience } => Reply::Relayed(self.ask_each(requests, patience).await),
-            _ if self.view().me.is_none() => Reply::Declined,
-            Request::Run(order) => self.take_order(order).await?,
+            Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
+            Request::Holds { segments, map } => Reply::Held(self.repair.confirm(&segments, map).await?),
+            Request::Relay { requests, ping_timeout } => {
+                Reply::Relayed(self.peers.ask_each(requests, ping_timeout).await)
+            }
+            _ if self.catalog.view().me.is_none() => Reply::Declined,
+            Request::Run(request) => self.gatherer.serve(request).await?,
             Request::Forget(gather) => {
-                self.forget(gather);
+                self.gatherer.forget(gather);
                 Reply::Done
             }
             Request::Keep { segment, sources, content } => {
-                self.keep(segment, sources, content).await.map(|()| Reply::Done)?
+                self.replicator.keep(segment, sources, content).await.map(|()| Reply::Done)?
             }
-            Request::Audit { map } => Reply::Audit(self.audit(map).await?),
-            Request::Health => Reply::Health(self.health().await?),
-            Request::Retire(address) => self.retire(&address).await.map(|()| Reply::Done)?,
+            Request::Audit { map } => Reply::Audit(self.monitor.audit(map).await?),
+            Request::Health => Reply::Health(self.monitor.health().await?),
+            Request::Retire(address) => self.monitor.retire(&address).await.map(|()| Reply::Done)?,
         })
     }
 }
 
-pub(crate) fn catalog_is_unreachable() -> Error {
-    Error::Unreachable("the catalog is unreachable".into())
+#[async_trait]
+impl Responder for Node {
+    async fn answer(&self, request: Request) -> Reply {
+        self.dispatch(request).await.unwrap_or_else(Reply::Failed)
+    }
 }

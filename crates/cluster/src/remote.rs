@@ -3,25 +3,27 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::credentials::Tls;
-use crate::grpc::Links;
-use crate::message::{Network, Reply, Request};
-use crate::{Health, Result};
+use crate::Result;
+use crate::transport::credentials::Tls;
+use crate::transport::grpc::Connections;
+use crate::transport::message::{Health, Network, Reply, Request};
 
 /// A connection to one node's peer port.
 pub struct Remote {
-    links: Arc<Links>,
+    connections: Arc<Connections>,
     address: String,
 }
 
 impl Remote {
+    /// Connects when it is first used.
     pub fn new(address: &str, credentials: Option<&Path>) -> Result<Remote> {
         let tls = credentials.map(|folder| Tls::for_host(folder, "localhost")).transpose()?;
-        Ok(Remote { links: Links::new(tls), address: address.into() })
+        Ok(Remote { connections: Connections::new(tls), address: address.into() })
     }
 
+    /// How the cluster is, as that node finds.
     pub async fn health(&self) -> Result<Health> {
-        match self.links.call(&self.address, Request::Health).await? {
+        match self.connections.call(&self.address, Request::Health).await? {
             Reply::Health(health) => Ok(health),
             other => Err(other.into_error(&self.address)),
         }
@@ -29,7 +31,7 @@ impl Remote {
 
     /// Has the node at `address`, dead or alive, give up its shards and its vote. A live one then exits.
     pub async fn retire(&self, address: &str) -> Result<()> {
-        match self.links.call(&self.address, Request::Retire(address.into())).await? {
+        match self.connections.call(&self.address, Request::Retire(address.into())).await? {
             Reply::Done => Ok(()),
             other => Err(other.into_error(&self.address)),
         }

@@ -5,24 +5,26 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use store::SegmentId;
 
-use crate::placement::NodeId;
+/// A node's number, which is never given to another.
+pub type NodeId = u32;
 
 /// A number below [`crate::Cluster::shard_count`].
 pub type Shard = u32;
 
+/// Where the copies of a segment belong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Place {
     /// On the nodes that hold the shard.
     Shard(Shard),
     /// On any three nodes, and cached by every node that reads it.
-    Whole,
+    Replicated,
 }
 
 impl Place {
     pub(crate) fn tag(self) -> u32 {
         match self {
             Place::Shard(shard) => shard,
-            Place::Whole => u32::MAX,
+            Place::Replicated => u32::MAX,
         }
     }
 }
@@ -36,10 +38,12 @@ pub struct WriteId(pub(crate) u64);
 pub struct Segment(pub(crate) SegmentId);
 
 impl Segment {
+    /// Where its copies belong.
     pub fn place(&self) -> Place {
-        if self.0.tag == Place::Whole.tag() { Place::Whole } else { Place::Shard(self.0.tag) }
+        if self.0.tag == Place::Replicated.tag() { Place::Replicated } else { Place::Shard(self.0.tag) }
     }
 
+    /// Its length.
     pub fn bytes(&self) -> u64 {
         self.0.bytes
     }
@@ -52,7 +56,7 @@ impl Segment {
     pub(crate) fn home(&self, shard_count: u32) -> Shard {
         match self.place() {
             Place::Shard(shard) => shard,
-            Place::Whole => self.0.scatter() % shard_count,
+            Place::Replicated => self.0.scatter() % shard_count,
         }
     }
 }
@@ -61,7 +65,7 @@ impl fmt::Display for Segment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.place() {
             Place::Shard(shard) => write!(f, "segment {:?} of shard {shard}", self.0),
-            Place::Whole => write!(f, "segment {:?}", self.0),
+            Place::Replicated => write!(f, "segment {:?}", self.0),
         }
     }
 }
@@ -74,6 +78,7 @@ pub struct Staged {
 }
 
 impl Staged {
+    /// The segment that was staged.
     pub fn segment(&self) -> Segment {
         self.segment
     }

@@ -1,4 +1,4 @@
-//! The id of the statement on whose behalf work is done. It travels with orders, so one search of the logs finds what
+//! The id of the statement on whose behalf work is done. It travels with requests, so one search of the logs finds what
 //! every node had to say about a statement.
 
 use std::fmt;
@@ -10,6 +10,7 @@ tokio::task_local! {
     static CURRENT: Option<StatementId>;
 }
 
+/// Names one statement in the logs of all nodes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StatementId(pub u64);
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use algebra::Plan;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Pace, Shard};
+use cluster::{AnyTask, LatencyClass, Shard};
 use exact::Result;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -42,8 +42,11 @@ impl MergeTask {
     /// The rows of all shards.
     pub(crate) async fn gather(self) -> Result<Held> {
         let (dataflow, task) = (self.step.dataflow.clone(), Arc::new(self));
-        let complete =
-            dataflow.cluster.gather(task.clone(), &dataflow.shards(), Pace::Long).await.map_err(from_cluster)?;
+        let complete = dataflow
+            .cluster
+            .gather(task.clone(), &dataflow.shards(), LatencyClass::Batch)
+            .await
+            .map_err(from_cluster)?;
         let mut batches = task.rows(vec![task.merge_parts(complete.into_outputs()).await?]);
         let mut held = dataflow.node.transit.hold();
         let unpacking = async move {

@@ -97,7 +97,7 @@ impl OpenTerms {
 }
 
 fn is_replicated(segment: &Segment) -> bool {
-    segment.place() == Place::Whole
+    segment.place() == Place::Replicated
 }
 
 impl State {

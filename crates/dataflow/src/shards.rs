@@ -66,8 +66,8 @@ impl ShardTask {
 
     /// The rows of all these shards, and how many nodes made them.
     pub async fn gather(self: Arc<Self>, shards: &[Shard]) -> Result<(Output, usize)> {
-        let pace = self.step.pace();
-        let complete = self.step.dataflow.cluster.gather(self.clone(), shards, pace).await.map_err(from_cluster)?;
+        let latency = self.step.latency();
+        let complete = self.step.dataflow.cluster.gather(self.clone(), shards, latency).await.map_err(from_cluster)?;
         let nodes = complete.node_count();
         Ok((self.concat(complete.into_outputs()), nodes))
     }

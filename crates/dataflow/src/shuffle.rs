@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Pace, Place, Shard, Write, WriteId};
+use cluster::{AnyTask, LatencyClass, Place, Shard, Write, WriteId};
 use exact::{Code, Error, Result, Type};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
@@ -64,7 +64,7 @@ struct Consume {
     write: WriteId,
     types: Vec<Type>,
     key: usize,
-    pace: Pace,
+    latency: LatencyClass,
 }
 
 impl Dataflow {
@@ -83,11 +83,11 @@ impl Dataflow {
 
         let (mut attempts, mut first_failure) = (1, None);
         let reports = loop {
-            let pace = if attempts <= HASTY_ATTEMPTS_MAX { step.pace() } else { Pace::Long };
-            let holders = self.call_the_roll(pace).await?;
-            let consume = encode(&Consume { write: id, types: types.clone(), key, pace });
+            let latency = if attempts <= HASTY_ATTEMPTS_MAX { step.latency() } else { LatencyClass::Batch };
+            let holders = self.call_the_roll(latency).await?;
+            let consume = encode(&Consume { write: id, types: types.clone(), key, latency });
             let shuffle = Shuffle { types: types.clone(), holders, produce: produce.clone(), consume };
-            match self.attempt(shuffle, pace).await {
+            match self.attempt(shuffle, latency).await {
                 Err(error) if error.code == Code::UNREACHABLE => {
                     let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
                     if attempts >= ATTEMPTS_MIN && failing_for >= self.cluster.timeout() {
@@ -112,14 +112,14 @@ impl Dataflow {
     }
 
     /// For each shard, a node that has all of it and has just answered.
-    async fn call_the_roll(&self, pace: Pace) -> Result<Vec<String>> {
-        let present = JobTask::new(self.clone(), RollCall { pace }).spread(&self.cluster, &self.shards()).await?;
+    async fn call_the_roll(&self, latency: LatencyClass) -> Result<Vec<String>> {
+        let present = JobTask::new(self.clone(), RollCall { latency }).spread(&self.cluster, &self.shards()).await?;
         Ok(present.into_iter().sorted().map(|(_, address)| address).collect())
     }
 
     /// A shuffle has no time limit, but ends when one of its nodes falls silent.
-    async fn attempt(&self, shuffle: Shuffle, pace: Pace) -> Result<Vec<Bytes>> {
-        let (cluster, shuffler) = (self.cluster.with_pace(pace), self.shuffler());
+    async fn attempt(&self, shuffle: Shuffle, latency: LatencyClass) -> Result<Vec<Bytes>> {
+        let (cluster, shuffler) = (self.cluster.with_latency_class(latency), self.shuffler());
         let watch = async |address: String| {
             cluster.silence(&address).await;
             Error::new(Code::UNREACHABLE, format!("node {address} does not answer, and a shuffle needs its shards"))
@@ -135,7 +135,7 @@ impl Dataflow {
 /// Asks each shard who answers for it. The gather passes over the nodes that are silent, slow or still being repaired.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RollCall {
-    pace: Pace,
+    latency: LatencyClass,
 }
 
 #[async_trait]
@@ -157,8 +157,8 @@ impl Job for RollCall {
         Ok(*self)
     }
 
-    fn pace(&self) -> Pace {
-        self.pace
+    fn latency(&self) -> LatencyClass {
+        self.latency
     }
 
     async fn run(&self, dataflow: &Dataflow, shard: Shard) -> Result<(Shard, String)> {
@@ -190,9 +190,10 @@ impl Ends for Dataflow {
 }
 
 async fn stage(dataflow: Dataflow, consume: Consume, mut rows: table_executor::Batches) -> Result<Written> {
-    let Consume { write, types, key, pace } = consume;
+    let Consume { write, types, key, latency } = consume;
     let shards = dataflow.cluster.shard_count();
-    let mut staging = Staging::new(Dataflow { cluster: dataflow.cluster.with_pace(pace), ..dataflow }, write);
+    let mut staging =
+        Staging::new(Dataflow { cluster: dataflow.cluster.with_latency_class(latency), ..dataflow }, write);
     let mut push = async |shard, segment: Bytes| {
         let rows = Terms::open(segment.clone())?.rows() as u64;
         staging.push(Place::Shard(shard), &segment, rows).await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use algebra::{Plan, Source};
 use arrow::array::RecordBatch;
-use cluster::{Pace, Shard};
+use cluster::{LatencyClass, Shard};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -75,8 +75,8 @@ impl Step {
         Step { priority: Priority::Bulk, ..self }
     }
 
-    pub fn pace(&self) -> Pace {
-        if self.priority == Priority::Bulk { Pace::Long } else { Pace::Interactive }
+    pub fn latency(&self) -> LatencyClass {
+        if self.priority == Priority::Bulk { LatencyClass::Batch } else { LatencyClass::Interactive }
     }
 
     pub fn lane(&self) -> &Lane {

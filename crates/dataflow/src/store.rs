@@ -201,7 +201,7 @@ impl Store {
             choice,
             encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.to_vec())),
             stagings: [(); 2].map(|()| Staging::new(step.dataflow.clone(), self.storing.write)),
-            place: shard.map_or(Place::Whole, Place::Shard),
+            place: shard.map_or(Place::Replicated, Place::Shard),
             written_bytes: self.written_bytes.clone(),
             budget_bytes: self.storing.budget_bytes,
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Cluster, Pace, Shard};
+use cluster::{AnyTask, Cluster, LatencyClass, Shard};
 use exact::{Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -75,8 +75,8 @@ pub trait Job: Sized + Send + Sync + 'static {
 
     fn request(&self) -> Result<Self::Request>;
 
-    fn pace(&self) -> Pace {
-        Pace::Long
+    fn latency(&self) -> LatencyClass {
+        LatencyClass::Batch
     }
 
     async fn run(&self, worker: &Worker<Self>, shard: Shard) -> Result<Self::Report>;
@@ -106,8 +106,8 @@ impl<J: Job> JobTask<J> {
 
     /// Runs the job for each of these shards on a node that holds it. The reports cover each shard exactly once.
     pub async fn spread(self: Arc<Self>, cluster: &Cluster, shards: &[Shard]) -> Result<Vec<J::Report>> {
-        let pace = self.job.pace();
-        Ok(cluster.gather(self, shards, pace).await.map_err(from_cluster)?.into_outputs())
+        let latency = self.job.latency();
+        Ok(cluster.gather(self, shards, latency).await.map_err(from_cluster)?.into_outputs())
     }
 }
 

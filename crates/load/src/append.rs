@@ -83,7 +83,8 @@ impl Load {
             while (!more || router.buffered_bytes() > share.bytes(&loader.loads))
                 && let Some((shard, batches)) = router.take_fullest()
             {
-                let place = if self.distribution == Distribution::Whole { Place::Whole } else { Place::Shard(shard) };
+                let place =
+                    if self.distribution == Distribution::Whole { Place::Replicated } else { Place::Shard(shard) };
                 let rows = batches.iter().map(|batch| batch.rows as u64).sum();
                 staging.push(place, &segment::encode(batches)?, rows).await?;
             }

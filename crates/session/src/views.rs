@@ -35,7 +35,7 @@ const NODES: Columns = &[
     ("address", Type::Text),
     ("sql", Type::Text),
     ("state", Type::Text),
-    ("cell", Type::Int4),
+    ("placement_group", Type::Int4),
     ("voter", Type::Bool),
     ("shards", Type::Int4),
     ("stored_bytes", Type::Int8),
@@ -124,7 +124,7 @@ impl Views<'_> {
     async fn nodes(&self) -> Result<Vec<Vec<Value>>> {
         let row = |node: cluster::NodeStatus| {
             let mut row = vec![count(node.id.into()), text(&node.address), text(&node.label), text(node.state)];
-            row.extend([count(node.cell.into()), Value::Bool(node.voter)]);
+            row.extend([count(node.placement_group.into()), Value::Bool(node.voter)]);
             row.extend([node.shards, node.stored_bytes, node.free_bytes, node.missing_copies].map(count));
             row
         };

@@ -1,8 +1,8 @@
 //! A checksum for each block of a segment, so that a part of it can be verified alone.
 //!
-//! A BLAKE3 hash is the root of a Merkle tree. The checksums are that tree's values for blocks of 64 KiB, and are kept in a
-//! small file of their own. If they merge into the hash in the segment's name, each vouches for its block. So that file
-//! needs no trust and no sync: when it is missing or damaged, the segment is verified whole, which makes it anew.
+//! A BLAKE3 hash is the root of a Merkle tree. The checksums are that tree's values for blocks of 64 KiB, and are kept
+//! in a small file of their own. If they merge into the hash in the segment's name, each vouches for its block. So that
+//! file needs no trust and no sync: when it is missing or damaged, the segment is verified whole, which makes it anew.
 
 use std::io;
 

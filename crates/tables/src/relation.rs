@@ -38,7 +38,7 @@ impl Piece {
     pub fn shard(&self) -> Option<Shard> {
         match self.segment.place() {
             Place::Shard(shard) => Some(shard),
-            Place::Whole => None,
+            Place::Replicated => None,
         }
     }
 }

@@ -84,7 +84,7 @@ async fn provision<'a>(
 ) -> Result<(Capture, Vec<Stored>)> {
     let budget_bytes = match call.settings.capture_budget() {
         Some(bytes) => bytes,
-        None => call.dataflow.cluster.spare_bytes().await.map_err(from_cluster)?,
+        None => call.dataflow.cluster.available_bytes().await.map_err(from_cluster)?,
     };
     let (provision, declaration) = (Provision::new(call, write, scope.inputs(), budget_bytes), &definition.declaration);
     let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);

@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use redb::{Database, Durability, ReadableTable, Table, TableDefinition};
 
 use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
-use crate::disk::{blocking, sync_folder};
-use crate::message::{decode, encode};
+use crate::disk::blocking;
+use crate::disk::folder::sync_folder;
+use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 pub(crate) const FILE: &str = "catalog.redb";
@@ -52,8 +53,8 @@ impl Embedded {
             (None, None) => return Err(Error::Unreachable("the node is shutting down".into())),
         };
         let mut write = database.begin_write().map_err(failed)?;
-        // A beat means nothing after a restart, and an idle node should not keep its disk busy.
-        if transaction.changes.iter().all(|(key, _)| key.starts_with(record::BEATS) || key == record::STEWARD) {
+        // A heartbeat means nothing after a restart, and an idle node should not keep its disk busy.
+        if transaction.changes.iter().all(|(key, _)| key.starts_with(record::HEARTBEATS) || key == record::CONTROLLER) {
             write.set_durability(Durability::None).map_err(failed)?;
         }
         let outcome = write.open_table(KEYS).map_err(failed)?.run(transaction)?;

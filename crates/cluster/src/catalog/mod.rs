@@ -2,10 +2,16 @@
 //!
 //! Safety rests on transactions alone. No watch, lease or plain read of etcd yields a value, and even a
 //! transaction that only reads goes through the voters' log.
+//!
+//! `record` lists the keys. Each node caches them as a `view`, which its `lease` lets it answer from, and changes those
+//! that readers see by a `proposal`. The keys are kept by etcd or, on a node that runs alone, by an `embedded` file.
 
 pub(crate) mod embedded;
-pub(crate) mod etcd;
+pub(crate) mod lease;
+mod proposal;
 pub(crate) mod record;
+pub(crate) mod snapshot;
+pub(crate) mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,12 +22,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::record::Revision;
 use crate::Result;
-use crate::message::{decode, encode};
+use crate::encoding::{decode, encode};
 use crate::placement::Map;
-
-/// Grows with every transaction. As the stamp of a key, 0 says that the key is absent.
-pub(crate) type Revision = u64;
 
 /// How long a catalog without a leader waits for silent voters. It then goes on without what only they knew.
 pub(crate) const FORGETS_AFTER: Duration = Duration::from_secs(20);

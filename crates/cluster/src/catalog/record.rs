@@ -5,17 +5,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Revision;
 use crate::Segment;
+
+/// Grows with every transaction. As the stamp of a key, 0 says that the key is absent.
+pub type Revision = u64;
 
 /// The [`crate::placement::Map`].
 pub const MAP: &str = "map";
-/// The steward's address, stamped again at each of its rounds.
-pub const STEWARD: &str = "steward";
+/// The controller's address, stamped again at each of its rounds.
+pub const CONTROLLER: &str = "controller";
 /// Written by every transaction.
 pub const TICK: &str = "tick";
-/// A [`Beat`] for each address.
-pub const BEATS: &str = "beats/";
+/// A [`Heartbeat`] for each address.
+pub const HEARTBEATS: &str = "heartbeats/";
 
 /// Changes with any key under [`STATE`].
 pub const STATE_STAMP: &str = "stamp";
@@ -35,12 +37,12 @@ pub const RETIRING: &str = "state/retiring/";
 
 /// What a node says each time that it renews its lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     pub label: String,
     /// Whether it asks to be let in, which a process that has been a member never does again.
     pub joining: bool,
     pub votes: bool,
-    /// See [`crate::node::Settings::busy_for`].
+    /// See [`crate::context::Settings::busy_for`].
     pub busy_for: Duration,
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,

@@ -1,29 +1,30 @@
-//! Spreading nodes over cells and shards over nodes, evenly, while moving little.
+//! Spreading nodes over groups and shards over nodes, evenly, while moving little.
 //!
 //! Work goes to a shard's first holder, and to the second when the first is away, so each rank is
-//! balanced by itself: within a cell, every node is first holder of as many shards as any other, give
+//! balanced by itself: within a group, every node is first holder of as many shards as any other, give
 //! or take one, and likewise second and third. Ties are broken by a hash, so that the shards of one node
-//! have their other copies all over the cell, and its loss burdens no one in particular.
+//! have their other copies all over the group, and its loss burdens no one in particular.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::{COPIES, Cell, Liveness, Map, Member, NodeId};
+use super::{COPIES, GroupId, Liveness, Map, Member};
+use crate::NodeId;
 
-/// A cell is split when it grows past this, so cells begin with one or two dozen nodes.
-const CELL_NODES_MAX: usize = 24;
-/// A cell that shrinks below this joins others: it could not lose two nodes and keep three copies.
-const CELL_NODES_MIN: usize = 5;
+/// A group is split when it grows past this, so groups begin with one or two dozen nodes.
+const GROUP_NODES_MAX: usize = 24;
+/// A group that shrinks below this joins others: it could not lose two nodes and keep three copies.
+const GROUP_NODES_MIN: usize = 5;
 
 type Slots = [Option<NodeId>; COPIES];
 
 impl Map {
     /// Adds a node, which has no shards until the next [`Map::balance`].
     pub fn admit(&mut self, address: String, label: String) {
-        let cell = smallest(&self.cells()).unwrap_or_default();
+        let group = smallest(&self.groups()).unwrap_or_default();
         self.members.insert(
             self.next_id,
-            Member { address, label, cell, liveness: Liveness::Up, retiring: false, spared: false },
+            Member { address, label, group, liveness: Liveness::Up, retiring: false, is_dedicated_voter: false },
         );
         self.next_id += 1;
     }
@@ -44,10 +45,10 @@ impl Map {
     }
 
     fn place_shards(&mut self) {
-        self.shape_cells();
-        let cells = self.cells();
-        for (cell, shards) in self.share_shards(&cells) {
-            let nodes = &cells[&cell];
+        self.shape_groups();
+        let groups = self.groups();
+        for (group, shards) in self.share_shards(&groups) {
+            let nodes = &groups[&group];
             let kept = |shard: usize, rank: usize| self.holders[shard].get(rank).copied().filter(|n| nodes.contains(n));
             let mut slots: Vec<Slots> = shards.iter().map(|&s| std::array::from_fn(|rank| kept(s, rank))).collect();
             let ranks = COPIES.min(nodes.len());
@@ -59,63 +60,63 @@ impl Map {
         }
     }
 
-    /// The nodes that take shards, by cell.
-    fn cells(&self) -> BTreeMap<Cell, Vec<NodeId>> {
-        let mut cells = BTreeMap::<_, Vec<_>>::new();
+    /// The nodes that take shards, by group.
+    fn groups(&self) -> BTreeMap<GroupId, Vec<NodeId>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (&id, member) in self.members.iter().filter(|(_, member)| member.takes_shards()) {
-            cells.entry(member.cell).or_default().push(id);
+            groups.entry(member.group).or_default().push(id);
         }
-        cells
+        groups
     }
 
-    fn shape_cells(&mut self) {
+    fn shape_groups(&mut self) {
         loop {
-            let mut cells = self.cells();
-            let small = smallest(&cells).filter(|cell| cells.len() > 1 && cells[cell].len() < CELL_NODES_MIN);
-            let large = cells.values().find(|nodes| nodes.len() > CELL_NODES_MAX);
+            let mut groups = self.groups();
+            let small = smallest(&groups).filter(|group| groups.len() > 1 && groups[group].len() < GROUP_NODES_MIN);
+            let large = groups.values().find(|nodes| nodes.len() > GROUP_NODES_MAX);
             let (moving, to) = if let Some(nodes) = large {
-                let unused = self.members.values().map(|member| member.cell + 1).max();
+                let unused = self.members.values().map(|member| member.group + 1).max();
                 (nodes[nodes.len() / 2..].to_vec(), unused)
-            } else if let Some(nodes) = small.and_then(|cell| cells.remove(&cell)) {
-                (nodes, smallest(&cells))
+            } else if let Some(nodes) = small.and_then(|group| groups.remove(&group)) {
+                (nodes, smallest(&groups))
             } else {
                 return;
             };
             for (_, member) in self.members.iter_mut().filter(|(id, _)| moving.contains(id)) {
-                member.cell = to.expect("there is another cell");
+                member.group = to.expect("there is another group");
             }
         }
     }
 
-    /// Gives each cell shards in proportion to its nodes. Moving a shard to another cell moves all its
-    /// copies, so a cell keeps what it has unless that is a quarter more than its share.
-    fn share_shards(&self, cells: &BTreeMap<Cell, Vec<NodeId>>) -> BTreeMap<Cell, Vec<usize>> {
-        let mut shares: BTreeMap<Cell, Vec<usize>> = cells.keys().map(|&cell| (cell, Vec::new())).collect();
-        let nodes: usize = cells.values().map(Vec::len).sum();
+    /// Gives each group shards in proportion to its nodes. Moving a shard to another group moves all its
+    /// copies, so a group keeps what it has unless that is a quarter more than its share.
+    fn share_shards(&self, groups: &BTreeMap<GroupId, Vec<NodeId>>) -> BTreeMap<GroupId, Vec<usize>> {
+        let mut shares: BTreeMap<GroupId, Vec<usize>> = groups.keys().map(|&group| (group, Vec::new())).collect();
+        let nodes: usize = groups.values().map(Vec::len).sum();
         let mut homeless = Vec::new();
         for (shard, holders) in self.holders.iter().enumerate() {
-            let mut homes = holders.iter().filter_map(|node| self.members.get(node)).map(|member| member.cell);
-            match homes.find(|cell| cells.contains_key(cell)).and_then(|cell| shares.get_mut(&cell)) {
+            let mut homes = holders.iter().filter_map(|node| self.members.get(node)).map(|member| member.group);
+            match homes.find(|group| groups.contains_key(group)).and_then(|group| shares.get_mut(&group)) {
                 Some(share) => share.push(shard),
                 None => homeless.push(shard),
             }
         }
-        for (cell, share) in &mut shares {
-            let fair = (self.holders.len() * cells[cell].len()).div_ceil(nodes);
+        for (group, share) in &mut shares {
+            let fair = (self.holders.len() * groups[group].len()).div_ceil(nodes);
             if share.len() > fair + fair / 4 {
                 homeless.extend(share.split_off(fair));
             }
         }
         for shard in homeless {
-            let lightest = shares.iter_mut().min_by_key(|(cell, share)| (share.len() << 16) / cells[*cell].len());
-            lightest.expect("there is a cell").1.push(shard);
+            let lightest = shares.iter_mut().min_by_key(|(group, share)| (share.len() << 16) / groups[*group].len());
+            lightest.expect("there is a group").1.push(shard);
         }
         shares
     }
 }
 
-fn smallest(cells: &BTreeMap<Cell, Vec<NodeId>>) -> Option<Cell> {
-    cells.iter().min_by_key(|(_, nodes)| nodes.len()).map(|(&cell, _)| cell)
+fn smallest(groups: &BTreeMap<GroupId, Vec<NodeId>>) -> Option<GroupId> {
+    groups.iter().min_by_key(|(_, nodes)| nodes.len()).map(|(&group, _)| group)
 }
 
 fn loads(slots: &[Slots], rank: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, usize> {
@@ -203,7 +204,7 @@ pub(super) mod tests {
 
     proptest! {
         #[test]
-        fn shards_keep_three_holders_in_one_cell(nodes in 3..60usize, events in prop::collection::vec(any::<u8>(), 0..60)) {
+        fn shards_keep_three_holders_in_one_group(nodes in 3..60usize, events in prop::collection::vec(any::<u8>(), 0..60)) {
             let mut map = founded(nodes);
             for (step, event) in events.into_iter().enumerate() {
                 let alive: Vec<_> = map.up().collect();
@@ -215,8 +216,8 @@ pub(super) mod tests {
                 map.balance();
                 for (shard, holders) in map.holders.iter().enumerate() {
                     prop_assert_eq!(holders.iter().collect::<BTreeSet<_>>().len(), COPIES);
-                    let cell = map.cell_of(shard as u32);
-                    prop_assert!(holders.iter().all(|node| map.members[node].is_up() && map.members[node].cell == cell));
+                    let group = map.group_of(shard as u32);
+                    prop_assert!(holders.iter().all(|node| map.members[node].is_up() && map.members[node].group == group));
                 }
             }
         }

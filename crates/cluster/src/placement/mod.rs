@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Segment, Shard};
+use crate::{NodeId, Segment, Shard};
 
-/// A node's number, which is never given to another.
-pub type NodeId = u32;
-pub(crate) type Cell = u32;
+/// Names a *placement group*, a set of one or two dozen nodes. All copies of a shard lie in one, so losses in different
+/// ones never add up.
+pub(crate) type GroupId = u32;
 
 pub(crate) const COPIES: usize = 3;
 pub(crate) const SHARDS_MAX: u32 = 1 << 16;
-const SPARING_NODES_MIN: usize = 100;
-/// How many nodes beyond a shard's cell are tried as substitutes.
+const DEDICATED_VOTERS_FROM_NODES: usize = 100;
+/// How many nodes beyond a shard's group are tried as substitutes.
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
-const BEAT_MIN: Duration = Duration::from_millis(1500);
+const HEARTBEAT_MIN: Duration = Duration::from_millis(1500);
 /// What the catalog is asked by all nodes together, in a calm second. A voter may have one core.
 const CATALOG_CALLS_A_SECOND: u32 = 100;
 /// What is left of a lease when its renewal is due, at least. It must outlast an election among the catalog's voters.
@@ -39,11 +39,11 @@ pub(crate) enum Liveness {
 pub(crate) struct Member {
     pub address: String,
     pub label: String,
-    pub cell: Cell,
+    pub group: GroupId,
     pub liveness: Liveness,
     pub retiring: bool,
-    /// Whether it serves the catalog instead of holding shards. See [`voters_spared`].
-    pub spared: bool,
+    /// Whether it serves the catalog instead of holding shards. See [`dedicated_voters`].
+    pub is_dedicated_voter: bool,
 }
 
 impl Member {
@@ -52,38 +52,38 @@ impl Member {
     }
 
     fn takes_shards(&self) -> bool {
-        self.liveness != Liveness::Lost && !self.retiring && !self.spared
+        self.liveness != Liveness::Lost && !self.retiring && !self.is_dedicated_voter
     }
 }
 
-/// Only the steward changes it.
+/// Only the controller changes it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Map {
     /// Drawn at founding, so that a folder is never judged by another cluster's catalog.
     pub cluster: u64,
     pub members: BTreeMap<NodeId, Member>,
-    /// For each shard its holders, all in one cell. Work goes to the first.
+    /// For each shard its holders, all in one group. Work goes to the first.
     holders: Vec<Vec<NodeId>>,
     /// The shards whose first two holders have traded ranks (see `work`).
     handed_over: BTreeSet<Shard>,
     next_id: NodeId,
-    beat_ms: u64,
+    heartbeat_ms: u64,
 }
 
 impl Map {
     /// A map that lacks only its members.
     pub fn found(cluster: u64, shard_count: u32, founders: usize) -> Map {
-        let beat_ms = turn_of_all(founders).max(BEAT_MIN).as_millis() as u64;
-        Map { cluster, holders: vec![Vec::new(); shard_count as usize], beat_ms, ..Map::default() }
+        let heartbeat_ms = polling_interval(founders).max(HEARTBEAT_MIN).as_millis() as u64;
+        Map { cluster, holders: vec![Vec::new(); shard_count as usize], heartbeat_ms, ..Map::default() }
     }
 
     /// How often a node renews its lease.
-    pub fn beat(&self) -> Duration {
-        Duration::from_millis(self.beat_ms)
+    pub fn heartbeat(&self) -> Duration {
+        Duration::from_millis(self.heartbeat_ms)
     }
 
     pub fn lease(&self) -> Duration {
-        self.beat() + self.beat().max(LEASE_RESERVE)
+        self.heartbeat() + self.heartbeat().max(LEASE_RESERVE)
     }
 
     pub fn shard_count(&self) -> u32 {
@@ -108,8 +108,8 @@ impl Map {
         self.holders(segment.home(self.shard_count()))
     }
 
-    pub fn cell_of(&self, shard: Shard) -> Cell {
-        self.members[&self.holders(shard)[0]].cell
+    pub fn group_of(&self, shard: Shard) -> GroupId {
+        self.members[&self.holders(shard)[0]].group
     }
 
     pub fn address(&self, node: NodeId) -> &str {
@@ -124,21 +124,22 @@ impl Map {
         self.members.iter().filter(|(_, member)| member.is_up()).map(|(&id, _)| id)
     }
 
-    /// A cell's nodes, beginning at a place that `turn` picks.
-    pub fn cell(&self, cell: Cell, turn: u32) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.members.iter().filter(|(_, node)| node.cell == cell).map(|(&id, _)| id).collect();
+    /// A group's nodes, beginning at a place that `turn` picks.
+    pub fn group(&self, group: GroupId, turn: u32) -> Vec<NodeId> {
+        let mut nodes: Vec<_> =
+            self.members.iter().filter(|(_, node)| node.group == group).map(|(&id, _)| id).collect();
         let start = turn as usize % nodes.len().max(1);
         nodes.rotate_left(start);
-        nodes.sort_by_key(|node| self.members[node].spared);
+        nodes.sort_by_key(|node| self.members[node].is_dedicated_voter);
         nodes
     }
 
-    /// Where a segment's copies may go, best first: its holders, the rest of their cell, and a few others.
-    pub fn keepers(&self, segment: &Segment) -> Vec<NodeId> {
+    /// Where a segment's copies may go, best first: its holders, the rest of their group, and a few others.
+    pub fn copy_targets(&self, segment: &Segment) -> Vec<NodeId> {
         let home = segment.home(self.shard_count());
-        let (holders, cell) = (self.holders(home), self.cell_of(home));
-        let near = self.cell(cell, home).into_iter().filter(|node| !holders.contains(node));
-        let distant = self.up().filter(|node| self.members[node].cell != cell).take(DISTANT_SUBSTITUTES_MAX);
+        let (holders, group) = (self.holders(home), self.group_of(home));
+        let near = self.group(group, home).into_iter().filter(|node| !holders.contains(node));
+        let distant = self.up().filter(|node| self.members[node].group != group).take(DISTANT_SUBSTITUTES_MAX);
         holders.iter().copied().chain(near).chain(distant).filter(|node| !self.members[node].retiring).collect()
     }
 
@@ -148,7 +149,7 @@ impl Map {
 }
 
 /// How often each of so many nodes may ask the catalog something that all of them ask.
-pub(crate) fn turn_of_all(nodes: usize) -> Duration {
+pub(crate) fn polling_interval(nodes: usize) -> Duration {
     Duration::from_secs(nodes as u64) / CATALOG_CALLS_A_SECOND
 }
 
@@ -167,10 +168,10 @@ pub(crate) fn voters_for_a_change(nodes: usize) -> usize {
     (voters / 2 + 2).min(voters)
 }
 
-/// How many voters hold no shards. A large cluster's beats take half of a voter's core, and every answer that needed
-/// its shards would wait for it.
-pub(crate) fn voters_spared(nodes: usize) -> usize {
-    if nodes >= SPARING_NODES_MIN { voters_wanted(nodes) } else { 0 }
+/// How many voters hold no shards. A large cluster's heartbeats take half of a voter's core, and every answer that
+/// needed its shards would wait for it.
+pub(crate) fn dedicated_voters(nodes: usize) -> usize {
+    if nodes >= DEDICATED_VOTERS_FROM_NODES { voters_wanted(nodes) } else { 0 }
 }
 
 /// How many of so many nodes can be lost at once without losing anything. The catalog's quorum is the limit.

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use super::{Map, NodeId};
-use crate::Shard;
+use super::Map;
+use crate::{NodeId, Shard};
 
 /// How much less busy a shard's taker must stay than its giver was. Without it noise would hand shards to and fro.
 const GAIN_MIN: f64 = 1.1;

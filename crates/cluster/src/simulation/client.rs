@@ -12,9 +12,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::history::{Ending, Kind, Read};
 use super::world::World;
-use crate::message::{decode, encode};
+use crate::encoding::{decode, encode};
 use crate::node::Node;
-use crate::{AnyTask, Change, Error, Handler, Pace, Place, Result, Segment, Shard, Snapshot, Staged, Task, WriteId};
+use crate::{
+    AnyTask, Change, Error, Handler, LatencyClass, Place, Result, Segment, Shard, Snapshot, Staged, Task, WriteId,
+};
 
 /// The first only grows. The second is replaced and dropped.
 pub const NAMES: [&str; 2] = ["table", "capture"];
@@ -78,11 +80,11 @@ pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
     let losses = || world.machines.lock().iter().map(|machine| machine.losses).sum::<u64>();
     let work = async {
         if kind == Kind::Drop {
-            return node.remove(name, &|_| Ok(())).await.map(drop);
+            return node.committer.remove(name, &|_| Ok(())).await.map(drop);
         }
-        let write = node.begin(name, Bytes::new()).await?;
+        let write = node.committer.begin(name, Bytes::new()).await?;
         let filling = Arc::new(Work { node: node.clone(), job: Job::Fill(write.id(), number) });
-        let outputs = node.gather(filling, &all_shards(&node), Pace::Long).await?.into_outputs();
+        let outputs = node.gatherer.gather(filling, &all_shards(&node), LatencyClass::Batch).await?.into_outputs();
         let staged: Vec<_> = outputs.into_iter().flat_map(|output| output.staged).collect();
         world.pass_time(0..1000).await;
         let losses_before = losses();
@@ -97,7 +99,7 @@ pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
         };
         write.commit(staged.clone(), decide).await
     };
-    let ending = match node.stop.run_until_cancelled(work).await {
+    let ending = match node.context.stop.run_until_cancelled(work).await {
         Some(Ok(())) => Ending::Acknowledged(Instant::now()),
         None | Some(Err(Error::OutcomeUnknown(_))) => Ending::Unknown,
         Some(Err(_)) => Ending::Refused,
@@ -114,18 +116,19 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
     let (began, (faults, was_harmed)) = (Instant::now(), harm());
     let mut held = Duration::ZERO;
     let work = async {
-        let Some(snapshot) = node.lookup(name).await? else { return Ok(Vec::new()) };
+        let Some(snapshot) = node.manifests.lookup(name).await? else { return Ok(Vec::new()) };
         sleep(hold).await;
         held = hold;
         let reading = Arc::new(Work { node: node.clone(), job: Job::Read(snapshot.id()) });
-        let outputs = node.gather(reading, &all_shards(&node), Pace::Interactive).await?.into_outputs();
+        let outputs =
+            node.gatherer.gather(reading, &all_shards(&node), LatencyClass::Interactive).await?.into_outputs();
         let mut shards: Vec<_> = outputs.into_iter().flat_map(|output| output.numbers).collect();
         shards.sort();
         assert!(shards.iter().map(|(shard, _)| *shard).eq(all_shards(&node)), "shards were left out or repeated");
         assert!(shards.iter().all(|(_, numbers)| *numbers == shards[0].1), "a write is half visible");
         Ok::<_, Error>(shards.swap_remove(0).1)
     };
-    let answer = node.stop.run_until_cancelled(work).await?;
+    let answer = node.context.stop.run_until_cancelled(work).await?;
     if !world.is_wild && !was_harmed && harm().0 == faults {
         assert!(answer.is_ok(), "a read was refused with only two nodes away: {answer:?}");
         assert!(began.elapsed() - held < Duration::from_secs(2), "a read took {:?}", began.elapsed() - held);
@@ -136,7 +139,7 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
 }
 
 pub fn all_shards(node: &Node) -> Vec<Shard> {
-    (0..node.view().map.shard_count()).collect()
+    (0..node.catalog.view().map.shard_count()).collect()
 }
 
 pub struct Readers(pub Weak<Node>);
@@ -179,13 +182,16 @@ impl Task for Work {
         let mut output = Output::default();
         match self.job {
             Job::Fill(write, number) => {
-                output.staged.push(self.node.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
+                output
+                    .staged
+                    .push(self.node.replicator.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
-            Job::Toil(ref seconds) => super::toil::toil(&self.node, shard, seconds[shard as usize]).await,
+            Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
             Job::Read(id) => {
-                let (snapshot, mut numbers) = (self.node.load(self.node.versions.pin(id)).await?, Vec::new());
+                let (snapshot, mut numbers) =
+                    (self.node.manifests.load(self.node.catalog.pins.pin(id)).await?, Vec::new());
                 for segment in snapshot.segments().iter().filter(|segment| segment.place() == Place::Shard(shard)) {
-                    numbers.push(decode(&self.node.read(*segment).await?)?);
+                    numbers.push(decode(&self.node.fetcher.read(*segment).await?)?);
                 }
                 output.numbers.push((shard, numbers));
             }

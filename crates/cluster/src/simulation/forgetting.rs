@@ -21,7 +21,7 @@ async fn answers(world: &Arc<World>) -> Vec<Option<Vec<u64>>> {
 
 /// Returns some milliseconds after the write's segments are all staged, which is when its swap begins.
 async fn near_the_swap(world: &World) {
-    let has_manifest = |node| world.segments_on(node).iter().any(|segment| segment.place() == crate::Place::Whole);
+    let has_manifest = |node| world.segments_on(node).iter().any(|segment| segment.place() == crate::Place::Replicated);
     while !world.nodes().into_iter().any(has_manifest) {
         sleep(Duration::from_millis(1)).await;
     }

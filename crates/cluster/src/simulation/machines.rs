@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::world::{Machine, World};
 use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
 use crate::disk::{Disk, Receiver};
-use crate::message::{Network, Reply, Request};
+use crate::transport::message::{Network, Reply, Request, Responder};
 use crate::{Error, Result, Segment};
 
 /// After this long without a packet, a connection is given up.
@@ -76,7 +76,7 @@ impl Network for Port {
         world.carry(self.node, to).await?;
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {
-            Some(peer) => peer.stop.run_until_cancelled(peer.answer(request)).await,
+            Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(request)).await,
             None => None,
         };
         // A dead process refuses connections, but a dead machine says nothing.

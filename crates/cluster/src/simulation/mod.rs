@@ -10,9 +10,9 @@
 
 mod client;
 mod forgetting;
+mod gathering;
 mod history;
 mod machines;
-mod toil;
 mod world;
 
 use std::collections::BTreeSet;
@@ -97,24 +97,27 @@ async fn healthy(world: &World) {
         sleep(Duration::from_secs(1)).await;
         let Some(node) = world.serving(world.any_node()) else { continue };
         let is_well = |health: crate::Health| health.under_replicated == 0 && health.nodes_up == health.nodes;
-        if node.health().await.is_ok_and(is_well) && world.nodes().iter().all(|&node| world.serving(node).is_some()) {
+        if node.monitor.health().await.is_ok_and(is_well)
+            && world.nodes().iter().all(|&node| world.serving(node).is_some())
+        {
             return;
         }
     }
 }
 
-/// Returns when retiring nodes have left, and each disk has what it owes and, but for cached whole segments, nothing else.
+/// Returns when retiring nodes have left, and each disk has what it owes and, but for cached replicated segments,
+/// nothing else.
 async fn tidy(world: &World) {
     loop {
         sleep(Duration::from_secs(2)).await;
         let Some(node) = world.serving(world.any_node()) else { continue };
-        let Ok(view) = node.refresh().await else { continue };
-        let named: BTreeSet<_> = node.named(view.state.versions()).await.segments().collect();
+        let Ok(view) = node.catalog.refresh().await else { continue };
+        let live: BTreeSet<_> = node.manifests.live(view.state.pins()).await.segments().collect();
         let is_tidy = |index: usize| {
             let Some(id) = view.map.find(&world::address(index)) else { return false };
-            let owed = named.iter().filter(|segment| view.map.holders_of(segment).contains(&id));
+            let owed = live.iter().filter(|segment| view.map.holders_of(segment).contains(&id));
             let (owed, here): (BTreeSet<_>, _) = (owed.copied().collect(), world.segments_on(index));
-            let is_cached = |segment: &crate::Segment| segment.place() == Place::Whole && named.contains(segment);
+            let is_cached = |segment: &crate::Segment| segment.place() == Place::Replicated && live.contains(segment);
             owed.is_subset(&here) && here.difference(&owed).all(is_cached)
         };
         let have_ended = view.state.writes.values().all(|write| matches!(write.record.state, WriteState::Failed(_)));
@@ -130,7 +133,7 @@ async fn describe(world: &World) -> String {
     let Some(node) = world.nodes().into_iter().find_map(|node| world.serving(node)) else {
         return "no node serves".into();
     };
-    let statuses = node.node_statuses().await.into_iter().flatten();
+    let statuses = node.monitor.node_statuses().await.into_iter().flatten();
     let lines = statuses.map(|it| {
         format!(
             "\nnode {} is {} with {} shards, and lacks {} copies",

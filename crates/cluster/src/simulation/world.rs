@@ -18,7 +18,8 @@ use super::history::History;
 use super::machines::Port;
 use crate::Segment;
 use crate::catalog::Stored;
-use crate::node::{Node, Settings};
+use crate::context::Settings;
+use crate::node::Node;
 
 pub struct World {
     pub is_wild: bool,
@@ -57,7 +58,7 @@ pub fn address(node: usize) -> String {
 impl World {
     pub async fn found(seed: u64) -> Arc<World> {
         let mut random = StdRng::seed_from_u64(seed);
-        // A few runs have two cells, and so relays.
+        // A few runs have two groups, and so relays.
         let founders = if random.random_ratio(1, 16) { 26 } else { random.random_range(5..9) };
         let is_wild = random.random();
         World::found_with(random, founders, is_wild).await
@@ -116,16 +117,16 @@ impl World {
         self.machines.lock()[node].disk.keys().copied().collect()
     }
 
-    /// Two nodes: often two holders of one shard, or the steward and another.
+    /// Two nodes: often two holders of one shard, or the controller and another.
     pub fn victims(&self) -> Vec<usize> {
         let mut victims = vec![self.any_node(), self.any_node()];
         if let Some(node) = self.serving(self.any_node()) {
-            let map = node.view().map;
+            let map = node.catalog.view().map;
             let holders = map.holders(self.draw(0..map.shard_count().into()) as u32);
-            let steward = node.steward_seen().and_then(|seen| seen.address?.parse().ok());
+            let controller = node.catalog.controller_seen().and_then(|seen| seen.address?.parse().ok());
             match self.draw(0..3) {
                 0 => victims = holders[..2].iter().map(|&holder| map.address(holder).parse().unwrap()).collect(),
-                1 => victims[0] = steward.unwrap_or(victims[0]),
+                1 => victims[0] = controller.unwrap_or(victims[0]),
                 _ => {}
             }
         }
@@ -139,8 +140,8 @@ impl World {
     }
 
     pub async fn retire_one(&self) {
-        if let Some(node) = self.serving(self.any_node()).filter(|node| node.view().map.node_count() > 5) {
-            drop(node.retire(&address(self.any_node())).await);
+        if let Some(node) = self.serving(self.any_node()).filter(|node| node.catalog.view().map.node_count() > 5) {
+            drop(node.monitor.retire(&address(self.any_node())).await);
         }
     }
 
@@ -160,9 +161,9 @@ impl World {
         let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
         self.machines.lock()[index].node = Some(node.clone());
         let world = self.clone();
-        node.clone().spawn(async move {
+        node.context.clone().spawn(async move {
             node.join(|_| Ok(())).await.unwrap();
-            node.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
+            node.gatherer.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
             world.machines.lock()[index].is_serving = true;
             node.repair.drained.cancelled().await;
             // A retired node's disk is thrown away, which must lose nothing.
@@ -180,7 +181,7 @@ impl World {
 
     pub fn kill(&self, node: usize) {
         self.harm(node, |machine| {
-            machine.node.take().inspect(|node| node.stop.cancel());
+            machine.node.take().inspect(|node| node.context.stop.cancel());
             (machine.is_serving, machine.is_paused) = (false, false);
         });
     }

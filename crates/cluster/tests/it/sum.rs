@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Change, Cluster, Handler, Pace, Place, Result, Shard, Snapshot, Task};
+use cluster::{AnyTask, Change, Cluster, Handler, LatencyClass, Place, Result, Shard, Snapshot, Task};
 
 /// Appends `number` to every shard.
 pub async fn append(cluster: &Cluster, name: &str, number: u64) -> Result<()> {
@@ -22,7 +22,9 @@ pub async fn sum(cluster: &Cluster, name: &str) -> Result<u64> {
 
 pub async fn sum_of(cluster: &Cluster, snapshot: Snapshot) -> Result<u64> {
     let shards: Vec<_> = (0..cluster.shard_count()).collect();
-    let sums = cluster.gather(Arc::new(Sum { cluster: cluster.clone(), snapshot }), &shards, Pace::Interactive).await?;
+    let sums = cluster
+        .gather(Arc::new(Sum { cluster: cluster.clone(), snapshot }), &shards, LatencyClass::Interactive)
+        .await?;
     let total: u64 = sums.into_outputs().into_iter().sum();
     assert_eq!(total % shards.len() as u64, 0);
     Ok(total / shards.len() as u64)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Cluster, Config, Error, Handler, PEER_PORTS, Pace, Peering, Result, Shard, Task};
+use cluster::{AnyTask, Cluster, Config, Error, Handler, LatencyClass, PEER_PORTS, Peering, Result, Shard, Task};
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tokio::sync::Semaphore;
@@ -115,10 +115,10 @@ async fn large_results_errors_and_cancellation_cross_the_network() {
     let together = start(|_| trick(BULK)).await;
     let node = &together.nodes[0];
 
-    let outputs = node.gather(trick(BULK), &shards, Pace::Long).await.unwrap().into_outputs();
+    let outputs = node.gather(trick(BULK), &shards, LatencyClass::Batch).await.unwrap().into_outputs();
     assert_eq!(outputs.iter().map(Bytes::len).sum::<usize>(), shards.len() * BULK_BYTES);
     for &shard in &shards {
-        let failure = node.gather(trick(FAIL), &[shard], Pace::Interactive).await.err();
+        let failure = node.gather(trick(FAIL), &[shard], LatencyClass::Interactive).await.err();
         assert_eq!(failure, Some(Error::Task { reason: "no".into(), detail: vec![shard as u8].into() }));
     }
     let all_hang = async {
@@ -127,7 +127,7 @@ async fn large_results_errors_and_cancellation_cross_the_network() {
         }
     };
     tokio::select! {
-        _ = node.gather(trick(HANG), &shards, Pace::Long) => panic!("it hangs"),
+        _ = node.gather(trick(HANG), &shards, LatencyClass::Batch) => panic!("it hangs"),
         () = all_hang => {}
     }
     drop(hanging.acquire_many(shards.len() as u32).await.unwrap());

@@ -94,5 +94,5 @@ fn other_nodes_log_a_statement_under_the_same_id() {
     connection.execute("SELECT 1").unwrap();
     let lines: Vec<Value> = service.log().lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
     let id = &lines.iter().find(|line| line["sql"] == sql).unwrap()["span"]["id"];
-    assert!(lines.iter().any(|line| line["message"] == "ran an order" && line["span"]["id"] == *id));
+    assert!(lines.iter().any(|line| line["message"] == "served a request" && line["span"]["id"] == *id));
 }

@@ -1,0 +1,333 @@
+//! The read lease: how a node answers from its cache, and how a writer knows that none answers the old way.
+//!
+//! A node sends a heartbeat by writing to the catalog and bringing its view up to date. If the map then has it as up,
+//! it may trust that view for the length of a lease, counted on its own clock from before it sent the heartbeat.
+//!
+//! After a change, the writer sends a notice with the new value to every node that the map has as up,
+//! and acknowledges only when each of them
+//!
+//! - has confirmed the notice, or
+//! - has been marked down, which the controller does only after a whole lease without a heartbeat, or
+//! - has been waited for during a whole lease, after which any lease that it has began after the change.
+//!
+//! So a dead node delays the first write after its death, and no read. Clocks need not agree; they must
+//! only run at about the same rate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::record::{Heartbeat, Revision};
+use super::snapshot::Pins;
+use super::view::{Binding, KnownProposal, State, View};
+use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, record};
+use crate::context::{Context, RETRY_AFTER};
+use crate::placement::polling_interval;
+use crate::{Error, Result};
+
+/// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
+const LEASE_USED: f64 = 0.95;
+
+/// This node's way to the catalog: transactions, and a cached view that the lease lets it trust.
+pub(crate) struct CatalogClient {
+    pub context: Arc<Context>,
+    pub backend: Arc<dyn Catalog>,
+    /// The manifests that this node's readers hold. Its heartbeats report them.
+    pub pins: Pins,
+    /// The keys of the writes that this node coordinates, with their progress. Its heartbeats report them too.
+    pub running_writes: Mutex<BTreeMap<String, f32>>,
+    /// Keeps a permit when names or the map may have changed. For the engine.
+    pub changed: Notify,
+    /// Keeps a permit when a heartbeat has brought a new state or map. For repair.
+    pub reloaded: Notify,
+    /// Keeps a permit when a heartbeat has found proposals.
+    pub(super) proposed: Notify,
+    cache: Mutex<Cache>,
+    heartbeats_begun: AtomicU64,
+    /// Held during a heartbeat. The number of the last one that succeeded.
+    renewing: tokio::sync::Mutex<u64>,
+}
+
+#[derive(Default)]
+struct Cache {
+    view: View,
+    /// When the heartbeat began that brought the view.
+    renewed: Option<Instant>,
+    /// The catalog has forgotten nothing since this revision, so later proposals are not in doubt.
+    watched_from: Revision,
+    /// Changes that are newer than the view.
+    notices: BTreeMap<String, Noticed>,
+    controller: Option<ControllerSeen>,
+    has_joined: bool,
+}
+
+struct Noticed {
+    revision: Revision,
+    binding: Option<Binding>,
+    at: Instant,
+}
+
+#[derive(Clone)]
+pub(crate) struct ControllerSeen {
+    pub address: Option<String>,
+    pub stamp: Revision,
+    /// When a heartbeat first and last found this stamp.
+    pub first: Instant,
+    pub last: Instant,
+}
+
+/// Tells a node of a change before its next heartbeat would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub key: String,
+    pub revision: Revision,
+    pub value: Option<Bytes>,
+}
+
+impl Cache {
+    fn is_valid(&self) -> bool {
+        let lease = self.view.map.lease().mul_f64(LEASE_USED);
+        self.view.is_up() && self.renewed.is_some_and(|renewed| renewed.elapsed() < lease)
+    }
+
+    fn get(&self, key: &str) -> Option<Binding> {
+        match self.notices.get(key) {
+            Some(noticed) => noticed.binding.clone(),
+            None => self.view.state.bindings.get(key).cloned(),
+        }
+    }
+
+    /// `None` once the catalog has had time to forget what the view has.
+    fn remembered_until(&self) -> Option<Instant> {
+        Some(self.renewed? + FORGETS_AFTER.mul_f64(LEASE_USED)).filter(|until| Instant::now() < *until)
+    }
+
+    /// The proposals whose enactment others may have seen, though the catalog does not show it.
+    fn doubted(&self) -> impl Iterator<Item = (&String, &KnownProposal)> {
+        let proposals = self.view.state.proposals.iter();
+        proposals.filter(|(_, known)| !known.proposal.is_suspended && known.stamp <= self.watched_from)
+    }
+}
+
+impl CatalogClient {
+    pub fn new(context: &Arc<Context>, backend: Arc<dyn Catalog>) -> Arc<CatalogClient> {
+        Arc::new(CatalogClient {
+            context: context.clone(),
+            backend,
+            pins: Pins::default(),
+            running_writes: Mutex::default(),
+            changed: Notify::new(),
+            reloaded: Notify::new(),
+            proposed: Notify::new(),
+            cache: Mutex::default(),
+            heartbeats_begun: AtomicU64::default(),
+            renewing: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Runs a transaction, or gives up after the `unreachable_timeout`.
+    pub async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        self.with_catalog(self.backend.transact(transaction)).await
+    }
+
+    /// Bounds something that waits for the catalog.
+    async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout(self.context.unreachable_timeout(), work).await.map_err(|_| catalog_is_unreachable())?
+    }
+
+    /// Whether this node runs one of the catalog's voters.
+    pub fn votes_here(&self) -> bool {
+        self.backend.voting().is_some_and(|voting| voting.votes_here)
+    }
+
+    /// The latest view, which may be stale.
+    pub fn view(&self) -> View {
+        self.cache.lock().view.clone()
+    }
+
+    pub fn controller_seen(&self) -> Option<ControllerSeen> {
+        self.cache.lock().controller.clone()
+    }
+
+    /// Until when the catalog can have forgotten nothing since it made this revision, unless it may have already.
+    pub fn vouches_until(&self, revision: Revision) -> Option<Instant> {
+        let cache = self.cache.lock();
+        cache.remembered_until().filter(|_| revision > cache.watched_from)
+    }
+
+    /// A key's value, with every change that was acknowledged before the call.
+    pub async fn binding(&self, key: &str) -> Result<Option<Binding>> {
+        if self.cache.lock().is_valid() {
+            let binding = self.undoubted(|other| other == key).await?.get(key);
+            // An unknown name goes to the catalog, so that what one node shows, all do, even if its writer died.
+            if binding.is_some() || !key.starts_with(record::NAMES) {
+                return Ok(binding);
+            }
+        }
+        Box::pin(self.fresh_binding(key)).await
+    }
+
+    /// A key's value, with every change that was made before the call.
+    pub async fn fresh_binding(&self, key: &str) -> Result<Option<Binding>> {
+        self.refresh().await?;
+        Ok(self.undoubted(|other| other == key).await?.get(key))
+    }
+
+    /// The keys that start with a prefix, without it.
+    pub async fn bindings(&self, prefix: &str) -> Result<Vec<(String, Binding)>> {
+        let cache = self.trusted(|key| key.starts_with(prefix)).await?;
+        let keys: BTreeSet<_> = cache.view.state.bindings.keys().chain(cache.notices.keys()).collect();
+        Ok(keys.into_iter().filter_map(|key| Some((key.strip_prefix(prefix)?.to_owned(), cache.get(key)?))).collect())
+    }
+
+    /// The cache, once it has every acknowledged change to the keys that are wanted.
+    async fn trusted(&self, is_wanted: impl Fn(&str) -> bool) -> Result<MutexGuard<'_, Cache>> {
+        if !self.cache.lock().is_valid() {
+            Box::pin(self.refresh()).await?;
+        }
+        self.undoubted(is_wanted).await
+    }
+
+    /// The cache, once no proposal for a key that is wanted is in doubt.
+    async fn undoubted(&self, is_wanted: impl Fn(&str) -> bool) -> Result<MutexGuard<'_, Cache>> {
+        loop {
+            let (key, known) = {
+                let cache = self.cache.lock();
+                let doubted = cache.doubted().find(|(key, _)| is_wanted(key));
+                let Some((key, known)) = doubted.map(|(key, known)| (key.clone(), known.clone())) else {
+                    return Ok(cache);
+                };
+                (key, known)
+            };
+            let name = key.strip_prefix(record::NAMES).or(key.strip_prefix(record::VALUES)).unwrap_or(&key);
+            let waits =
+                |cause| Error::Unreachable(format!("\"{name}\" was being changed when nodes were lost: {cause}"));
+            Box::pin(self.enact(&key, known, Vec::new())).await.map_err(waits)?;
+            Box::pin(self.refresh()).await?;
+        }
+    }
+
+    pub async fn keep_lease(self: Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            let renewed = self.refresh().await.inspect_err(|error| tracing::warn!(%error, "the lease was not renewed"));
+            let pause = match renewed {
+                Ok(view) if view.is_up() => view.map.heartbeat().saturating_sub(began.elapsed()),
+                // The controller has yet to let this node in, and many others may be waiting too.
+                _ => RETRY_AFTER.max(polling_interval(self.context.settings.founders)),
+            };
+            sleep(pause).await;
+        }
+    }
+
+    /// Makes the view at least as new as this call. Callers that wait together share one heartbeat.
+    pub async fn refresh(&self) -> Result<View> {
+        let begun_before = self.heartbeats_begun.load(Ordering::SeqCst);
+        self.with_catalog(async {
+            let mut succeeded = self.renewing.lock().await;
+            if *succeeded <= begun_before {
+                let number = self.heartbeats_begun.fetch_add(1, Ordering::SeqCst) + 1;
+                self.heartbeat().await?;
+                *succeeded = number;
+            }
+            Ok(self.view())
+        })
+        .await
+    }
+
+    async fn heartbeat(&self) -> Result<()> {
+        let began = Instant::now();
+        let old = self.view();
+        let superseded = old.state.superseded.iter().map(|(_, _, superseded)| superseded.manifest);
+        let heartbeat = Heartbeat {
+            label: self.context.settings.label.clone(),
+            joining: !self.cache.lock().has_joined,
+            votes: self.votes_here(),
+            busy_for: (self.context.settings.busy_for)(),
+            seen: old.revision,
+            pinned: superseded.filter(|manifest| self.pins.is_pinned(manifest)).collect(),
+            writes: self.running_writes.lock().clone().into_iter().collect(),
+        };
+        let key = format!("{}{}", record::HEARTBEATS, self.context.settings.address);
+        let mut transaction = Transaction::default().put(&key, &heartbeat);
+        let (mut with_state, mut with_map) = (false, false);
+        // Until one transaction has read all that differs from the old view. It takes three at most.
+        let outcome = loop {
+            transaction = transaction
+                .read(Read::Key, record::CONTROLLER)
+                .read(Read::Stamp, record::STATE_STAMP)
+                .read(if with_map { Read::Key } else { Read::Stamp }, record::MAP);
+            if with_state {
+                transaction = transaction.read(Read::Prefix, record::STATE);
+            }
+            let outcome = self.backend.transact(&std::mem::take(&mut transaction)).await?;
+            let read = (with_state, with_map);
+            let may_be_forgotten = self.cache.lock().remembered_until().is_none();
+            with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
+            with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
+            if read == (with_state, with_map) {
+                break outcome;
+            }
+        };
+        let mut view = View { revision: outcome.revision, map_stamp: outcome.stamp(record::MAP), ..old };
+        if with_state {
+            view.state = Arc::new(State::read(&outcome, &self.pins)?);
+        }
+        if with_map && let Some(map) = outcome.get(record::MAP)? {
+            view.map = Arc::new(map);
+            view.me = view.map.find(&self.context.settings.address);
+            self.backend.follow(&view.map);
+        }
+        let has_proposals = !view.state.proposals.is_empty();
+        self.adopt(view, began, &outcome)?;
+        if has_proposals {
+            self.proposed.notify_one();
+        }
+        if with_state || with_map {
+            self.reloaded.notify_one();
+            self.changed.notify_one();
+        }
+        Ok(())
+    }
+
+    fn adopt(&self, view: View, began: Instant, outcome: &Outcome) -> Result<()> {
+        let address = outcome.get(record::CONTROLLER)?;
+        let stamp = outcome.stamp(record::CONTROLLER);
+        let now = Instant::now();
+        let mut cache = self.cache.lock();
+        if view.revision < cache.view.revision {
+            tracing::error!(from = cache.view.revision, to = view.revision, "the catalog has gone back in time");
+        }
+        let first = cache.controller.as_ref().filter(|seen| seen.stamp == stamp).map_or(now, |seen| seen.first);
+        cache.controller = Some(ControllerSeen { address, stamp, first, last: now });
+        // Revisions alone would not do, since a catalog that has forgotten gives them out again.
+        cache.notices.retain(|_, noticed| noticed.revision > view.revision && noticed.at >= began);
+        if cache.remembered_until().is_none() {
+            cache.watched_from = view.revision;
+        }
+        cache.renewed = Some(began);
+        cache.has_joined |= view.me.is_some();
+        cache.view = view;
+        Ok(())
+    }
+
+    pub fn take_notice(&self, Notice { key, revision, value }: Notice) -> Result<()> {
+        let mut cache = self.cache.lock();
+        if revision > cache.notices.get(&key).map_or(cache.view.revision, |known| known.revision) {
+            let binding = value.map(|value| Binding::new(&key, revision, value, &self.pins)).transpose()?;
+            cache.notices.insert(key, Noticed { revision, binding, at: Instant::now() });
+            self.changed.notify_one();
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn catalog_is_unreachable() -> Error {
+    Error::Unreachable("the catalog is unreachable".into())
+}

@@ -1,0 +1,154 @@
+//! A change that readers will see is proposed first, and enacted only when the catalog cannot forget the proposal.
+//!
+//! Five voters decide by three. What only three know is forgotten if two of them stay away and the third comes back
+//! with an old disk (`voter::resume`), and no look at the voters beforehand can rule out that the other two die just
+//! then.
+//!
+//! ```text
+//! propose    the catalog has the change, but the key is as it was; whatever else would change the key must wait
+//! margin     four voters have the proposal
+//! enact      the change is made, and the proposal removed
+//! ```
+//!
+//! A proposal is never withdrawn. Its writer enacts it, or the next writer, or a voter's node. So one that is forgotten
+//! was never seen, and an enactment that is forgotten leaves its proposal behind, to be enacted again.
+//!
+//! Readers answer the old way while a proposal waits, which they must if two nodes are down. That would be wrong beside
+//! a forgotten enactment. But unless all three disks that knew are spoilt, the catalog forgets only after
+//! [`FORGETS_AFTER`] without a leader. So a node *doubts* just those proposals that it finds on starting or after such
+//! a gap, and has them enacted before it answers for their keys.
+//!
+//! Five nodes with two down could not do that. So a proposal that waits for voters is *suspended*, by a node that has
+//! no doubt of it. It has then never been enacted, and is not until four voters know that it is suspended no more.
+//!
+//! [`FORGETS_AFTER`]: crate::catalog::FORGETS_AFTER
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use super::lease::{CatalogClient, catalog_is_unreachable};
+use super::record::Proposal;
+use super::view::KnownProposal;
+use super::{Outcome, Read, Transaction, record};
+use crate::context::RETRY_AFTER;
+use crate::placement::voters_for_a_change;
+use crate::{Error, Result};
+
+const SUSPEND_AFTER: Duration = Duration::from_millis(500);
+/// Longer than a voter may take to answer, so that one that is only slow does not have a proposal suspended for ever.
+const SUSPEND_AGAIN_AFTER: Duration = Duration::from_millis(2500);
+/// After this long, the proposals of the latest heartbeat are taken up instead.
+const TEND_FOR: Duration = Duration::from_secs(3);
+/// What the voters' leader may take to give a voter up and let a learner catch up.
+const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
+
+enum Waited {
+    ForMargin,
+    InVain { suspend_by: Instant },
+}
+
+impl CatalogClient {
+    /// Does what `swap` would do to a key, in two steps. The first also makes the changes of `meanwhile`.
+    ///
+    /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.
+    pub async fn swap(&self, key: &str, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
+        let Transaction { expected, changes, reads } = swap;
+        let proposal_key = proposal_key(key);
+        let propose = Transaction { expected, reads: reads.clone(), ..meanwhile }.expect(&proposal_key, 0);
+        let propose = propose.put(&proposal_key, &Proposal { changes, is_suspended: false, was_resumed: false });
+        let outcome = self.transact(&propose.read(Read::Key, &proposal_key)).await?;
+        match outcome.found.get(&proposal_key) {
+            Some(stored) => self.enact(key, KnownProposal::read(stored)?, reads).await,
+            None => Ok(outcome),
+        }
+    }
+
+    /// Returns an outcome in which the proposal has been enacted, by this node or another.
+    pub async fn enact(&self, key: &str, mut known: KnownProposal, reads: Vec<Read>) -> Result<Outcome> {
+        let key = proposal_key(key);
+        loop {
+            let step = Transaction { reads: reads.clone(), ..Transaction::default() };
+            let step = step.expect(&key, known.stamp).read(Read::Key, &key);
+            let outcome = match (self.await_margin_for(&known).await?, known.proposal) {
+                (Waited::InVain { suspend_by }, proposal) => {
+                    let suspend = step.put(&key, &Proposal { is_suspended: true, ..proposal });
+                    timeout_at(suspend_by, self.transact(&suspend)).await.map_err(|_| catalog_is_unreachable())??
+                }
+                (Waited::ForMargin, Proposal { is_suspended: true, changes, .. }) => {
+                    let resumed = Proposal { is_suspended: false, changes, was_resumed: true };
+                    self.transact(&step.put(&key, &resumed)).await?
+                }
+                (Waited::ForMargin, Proposal { changes, .. }) => {
+                    self.transact(&Transaction { changes, ..step }.set(&key, None)).await?
+                }
+            };
+            match outcome.found.get(&key).filter(|stored| stored.created == known.created) {
+                Some(stored) => known = KnownProposal::read(stored)?,
+                None => return Ok(outcome),
+            }
+        }
+    }
+
+    async fn await_margin_for(&self, known: &KnownProposal) -> Result<Waited> {
+        let in_vain = async {
+            sleep(if known.proposal.was_resumed { SUSPEND_AGAIN_AFTER } else { SUSPEND_AFTER }).await;
+            self.vouches_until(known.stamp).filter(|_| !known.proposal.is_suspended)
+        };
+        tokio::select! {
+            biased;
+            margin = self.await_margin() => margin.map(|()| Waited::ForMargin),
+            Some(suspend_by) = in_vain => Ok(Waited::InVain { suspend_by }),
+        }
+    }
+
+    /// Looks after the proposals whose writers have died. Some voter lives as long as the catalog does.
+    pub async fn tend_proposals(self: Arc<Self>) {
+        loop {
+            self.proposed.notified().await;
+            if self.backend.voting().is_none_or(|voting| voting.votes_here) {
+                let state = self.view().state;
+                let enactments = state.proposals.iter().map(|(key, known)| self.enact(key, known.clone(), Vec::new()));
+                if !matches!(timeout(TEND_FOR, try_join_all(enactments)).await, Ok(Ok(_))) {
+                    tracing::warn!("a change is waiting for the catalog's voters");
+                }
+            }
+        }
+    }
+
+    /// Returns once all that the catalog had at the call is in more logs than a bare quorum.
+    pub async fn await_margin(&self) -> Result<()> {
+        tokio::select! {
+            biased;
+            () = self.backend.with_margin() => Ok(()),
+            reason = self.margin_is_hopeless() => Err(Error::Unreachable(reason)),
+        }
+    }
+
+    async fn margin_is_hopeless(&self) -> String {
+        let wait = self.context.unreachable_timeout();
+        let deadline = Instant::now() + wait;
+        sleep(wait / 4).await;
+        let has_leader = matches!(timeout_at(deadline, self.refresh()).await, Ok(Ok(_)));
+        let replaced_by = Instant::now() + VOTER_REPLACED_WITHIN;
+        sleep_until(deadline).await;
+        // A leader replaces the lost voters, if there are nodes to take their members.
+        loop {
+            let map = self.view().map;
+            let (up, needed) = (map.up().count(), voters_for_a_change(map.node_count()));
+            if up < needed {
+                let remedy = "start or add one, or retire a lost one";
+                return format!("a change needs {needed} nodes and {up} are up: {remedy}");
+            } else if !has_leader || Instant::now() >= replaced_by {
+                return "too few of the catalog's voters are reachable to make a change".into();
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+fn proposal_key(key: &str) -> String {
+    format!("{}{key}", record::PROPOSALS)
+}

@@ -1,0 +1,113 @@
+//! A node's copy of the catalog, as of one revision.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::record::{Proposal, Revision, Superseded, WriteRecord, WriteState};
+use super::snapshot::{Pin, Pins};
+use super::{Outcome, Stored, record};
+use crate::encoding::decode;
+use crate::placement::Map;
+use crate::{NodeId, Result, Segment, WriteId};
+
+#[derive(Clone, Default)]
+pub(crate) struct View {
+    pub revision: Revision,
+    /// Empty until the cluster is founded.
+    pub map: Arc<Map>,
+    pub map_stamp: Revision,
+    pub me: Option<NodeId>,
+    pub state: Arc<State>,
+}
+
+impl View {
+    pub fn is_up(&self) -> bool {
+        self.me.is_some_and(|me| self.map.members[&me].is_up())
+    }
+}
+
+/// The keys under [`record::STATE`], by their full names.
+#[derive(Default)]
+pub(crate) struct State {
+    pub stamp: Revision,
+    /// Names and values.
+    pub bindings: BTreeMap<String, Binding>,
+    /// By the key that they would change.
+    pub proposals: BTreeMap<String, KnownProposal>,
+    pub writes: BTreeMap<String, KnownWrite>,
+    /// Oldest first.
+    pub superseded: Vec<(Revision, String, Superseded)>,
+    pub retiring: BTreeSet<String>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Binding {
+    pub stamp: Revision,
+    pub value: Bytes,
+    /// What a name's value points at.
+    pub pin: Option<Arc<Pin>>,
+}
+
+impl Binding {
+    pub fn new(key: &str, stamp: Revision, value: Bytes, pins: &Pins) -> Result<Binding> {
+        let pin = if key.starts_with(record::NAMES) { Some(pins.pin(decode(&value)?)) } else { None };
+        Ok(Binding { stamp, value, pin })
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct KnownProposal {
+    pub created: Revision,
+    pub stamp: Revision,
+    pub proposal: Proposal,
+}
+
+impl KnownProposal {
+    pub fn read(stored: &Stored) -> Result<KnownProposal> {
+        Ok(KnownProposal { created: stored.created, stamp: stored.stamp, proposal: decode(&stored.value)? })
+    }
+}
+
+pub(crate) struct KnownWrite {
+    pub id: WriteId,
+    pub stamp: Revision,
+    pub record: WriteRecord,
+}
+
+impl State {
+    pub fn read(outcome: &Outcome, pins: &Pins) -> Result<State> {
+        let mut state = State { stamp: outcome.stamp(record::STATE_STAMP), ..State::default() };
+        for (key, stored) in &outcome.found {
+            let (key, stamp, value) = (key.clone(), stored.stamp, &stored.value);
+            if key.starts_with(record::NAMES) || key.starts_with(record::VALUES) {
+                let binding = Binding::new(&key, stamp, value.clone(), pins)?;
+                state.bindings.insert(key, binding);
+            } else if let Some(changed) = key.strip_prefix(record::PROPOSALS) {
+                state.proposals.insert(changed.into(), KnownProposal::read(stored)?);
+            } else if key.starts_with(record::WRITES) {
+                state.writes.insert(key, KnownWrite { id: WriteId(stored.created), stamp, record: decode(value)? });
+            } else if key.starts_with(record::SUPERSEDED) {
+                state.superseded.push((stamp, key, decode(value)?));
+            } else if let Some(address) = key.strip_prefix(record::RETIRING) {
+                state.retiring.insert(address.into());
+            }
+        }
+        state.superseded.sort_by_key(|(stamp, ..)| *stamp);
+        Ok(state)
+    }
+
+    /// The writes whose segments a name may yet take up. A proposal counts by itself, whatever became of its record.
+    pub fn open_writes(&self) -> Result<BTreeSet<WriteId>> {
+        let running = self.writes.values().filter(|write| write.record.state == WriteState::Running);
+        let changes = self.proposals.values().flat_map(|known| &known.proposal.changes);
+        let manifests = changes.filter(|(key, _)| key.starts_with(record::NAMES)).filter_map(|(_, to)| to.as_ref());
+        let proposed = manifests.map(|manifest| Ok(decode::<Segment>(manifest)?.write()));
+        running.map(|write| Ok(write.id)).chain(proposed).collect()
+    }
+
+    pub fn pins(&self) -> Vec<Arc<Pin>> {
+        self.bindings.values().filter_map(|binding| binding.pin.clone()).collect()
+    }
+}

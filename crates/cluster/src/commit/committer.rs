@@ -1,0 +1,212 @@
+//! Changing what names and values stand for, and making every node know it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::lease::{CatalogClient, Notice};
+use crate::catalog::record::{Heartbeat, Superseded, WriteRecord, WriteState};
+use crate::catalog::snapshot::Snapshot;
+use crate::catalog::{Outcome, Read, Transaction, record};
+use crate::context::{Context, RETRY_AFTER};
+use crate::replication::copies::Replicator;
+use crate::replication::manifests::Manifests;
+use crate::transport::latency::PingTimeout;
+use crate::transport::message::{Reply, Request};
+use crate::transport::peers::Peers;
+use crate::{Error, Result};
+
+/// How often a swap may lose to other writers of the same name.
+pub(super) const SWAPS_MAX: u32 = 200;
+const NAME_BYTES_MAX: usize = 1 << 10;
+/// Every node caches every note, reason and value.
+const SMALL_BYTES_MAX: usize = 64 << 10;
+const TURNS: usize = 16;
+
+/// A write that is running, or has lately failed.
+#[derive(Clone, Debug)]
+pub struct WriteStatus {
+    /// The name that it writes to.
+    pub name: String,
+    /// What it was begun with.
+    pub note: Bytes,
+    /// From 0 to 1.
+    pub progress: f32,
+    /// Why it failed; `None` while it runs.
+    pub failure: Option<String>,
+}
+
+/// Coordinates the writes that begin on this node.
+pub(crate) struct Committer {
+    pub(super) context: Arc<Context>,
+    pub(super) catalog: Arc<CatalogClient>,
+    pub(super) peers: Arc<Peers>,
+    pub(super) manifests: Arc<Manifests>,
+    pub(super) replicator: Arc<Replicator>,
+    pub(super) begun: AtomicU64,
+    /// Swaps of one name from this node take turns rather than defeat each other.
+    turns: [tokio::sync::Mutex<()>; TURNS],
+}
+
+impl Committer {
+    pub fn new(
+        context: &Arc<Context>,
+        catalog: &Arc<CatalogClient>,
+        peers: &Arc<Peers>,
+        manifests: &Arc<Manifests>,
+        replicator: &Arc<Replicator>,
+    ) -> Arc<Committer> {
+        Arc::new(Committer {
+            context: context.clone(),
+            catalog: catalog.clone(),
+            peers: peers.clone(),
+            manifests: manifests.clone(),
+            replicator: replicator.clone(),
+            begun: AtomicU64::default(),
+            turns: Default::default(),
+        })
+    }
+
+    pub(super) fn turn(&self, name: &str) -> &tokio::sync::Mutex<()> {
+        &self.turns[name.bytes().map(usize::from).sum::<usize>() % TURNS]
+    }
+
+    /// Returns once no node can answer with an older value of a key than a transaction found. The
+    /// transaction must have read the key and the map's stamp.
+    pub async fn announce(&self, key: &str, outcome: &Outcome) {
+        let stored = outcome.found.get(key);
+        let notice = Notice {
+            key: key.into(),
+            revision: stored.map_or(outcome.revision, |stored| stored.stamp),
+            value: stored.map(|stored| stored.value.clone()),
+        };
+        let everyone_knows = async {
+            while self.catalog.view().map_stamp < outcome.stamp(record::MAP) && self.catalog.refresh().await.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
+            let mut unaware: Vec<_> = self.catalog.view().map.up().collect();
+            loop {
+                let view = self.catalog.view();
+                unaware.retain(|node| view.map.members.get(node).is_some_and(|member| member.is_up()));
+                let notices = unaware.iter().map(|&node| (node, Request::Notice(notice.clone())));
+                let replies = self.peers.broadcast(&view, notices.collect(), PingTimeout::Ordinary.duration()).await;
+                unaware.retain(|node| !matches!(replies.get(node), Some(Reply::Done)));
+                if unaware.is_empty() {
+                    return;
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        if timeout(self.catalog.view().map.lease(), everyone_knows).await.is_err() {
+            tracing::info!(key, "a change had to wait until a lease had run out");
+        }
+    }
+
+    /// Drops a name, if `allow` agrees. Tells whether it existed.
+    pub async fn remove(&self, name: &str, allow: &(dyn Fn(&Snapshot) -> Result<()> + Send + Sync)) -> Result<bool> {
+        let key = format!("{}{name}", record::NAMES);
+        let reading = Transaction::default().read(Read::Key, &key).read(Read::Stamp, record::MAP);
+        self.catalog.await_margin().await?;
+        for _ in 0..SWAPS_MAX {
+            let binding = self.catalog.fresh_binding(&key).await?;
+            let (existed, stamp) = (binding.is_some(), binding.as_ref().map_or(0, |binding| binding.stamp));
+            let outcome = match self.manifests.snapshot_of(binding).await? {
+                Some(current) => {
+                    allow(&current)?;
+                    self.catalog.await_margin().await?;
+                    let swap = supersede(reading.clone().expect(&key, stamp), name, Some(&current), false);
+                    self.catalog.swap(&key, swap.set(&key, None), Transaction::default()).await.map_err(unknown)?
+                }
+                None => self.catalog.transact(&reading).await?,
+            };
+            // A name that is gone or was made anew has been dropped, by this swap or by one beside it.
+            let created = outcome.found.get(&key).map(|stored| stored.created);
+            if created.is_none_or(|created| created > stamp) {
+                step("remove::swapped");
+                // Also if the name was gone already: whoever dropped it may have died before telling everyone.
+                self.announce(&key, &outcome).await;
+                return self.catalog.await_margin().await.map(|()| existed).map_err(unknown);
+            }
+        }
+        Err(contended(name))
+    }
+
+    /// Sets or removes one of the small values.
+    pub async fn set_value(&self, key: &str, value: Option<Bytes>) -> Result<()> {
+        check_size(key, value.as_deref().unwrap_or_default())?;
+        let full_key = format!("{}{key}", record::VALUES);
+        let mut stamp = self.catalog.fresh_binding(&full_key).await?.map_or(0, |binding| binding.stamp);
+        for swaps in 0..SWAPS_MAX {
+            // The condition keeps a delayed copy of this transaction from undoing a later one.
+            let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
+            let swap = swap.read(Read::Key, &full_key).read(Read::Stamp, record::MAP);
+            self.catalog.await_margin().await.map_err(|error| if swaps > 0 { unknown(error) } else { error })?;
+            let outcome = self.catalog.swap(&full_key, swap, Transaction::default()).await.map_err(unknown)?;
+            if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
+                self.announce(&full_key, &outcome).await;
+                return self.catalog.await_margin().await.map_err(unknown);
+            }
+            stamp = outcome.stamp(&full_key);
+        }
+        Err(unknown(contended(key)))
+    }
+
+    /// Oldest first. A write counts as running until every node knows its result.
+    pub async fn write_statuses(&self) -> Result<Vec<WriteStatus>> {
+        let view = self.catalog.refresh().await?;
+        let mut writes: Vec<_> = view.state.writes.iter().collect();
+        writes.sort_by_key(|(_, write)| write.id);
+        let running = writes.iter().filter(|(_, write)| write.record.state == WriteState::Running);
+        let elsewhere =
+            running.map(|(_, write)| &write.record.coordinator).filter(|at| **at != self.context.settings.address);
+        let mut progress = BTreeMap::new();
+        for coordinator in elsewhere.collect::<BTreeSet<_>>() {
+            let key = format!("{}{coordinator}", record::HEARTBEATS);
+            let heartbeat: Option<Heartbeat> =
+                self.catalog.transact(&Transaction::default().read(Read::Key, &key)).await?.get(&key)?;
+            progress.extend(heartbeat.into_iter().flat_map(|heartbeat| heartbeat.writes));
+        }
+        progress.extend(self.catalog.running_writes.lock().clone());
+        let status = |key: &String, record: &WriteRecord| WriteStatus {
+            name: record.name.clone(),
+            note: record.note.clone(),
+            progress: match record.state {
+                WriteState::Proposed | WriteState::Committed => 1.0,
+                WriteState::Running | WriteState::Failed(_) => *progress.get(key).unwrap_or(&0.0),
+            },
+            failure: if let WriteState::Failed(reason) = &record.state { Some(reason.clone()) } else { None },
+        };
+        Ok(writes.into_iter().map(|(key, write)| status(key, &write.record)).collect())
+    }
+}
+
+/// Has a swap keep the manifest that it displaces, for the readers that hold it.
+pub(super) fn supersede(swap: Transaction, name: &str, old: Option<&Snapshot>, carried: bool) -> Transaction {
+    let Some(manifest) = old.map(Snapshot::id) else { return swap };
+    let key = format!("{}{}", record::SUPERSEDED, manifest.write().0);
+    swap.put(&key, &Superseded { name: name.into(), manifest, carried })
+}
+
+pub(super) fn check_size(name: &str, content: &[u8]) -> Result<()> {
+    if name.len() > NAME_BYTES_MAX || content.len() > SMALL_BYTES_MAX {
+        let limits = format!("names of {NAME_BYTES_MAX} bytes and values of {SMALL_BYTES_MAX}");
+        return Err(Error::Invalid(format!("the catalog takes at most {limits}")));
+    }
+    Ok(())
+}
+
+pub(super) fn unknown(cause: Error) -> Error {
+    Error::OutcomeUnknown(format!("the write may or may not have taken effect: {cause}"))
+}
+
+pub(super) fn contended(name: &str) -> Error {
+    Error::Aborted(format!("too many others are writing to \"{name}\""))
+}
+
+/// Where the tests of crashes stop the process.
+pub(super) fn step(name: &str) {
+    fail::fail_point!(name, |_| std::process::abort());
+}

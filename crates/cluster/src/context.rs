@@ -1,0 +1,45 @@
+//! What every part of a node shares: its settings, and the signal to stop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio_util::sync::CancellationToken;
+
+/// The pause before something that failed is tried again.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+tokio::task_local! {
+    /// Overrides the node's `unreachable_timeout` for all that one statement does, on every node.
+    pub(crate) static UNREACHABLE_TIMEOUT: Duration;
+}
+
+/// Fixed for the life of the process.
+#[derive(Clone)]
+pub(crate) struct Settings {
+    pub address: String,
+    pub label: String,
+    /// Differs from one start to the next.
+    pub incarnation: u64,
+    /// With `shard_count`, what the cluster is founded with, if it does not exist yet.
+    pub founders: usize,
+    pub shard_count: u32,
+    pub unreachable_timeout: Duration,
+    /// The processor time that the node has used so far, for each of its cores.
+    pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
+}
+
+pub(crate) struct Context {
+    pub settings: Settings,
+    pub stop: CancellationToken,
+}
+
+impl Context {
+    /// Runs something in the background until the node stops.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    pub fn unreachable_timeout(&self) -> Duration {
+        UNREACHABLE_TIMEOUT.try_get().unwrap_or(self.settings.unreachable_timeout)
+    }
+}

@@ -1,0 +1,279 @@
+//! The controller: the one node that reads everyone's heartbeats and draws the consequences.
+//!
+//! It admits nodes, marks them down, lost and up again, places shards and levels their work, fails the
+//! writes of dead coordinators, and releases manifests that no reader holds. No statement waits for it. Any
+//! node takes the role when the controller's stamp stops changing. Everything that it does is a compare-and-swap
+//! on what it has read, so two nodes that both think they are controller do no harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::catalog::lease::{CatalogClient, ControllerSeen};
+use crate::catalog::record::{Heartbeat, Revision, WriteRecord, WriteState};
+use crate::catalog::view::View;
+use crate::catalog::{Read, Transaction, record};
+use crate::context::{Context, RETRY_AFTER, Settings};
+use crate::encoding::decode;
+use crate::placement::{Liveness, Map, dedicated_voters, voters_wanted};
+use crate::{NodeId, Result};
+
+const ROUND_EVERY: Duration = Duration::from_secs(1);
+/// A controller that has made no round for so long is replaced, and if it returns, it distrusts what it saw before.
+const ABSENT_AFTER: Duration = Duration::from_secs(4);
+/// How long a node is down before its shards go to others: long enough for a restart.
+const LOST_AFTER: Duration = Duration::from_secs(15);
+/// The same when many are down, which is more likely an outage than a loss.
+const LOST_IN_OUTAGE_AFTER: Duration = Duration::from_secs(600);
+/// Work is levelled when the median node has been busy for so many heartbeats, since each tells its time only at a
+/// heartbeat.
+const LEVEL_AFTER_HEARTBEATS: u32 = 8;
+const FAILURES_KEPT: usize = 64;
+/// Keeps a transaction under etcd's limit of 128 operations.
+const BATCH_MAX: usize = 100;
+
+struct Controller<'a> {
+    settings: &'a Settings,
+    catalog: &'a CatalogClient,
+    stamp: Revision,
+    last_round: Instant,
+    /// By address.
+    heartbeats: BTreeMap<String, Heard>,
+}
+
+struct Heard {
+    heartbeat: Heartbeat,
+    stamp: Revision,
+    /// When the controller first saw this heartbeat, or last had reason to start counting afresh.
+    since: Instant,
+    /// Whether the controller saw it arrive, rather than found it there.
+    fresh: bool,
+    /// Whether the controller has seen an earlier heartbeat in which this node asked to join.
+    has_asked_before: bool,
+    /// Its `busy_for` when work was last levelled.
+    was_busy_for: Duration,
+}
+
+/// Serves as controller whenever no other node does.
+pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<CatalogClient>) {
+    let settings = &context.settings;
+    loop {
+        let mine = |address: &String| *address == settings.address;
+        let vacant = catalog.controller_seen().filter(|seen| {
+            seen.address.as_ref().is_none_or(mine) || seen.last.duration_since(seen.first) > ABSENT_AFTER
+        });
+        if let Some(ControllerSeen { stamp, .. }) = vacant {
+            Controller { settings, catalog: &catalog, stamp, last_round: Instant::now(), heartbeats: BTreeMap::new() }
+                .serve()
+                .await;
+        }
+        sleep(if catalog.view().is_up() { ROUND_EVERY } else { RETRY_AFTER / 10 }).await;
+    }
+}
+
+impl Controller<'_> {
+    async fn serve(mut self) {
+        loop {
+            match self.round().await {
+                Ok(true) => {}
+                Ok(false) => return drop(self.catalog.refresh().await),
+                Err(error) => tracing::warn!(%error, "the controller's round failed"),
+            }
+            sleep(if self.catalog.view().is_up() { ROUND_EVERY } else { RETRY_AFTER }).await;
+        }
+    }
+
+    /// Tells whether this node is still controller.
+    async fn round(&mut self) -> Result<bool> {
+        let address = &self.settings.address;
+        let claim = Transaction::default().expect(record::CONTROLLER, self.stamp).put(record::CONTROLLER, address);
+        let claim = claim.read(Read::Key, record::CONTROLLER).read(Read::Prefix, record::HEARTBEATS);
+        let outcome = self.catalog.transact(&claim.read(Read::Stamp, record::MAP)).await?;
+        if outcome.get::<String>(record::CONTROLLER)?.as_ref() != Some(address) {
+            return Ok(false);
+        }
+        self.stamp = outcome.stamp(record::CONTROLLER);
+        // While the catalog or this node was away, the others' silence meant nothing.
+        let now = Instant::now();
+        let before = std::mem::take(&mut self.heartbeats);
+        let was_away = now - std::mem::replace(&mut self.last_round, now) > ABSENT_AFTER;
+        for (key, stored) in &outcome.found {
+            let Some(address) = key.strip_prefix(record::HEARTBEATS) else { continue };
+            let unchanged = before.get(address).filter(|heard| heard.stamp == stored.stamp);
+            let since = unchanged.filter(|_| !was_away).map_or(now, |heard| heard.since);
+            let has_asked_before = before
+                .get(address)
+                .is_some_and(|it| it.heartbeat.joining && (it.has_asked_before || unchanged.is_none()));
+            let fresh = unchanged.is_none() && !before.is_empty();
+            let heartbeat: Heartbeat = decode(&stored.value)?;
+            let was_busy_for =
+                before.get(address).map_or(heartbeat.busy_for, |heard| heard.was_busy_for.min(heartbeat.busy_for));
+            let heard = Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for };
+            self.heartbeats.insert(address.into(), heard);
+        }
+        let mut view = self.catalog.view();
+        if view.map_stamp != outcome.stamp(record::MAP) {
+            view = self.catalog.refresh().await?;
+        }
+        // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
+        if view.map_stamp == outcome.stamp(record::MAP) {
+            self.settle_writes(&view).await?;
+            self.release_manifests(&view).await?;
+            self.redraw_map(&view).await?;
+        }
+        Ok(true)
+    }
+
+    async fn redraw_map(&mut self, view: &View) -> Result<()> {
+        let settings = self.settings;
+        let mut map = Map::clone(&view.map);
+        if view.map_stamp == 0 {
+            let voting = self.catalog.backend.voting();
+            let lacks_voters = voting.is_some_and(|voting| {
+                let heard = self.heartbeats.values().filter(|heard| heard.heartbeat.votes).count();
+                voting.voters < voters_wanted(settings.founders) || heard < dedicated_voters(settings.founders)
+            });
+            if self.heartbeats.len() < settings.founders || lacks_voters {
+                return Ok(());
+            }
+            map = Map::found(settings.incarnation, settings.shard_count, settings.founders);
+        }
+        let mut change = Transaction::default().expect(record::MAP, view.map_stamp);
+        let outage = map.members.values().filter(|member| member.liveness == Liveness::Down).count();
+        let lost_after = if outage > (map.members.len() / 3).max(2) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER };
+        let lease = map.lease();
+        let mut unknown: BTreeSet<_> = self.heartbeats.keys().collect();
+        let mut moves_shards = false;
+        for member in map.members.values_mut() {
+            unknown.remove(&member.address);
+            let Some(heard) = self.heartbeats.get(&member.address) else { continue };
+            let liveness = match (member.liveness, heard.since.elapsed()) {
+                _ if heard.fresh => Liveness::Up,
+                (Liveness::Up, silent) if silent > lease && change.expected.len() < BATCH_MAX => {
+                    // Its lease has run out, unless it has renewed it in this very moment.
+                    change = change.expect(&format!("{}{}", record::HEARTBEATS, member.address), heard.stamp);
+                    Liveness::Down
+                }
+                (Liveness::Down, silent) if silent > lease + lost_after => Liveness::Lost,
+                (unchanged, _) => unchanged,
+            };
+            let retiring = member.retiring || view.state.retiring.contains(&member.address);
+            if (liveness, retiring) != (member.liveness, member.retiring) {
+                tracing::info!(node = member.address, ?liveness, retiring, "a node's state changes");
+                moves_shards |= [liveness, member.liveness].contains(&Liveness::Lost) || retiring != member.retiring;
+            }
+            (member.liveness, member.retiring) = (liveness, retiring);
+            member.label.clone_from(&heard.heartbeat.label);
+        }
+        // One heartbeat may be a late copy from a node that has since retired. Two show a living one.
+        for (address, heard) in unknown.into_iter().map(|address| (address, &self.heartbeats[address])) {
+            if heard.heartbeat.joining && (heard.has_asked_before || view.map_stamp == 0) {
+                map.admit(address.clone(), heard.heartbeat.label.clone());
+                moves_shards = true;
+            }
+        }
+        let dedicates_voters = dedicated_voters(map.node_count()) > 0;
+        for member in map.members.values_mut() {
+            let is_dedicated_voter =
+                dedicates_voters && self.heartbeats.get(&member.address).is_some_and(|heard| heard.heartbeat.votes);
+            moves_shards |= std::mem::replace(&mut member.is_dedicated_voter, is_dedicated_voter) != is_dedicated_voter;
+        }
+        if moves_shards {
+            map.balance();
+        } else if let Some(used) = self.take_usage(&map) {
+            map.level_work(&used);
+        }
+        let gone =
+            map.members.iter().find(|(id, member)| member.retiring && !member.is_up() && !map.holds_shards(**id));
+        if let Some((&id, member)) = gone {
+            let [heartbeat, retiring] =
+                [record::HEARTBEATS, record::RETIRING].map(|keys| format!("{keys}{}", member.address));
+            change = change.set(&heartbeat, None).set(&retiring, None);
+            map.members.remove(&id);
+        }
+        if map != *view.map {
+            self.catalog.transact(&change.put(record::MAP, &map)).await?;
+            self.catalog.refresh().await?;
+        }
+        Ok(())
+    }
+
+    /// How busy each node that is up has been since this last gave an answer, if that is long enough to tell.
+    fn take_usage(&mut self, map: &Map) -> Option<BTreeMap<NodeId, f64>> {
+        let heard = map.up().filter_map(|node| Some((node, self.heartbeats.get(map.address(node))?)));
+        let used: BTreeMap<_, _> = heard.map(|(node, it)| (node, it.heartbeat.busy_for - it.was_busy_for)).collect();
+        if used.values().filter(|used| **used > map.heartbeat() * LEVEL_AFTER_HEARTBEATS).count() <= used.len() / 2 {
+            return None;
+        }
+        self.heartbeats.values_mut().for_each(|heard| heard.was_busy_for = heard.heartbeat.busy_for);
+        Some(used.into_iter().map(|(node, used)| (node, used.as_secs_f64())).collect())
+    }
+
+    /// The last heartbeats of the nodes that may hold a lease, and of those that are back but not yet marked up.
+    fn live_heartbeats<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a str, &'a Heartbeat)> {
+        view.map.members.values().filter_map(|member| {
+            let heard = self.heartbeats.get(&member.address)?;
+            (member.is_up() || heard.since.elapsed() < view.map.lease())
+                .then_some((member.address.as_str(), &heard.heartbeat))
+        })
+    }
+
+    /// The revision that every node with a lease has reached.
+    fn seen_by_all(&self, view: &View) -> Revision {
+        self.live_heartbeats(view).map(|(_, heartbeat)| heartbeat.seen).min().unwrap_or(0)
+    }
+
+    async fn settle_writes(&self, view: &View) -> Result<()> {
+        let live: BTreeMap<_, _> = self.live_heartbeats(view).collect();
+        let seen_by_all = self.seen_by_all(view);
+        let (mut forgotten, mut failures) = (Vec::new(), Vec::new());
+        for (key, write) in &view.state.writes {
+            let coordinator = &write.record.coordinator;
+            let abandoned = match live.get(coordinator.as_str()) {
+                Some(heartbeat) => {
+                    heartbeat.seen >= write.id.0 && heartbeat.writes.iter().all(|(running, _)| running != key)
+                }
+                None => true,
+            };
+            match write.record.state {
+                WriteState::Running if abandoned => {
+                    let state =
+                        WriteState::Failed(format!("it was interrupted on its coordinator, node {coordinator}"));
+                    let fence = Transaction::default().expect(key, write.stamp);
+                    self.catalog.transact(&fence.put(key, &WriteRecord { state, ..write.record.clone() })).await?;
+                }
+                WriteState::Committed if abandoned && seen_by_all >= write.stamp => forgotten.push(key),
+                WriteState::Failed(_) => failures.push((write.stamp, key)),
+                _ => {}
+            }
+        }
+        failures.sort_unstable();
+        forgotten.extend(failures.iter().rev().skip(FAILURES_KEPT).map(|(_, key)| key));
+        self.forget(&forgotten).await
+    }
+
+    /// The manifests of one name go in order, since a later one may list segments on an earlier one's behalf.
+    async fn release_manifests(&self, view: &View) -> Result<()> {
+        let pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
+        let seen_by_all = self.seen_by_all(view);
+        let mut held = BTreeSet::new();
+        let mut released = Vec::new();
+        for (stamp, key, superseded) in &view.state.superseded {
+            if *stamp > seen_by_all || pinned.contains(&superseded.manifest) {
+                held.insert(&superseded.name);
+            } else if !held.contains(&superseded.name) {
+                released.push(key);
+            }
+        }
+        self.forget(&released).await
+    }
+
+    async fn forget(&self, keys: &[&String]) -> Result<()> {
+        for keys in keys.chunks(BATCH_MAX) {
+            self.catalog.transact(&keys.iter().fold(Transaction::default(), |batch, key| batch.set(key, None))).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,243 @@
+//! How the cluster is, found out afresh each time: an operator acts on "all is well", so it is never stale.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::lease::CatalogClient;
+use crate::catalog::record::Revision;
+use crate::catalog::view::View;
+use crate::catalog::{Read, Transaction, record};
+use crate::context::{Context, RETRY_AFTER};
+use crate::disk::Disk;
+use crate::placement::{COPIES, Liveness, voters_wanted};
+use crate::replication::manifests::Manifests;
+use crate::replication::repair::Repair;
+use crate::transport::latency::PingTimeout;
+use crate::transport::message::{Audit, Health, Reply, Request};
+use crate::transport::peers::Peers;
+use crate::{Error, NodeId, Result, Segment};
+
+/// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
+const AUDIT_FOR: Duration = Duration::from_secs(2);
+/// How many of the copies that it lacks a node lists: the newest.
+const LISTED_MAX: usize = 256;
+/// A lease, and a change of controller, with much to spare.
+const REMOVED_WITHIN: Duration = Duration::from_secs(60);
+/// The share of each disk that is left for spills, repair and the catalog.
+const DISK_RESERVE: f64 = 0.2;
+
+/// How one node is.
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    /// Its number in the map.
+    pub id: NodeId,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Where clients reach it.
+    pub label: String,
+    /// The set of nodes with which it shares shards.
+    pub placement_group: u32,
+    /// `up`, `down`, `lost` or `draining`.
+    pub state: &'static str,
+    /// Whether it runs one of the catalog's voters.
+    pub voter: bool,
+    /// How many shards it holds a copy of.
+    pub shards: u64,
+    /// The size of its segments.
+    pub stored_bytes: u64,
+    /// What is left of its disk.
+    pub free_bytes: u64,
+    /// How many of the copies that it should hold are nowhere.
+    pub missing_copies: u64,
+}
+
+/// Finds out how the nodes are, and retires them.
+pub(crate) struct Monitor {
+    context: Arc<Context>,
+    disk: Arc<dyn Disk>,
+    catalog: Arc<CatalogClient>,
+    peers: Arc<Peers>,
+    manifests: Arc<Manifests>,
+    repair: Arc<Repair>,
+}
+
+impl Monitor {
+    pub fn new(
+        context: &Arc<Context>,
+        disk: &Arc<dyn Disk>,
+        catalog: &Arc<CatalogClient>,
+        peers: &Arc<Peers>,
+        manifests: &Arc<Manifests>,
+        repair: &Arc<Repair>,
+    ) -> Monitor {
+        Monitor {
+            context: context.clone(),
+            disk: disk.clone(),
+            catalog: catalog.clone(),
+            peers: peers.clone(),
+            manifests: manifests.clone(),
+            repair: repair.clone(),
+        }
+    }
+
+    /// The names come from the lease, which has all that was acknowledged, so that the nodes need not all ask the
+    /// catalog.
+    pub async fn audit(&self, map: Revision) -> Result<Audit> {
+        let view =
+            if self.catalog.view().map_stamp < map { self.catalog.refresh().await? } else { self.catalog.view() };
+        let here = self.disk.list().await?;
+        let mut audit = Audit {
+            stored_bytes: here.iter().map(|segment| segment.bytes()).sum(),
+            free_bytes: self.disk.free_bytes().await?,
+            votes: self.catalog.votes_here(),
+            missing_copies: 1,
+            ..Audit::default()
+        };
+        let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
+        let count = async {
+            let names = self.catalog.bindings(record::NAMES).await?;
+            let live = self.manifests.live(names.into_iter().filter_map(|(_, binding)| binding.pin).collect()).await;
+            let mut owed: Vec<_> = live.segments().filter(is_owed).collect();
+            owed.sort_unstable_by_key(|segment| Reverse(segment.write()));
+            audit.missing_copies = owed.len() as u64 + live.unread;
+            for segment in owed {
+                if self.disk.holds(segment).await? {
+                    audit.missing_copies -= 1;
+                } else if audit.lacking.len() < LISTED_MAX {
+                    audit.lacking.push(segment);
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        timeout(AUDIT_FOR, count).await.unwrap_or(Ok(()))?;
+        if audit.missing_copies > 0 {
+            self.repair.wake();
+        }
+        Ok(audit)
+    }
+
+    async fn ask_all(&self, view: &View, request: Request) -> BTreeMap<NodeId, Reply> {
+        let requests = view.map.up().map(|node| (node, request.clone())).collect();
+        self.peers.broadcast(view, requests, PingTimeout::Ordinary.duration()).await
+    }
+
+    /// The audits of the nodes that answer. A copy that a substitute keeps for its holder is not missing.
+    async fn audits(&self, view: &View) -> BTreeMap<NodeId, Audit> {
+        let replies = self.ask_all(view, Request::Audit { map: view.map_stamp }).await.into_iter();
+        let audit = |(node, reply)| if let Reply::Audit(audit) = reply { Some((node, audit)) } else { None };
+        let mut audits: BTreeMap<_, _> = replies.filter_map(audit).collect();
+        let retiring = Vec::from_iter(view.map.up().filter(|node| view.map.members[node].retiring));
+        let mut asked = BTreeMap::<_, Vec<_>>::new();
+        let listed = audits.values().filter(|audit| audit.lacking.len() as u64 == audit.missing_copies);
+        for &segment in listed.flat_map(|audit| &audit.lacking) {
+            // A node that retires takes no new copies, but those that it has still count.
+            let copy_targets = view.map.copy_targets(&segment).into_iter().chain(retiring.iter().copied());
+            let copy_targets = copy_targets.filter(|target| audits.contains_key(target));
+            copy_targets.for_each(|target| asked.entry(target).or_default().push(segment));
+        }
+        let found = self.peers.who_holds(view, asked, None, PingTimeout::Ordinary.duration()).await;
+        let has_all_copies =
+            |segment: &Segment| found.get(segment).is_some_and(|nodes| nodes.len() >= view.map.copies());
+        for audit in audits.values_mut() {
+            audit.missing_copies -= audit.lacking.iter().filter(|segment| has_all_copies(segment)).count() as u64;
+        }
+        audits
+    }
+
+    pub async fn node_statuses(&self) -> Result<Vec<NodeStatus>> {
+        let known = self.catalog.view();
+        let (view, audits) = tokio::join!(biased; self.catalog.refresh(), self.audits(&known));
+        let view = view?;
+        let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
+        // Only what a silent node owes has to be counted here.
+        let pins = if audits.len() < view.map.members.len() { view.state.pins() } else { Vec::new() };
+        let live = timeout(AUDIT_FOR, self.manifests.live(pins)).await;
+        let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
+        for node in live.iter().flat_map(|live| live.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
+            *owed.entry(*node).or_default() += 1;
+        }
+        for node in (0..view.map.shard_count()).flat_map(|shard| view.map.holders(shard)) {
+            *shards.entry(*node).or_default() += 1;
+        }
+        let statuses = view.map.members.iter().map(|(&id, member)| {
+            let (audit, state) = match (audits.remove(&id), member.liveness) {
+                (Some(audit), _) => (audit, if member.retiring { "draining" } else { "up" }),
+                (None, liveness) => {
+                    let missing_copies = owed.get(&id).copied().unwrap_or(live.is_err().into());
+                    let state = if liveness == Liveness::Lost { "lost" } else { "down" };
+                    (Audit { missing_copies, ..Audit::default() }, state)
+                }
+            };
+            NodeStatus {
+                id,
+                address: member.address.clone(),
+                label: member.label.clone(),
+                placement_group: member.group,
+                state,
+                voter: audit.votes,
+                shards: shards.get(&id).copied().unwrap_or_default(),
+                stored_bytes: audit.stored_bytes,
+                free_bytes: audit.free_bytes,
+                missing_copies: audit.missing_copies,
+            }
+        });
+        Ok(statuses.collect())
+    }
+
+    pub async fn health(&self) -> Result<Health> {
+        let nodes = self.node_statuses().await?;
+        let wanted = self.catalog.backend.voting().map_or(0, |_| voters_wanted(self.catalog.view().map.node_count()));
+        let missing_voters = wanted.saturating_sub(nodes.iter().filter(|node| node.voter).count()) as u64;
+        let missing_copies = nodes.iter().map(|node| node.missing_copies).sum();
+        Ok(Health {
+            nodes: nodes.len() as u64,
+            nodes_up: nodes.iter().filter(|node| matches!(node.state, "up" | "draining")).count() as u64,
+            missing_copies,
+            missing_voters,
+            under_replicated: missing_copies + missing_voters,
+        })
+    }
+
+    /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.
+    pub async fn available_bytes(&self) -> Result<u64> {
+        let view = self.catalog.view();
+        let replies = self.ask_all(&view, Request::FreeBytes).await.into_values();
+        let free = replies.filter_map(|reply| if let Reply::FreeBytes(bytes) = reply { Some(bytes) } else { None });
+        let mut free: Vec<_> = free.collect();
+        free.sort_unstable();
+        let median = free.get(free.len() / 2).ok_or_else(|| Error::Unreachable("no node is reachable".into()))?;
+        Ok((*median as f64 * (1.0 - DISK_RESERVE) * free.len() as f64 / view.map.copies() as f64) as u64)
+    }
+
+    pub async fn retire(&self, address: &str) -> Result<()> {
+        let view = self.catalog.refresh().await?;
+        if view.map.find(address).is_none() {
+            return Err(Error::Invalid(format!("the cluster has no node {address}")));
+        }
+        let stays = |other: &String| other != address && !view.state.retiring.contains(other);
+        if view.map.members.values().filter(|member| stays(&member.address)).count() < COPIES {
+            return Err(Error::Invalid(format!("fewer than {COPIES} nodes would be left without {address}")));
+        }
+        let key = format!("{}{address}", record::RETIRING);
+        self.catalog.transact(&Transaction::default().set(&key, Some(Bytes::new()))).await.map(drop)
+    }
+
+    /// Asks without a heartbeat, since the controller removes only a node whose lease has run out.
+    pub async fn await_removal(&self) {
+        let key = format!("{}{}", record::RETIRING, self.context.settings.address);
+        let reading = Transaction::default().read(Read::Stamp, &key);
+        let removed = async {
+            while !self.catalog.transact(&reading).await.is_ok_and(|outcome| outcome.stamp(&key) == 0) {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        if timeout(REMOVED_WITHIN, removed).await.is_err() {
+            tracing::warn!("this node has retired, but whatif.nodes may list it for a while");
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! A node's folder belongs to one process at a time, and to one cluster for good.
+
+use std::fs::{File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::context::RETRY_AFTER;
+use crate::{Error, Result};
+
+const LOCK_FILE: &str = "lock";
+const CLAIM_FILE: &str = "cluster-id";
+/// How long an earlier process may take to die and let go of the folder and the ports.
+pub(crate) const PREDECESSOR_DIES_WITHIN: Duration = Duration::from_secs(5);
+
+/// The process that runs a node on this folder, if any does.
+pub fn process_using(folder: &Path) -> Result<Option<u32>> {
+    let file = match File::open(folder.join(LOCK_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    match file.try_lock_shared() {
+        Ok(()) => Ok(None),
+        Err(TryLockError::WouldBlock) => Ok(std::io::read_to_string(file)?.trim().parse().ok()),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+pub(crate) fn was_claimed(folder: &Path) -> bool {
+    folder.join(CLAIM_FILE).exists()
+}
+
+pub(crate) async fn lock_folder(folder: &Path) -> Result<File> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK_FILE))?;
+    let deadline = Instant::now() + PREDECESSOR_DIES_WITHIN;
+    loop {
+        match file.try_lock() {
+            // Of a fixed width, so that it overwrites the last one and needs no room on a full disk.
+            Ok(()) => return Ok(file.write_all(format!("{:10}\n", std::process::id()).as_bytes()).map(|()| file)?),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(RETRY_AFTER).await,
+            Err(_) => return Err(Error::Invalid(format!("another node is using {}", folder.display()))),
+        }
+    }
+}
+
+/// Ties a folder to its cluster. To any other catalog, all its segments would look like garbage.
+pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
+    let path = folder.join(CLAIM_FILE);
+    match std::fs::read(&path) {
+        Ok(claimed) if is_other(&claimed, cluster) => Err(Error::Invalid(format!(
+            "{} holds the data of another cluster, or of one whose catalog is lost; use an empty folder",
+            folder.display()
+        ))),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        Ok(claimed) if claimed == claim(cluster).as_bytes() => Ok(()),
+        _ => Ok(replace_file(&path, claim(cluster).as_bytes())?),
+    }
+}
+
+/// The number is written twice, so that damage is not taken for another cluster.
+fn claim(cluster: u64) -> String {
+    format!("{cluster:016x}\n").repeat(2)
+}
+
+fn is_other(claimed: &[u8], cluster: u64) -> bool {
+    let (first, second) = claimed.split_at(claimed.len() / 2);
+    claimed.len() == claim(cluster).len() && first == second && claimed != claim(cluster).as_bytes()
+}
+
+pub(crate) fn sync_folder(folder: &Path) -> std::io::Result<()> {
+    std::fs::File::open(folder)?.sync_all()
+}
+
+/// Replaces a small file, so that a crash leaves the old content or the new.
+pub(crate) fn replace_file(path: &Path, content: &[u8]) -> std::io::Result<()> {
+    let unfinished = path.with_extension("unfinished");
+    let mut file = std::fs::File::create(&unfinished)?;
+    file.write_all(content)?;
+    file.sync_all()?;
+    std::fs::rename(&unfinished, path)?;
+    path.parent().map_or(Ok(()), sync_folder)
+}

@@ -1,0 +1,155 @@
+//! The catalog on etcd: the nodes' own voters, or the user's.
+//!
+//! A request to a paused member, or to one whose leader has just died, is never answered, while one to a
+//! busy member only takes long. So a transaction is not timed out but sent again, to the next member, and
+//! the first answer counts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
+
+use super::clients::Clients;
+use super::voter::Voter;
+use crate::catalog::record::Revision;
+use crate::catalog::{Catalog, Outcome, Read, Stored, Transaction, Voting, record};
+use crate::context::{RETRY_AFTER, Settings};
+use crate::placement::{Map, polling_interval};
+use crate::transport::credentials::Tls;
+use crate::{Error, Result};
+
+/// Keeps our keys apart from others' in an etcd that is shared.
+const ROOT: &str = "whatif/";
+const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
+const RESPONSE_BYTES_MAX: usize = 256 << 20;
+
+/// Whose etcd it is.
+pub(crate) enum Endpoints {
+    Voters(Arc<Voter>),
+    Given(Vec<String>),
+}
+
+pub(crate) struct Etcd {
+    endpoints: Endpoints,
+    clients: Clients,
+    /// Picks the member that answered last.
+    favourite: AtomicUsize,
+    /// Longer in a large cluster, whose nodes would otherwise keep a slow catalog slow.
+    send_again_after: Duration,
+}
+
+impl Etcd {
+    pub fn new(endpoints: Endpoints, tls: Option<Tls>, settings: &Settings) -> Etcd {
+        // The incarnation is random, and so spreads the nodes over the members.
+        let favourite = AtomicUsize::new(settings.incarnation as u16 as usize);
+        let send_again_after = SEND_AGAIN_AFTER.max(polling_interval(settings.founders) / 8);
+        Etcd { endpoints, clients: Clients::new(tls), favourite, send_again_after }
+    }
+
+    async fn send(&self, turn: usize, txn: Txn) -> Result<Outcome> {
+        let urls = match &self.endpoints {
+            Endpoints::Voters(voter) => voter.catalog_urls(),
+            Endpoints::Given(urls) => urls.clone(),
+        };
+        let url = urls.get(turn % urls.len().max(1)).ok_or_else(|| Error::Unreachable("no voter is known".into()))?;
+        let failed = |error| Error::Unreachable(format!("{url}: {error}"));
+        let client = self.clients.get(url).await.map_err(failed)?;
+        let response =
+            client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).txn(txn).await.map_err(failed)?;
+        self.favourite.store(turn, Relaxed);
+        let mut found = BTreeMap::new();
+        for response in response.op_responses() {
+            let TxnOpResponse::Get(mut range) = response else { continue };
+            for pair in range.take_kvs() {
+                let (created, stamp) = (pair.create_revision() as Revision, pair.mod_revision() as Revision);
+                let (key, value) = pair.into_key_value();
+                let key = String::from_utf8_lossy(&key[ROOT.len()..]).into_owned();
+                found.insert(key, Stored { value: value.into(), created, stamp });
+            }
+        }
+        let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
+        Ok(Outcome { revision: header.revision() as Revision, found })
+    }
+}
+
+#[async_trait]
+impl Catalog for Etcd {
+    async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        let (txn, mut sent) = (translate(transaction), FuturesUnordered::new());
+        for turn in self.favourite.load(Relaxed).. {
+            sent.push(self.send(turn, txn.clone()));
+            // The more are out, the likelier that etcd is just slow, and more would make it slower.
+            let (began, wait) = (Instant::now(), self.send_again_after * (1 + sent.len() as u32 / 4));
+            match timeout_at(began + wait, sent.next()).await {
+                Ok(Some(Ok(outcome))) => return Ok(outcome),
+                Ok(Some(Err(error))) => {
+                    tracing::debug!(%error, "the catalog failed to answer");
+                    tokio::time::sleep_until(began + self.send_again_after / 8).await;
+                }
+                _ => {}
+            }
+            if let Endpoints::Voters(voter) = &self.endpoints {
+                voter.recheck_membership();
+            }
+        }
+        unreachable!("the turns do not run out")
+    }
+
+    fn voting(&self) -> Option<Voting> {
+        match &self.endpoints {
+            Endpoints::Voters(voter) => Some(voter.voting()),
+            Endpoints::Given(_) => None,
+        }
+    }
+
+    async fn at_strength(&self) {
+        while let Endpoints::Voters(voter) = &self.endpoints
+            && !voter.is_at_strength().await
+        {
+            voter.recheck_membership();
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn with_margin(&self) {
+        while let Endpoints::Voters(voter) = &self.endpoints
+            && !voter.has_margin().await
+        {
+            voter.recheck_membership();
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+
+    fn follow(&self, map: &Arc<Map>) {
+        if let Endpoints::Voters(voter) = &self.endpoints {
+            voter.follow(map);
+        }
+    }
+}
+
+fn translate(transaction: &Transaction) -> Txn {
+    let rooted = |key: &str| format!("{ROOT}{key}");
+    let expect =
+        |(key, stamp): &(String, Revision)| Compare::mod_revision(rooted(key), CompareOp::Equal, *stamp as i64);
+    let changes = transaction.changes.iter().map(|(key, value)| match value {
+        Some(value) => TxnOp::put(rooted(key), value.to_vec(), None),
+        None => TxnOp::delete(rooted(key), None),
+    });
+    let reads = transaction.reads.iter().map(|read| match read {
+        Read::Key(key) => TxnOp::get(rooted(key), None),
+        Read::Prefix(prefix) => TxnOp::get(rooted(prefix), Some(GetOptions::new().with_prefix())),
+        Read::Stamp(key) => TxnOp::get(rooted(key), Some(GetOptions::new().with_keys_only())),
+    });
+    // With a write in it, a transaction goes through the log, and so cannot read what is stale.
+    let always: Vec<_> = [TxnOp::put(rooted(record::TICK), "", None)].into_iter().chain(reads).collect();
+    Txn::new()
+        .when(transaction.expected.iter().map(expect).collect::<Vec<_>>())
+        .and_then(changes.chain(always.clone()).collect::<Vec<_>>())
+        .or_else(always)
+}

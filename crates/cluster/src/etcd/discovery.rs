@@ -1,0 +1,115 @@
+//! How a node keeps up with who the voters are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+use super::membership::{MEMBERSHIP_FILE, Membership, Question, Report};
+use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter};
+use crate::Result;
+use crate::catalog::record;
+use crate::disk::blocking;
+use crate::disk::folder::replace_file;
+use crate::encoding::encode;
+use crate::placement::{voters_for_a_change, voters_wanted};
+
+const FIRST_NODES_ASKED: usize = 8;
+
+impl Voter {
+    /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
+    pub async fn is_at_strength(&self) -> bool {
+        let map = self.known.lock().map.clone();
+        self.are_caught_up(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await
+    }
+
+    /// Whether more voters than a bare quorum have all that the catalog has now.
+    pub async fn has_margin(&self) -> bool {
+        let nodes = self.known.lock().map.as_ref().map_or(0, |map| map.node_count());
+        self.are_caught_up(voters_for_a_change(nodes)).await
+    }
+
+    /// etcd answers a plain read only once that member has applied all that its leader had committed.
+    async fn are_caught_up(&self, wanted: usize) -> bool {
+        let read = async |url: &str| self.clients.get(url).await?.get(record::TICK, None).await;
+        let votes = self.catalog_urls().into_iter();
+        let votes = votes.map(async |url| matches!(timeout(REPORT_WITHIN, read(&url)).await, Ok(Ok(_))));
+        let mut votes: FuturesUnordered<_> = votes.collect();
+        let mut missing = wanted;
+        while missing > 0
+            && let Some(votes) = votes.next().await
+        {
+            missing -= usize::from(votes);
+        }
+        missing == 0
+    }
+
+    /// Takes a membership if it is the newest yet.
+    pub(super) async fn adopt(&self, membership: Membership) -> Result<()> {
+        // Written twice, so that damage shows.
+        let content = {
+            let known = &mut self.known.lock().membership;
+            if membership.as_of < known.as_of || std::mem::replace(known, membership).members == known.members {
+                return Ok(());
+            }
+            encode(&(&*known, &*known))
+        };
+        let path = self.folder.join(MEMBERSHIP_FILE);
+        blocking(move || Ok(replace_file(&path, &content)?)).await
+    }
+
+    /// Gets the membership from one voter, always the same, and tells whether that worked. It spares the others.
+    pub(super) async fn ask_one_voter(&self) -> Result<bool> {
+        let turn = self.peering.address.bytes().map(usize::from).sum::<usize>();
+        let voter = {
+            let membership = &self.known.lock().membership;
+            membership.voters().cycle().nth(turn).map(|member| member.address.clone())
+        };
+        let report = self.reports(voter.into_iter().collect()).await.into_values().find(Report::has_leader);
+        let Some(report) = report else { return Ok(false) };
+        self.adopt(report.membership).await.map(|()| true)
+    }
+
+    /// Asks the seeds and everyone on the newest membership that turns up.
+    pub(super) async fn survey(&self) -> Result<(Membership, BTreeMap<String, Report>)> {
+        let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
+        loop {
+            let membership = self.known.lock().membership.clone();
+            let map = self
+                .known
+                .lock()
+                .map
+                .clone()
+                .filter(|_| !asked.is_empty() && !reports.values().any(Report::has_leader));
+            // Members go to the first nodes of the map, so that is where to look if all the known voters are gone.
+            let first_nodes = map.iter().flat_map(|map| map.members.values()).filter(|member| member.is_up());
+            let first_nodes = first_nodes.map(|member| &member.address).take(FIRST_NODES_ASKED);
+            let addresses =
+                membership.members.iter().map(|member| &member.address).chain(&self.peering.seeds).chain(first_nodes);
+            let unasked: Vec<_> = addresses.filter(|address| asked.insert(address.to_string())).cloned().collect();
+            if unasked.is_empty() {
+                return Ok((membership, reports));
+            }
+            reports.extend(self.reports(unasked).await);
+            let newest = reports.values().map(|report| &report.membership).max_by_key(|membership| membership.as_of);
+            if let Some(newer) = newest.filter(|newest| newest.as_of > membership.as_of) {
+                self.adopt(newer.clone()).await?;
+            }
+        }
+    }
+
+    pub(super) async fn reports(&self, addresses: Vec<String>) -> BTreeMap<String, Report> {
+        let is_new = self.is_new();
+        let reports = addresses.into_iter().map(async |address| {
+            let report = self.ask(&address, Question::Report { from: self.peering.address.clone(), is_new }).await?;
+            Some((address, report))
+        });
+        join_all(reports).await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn ask(&self, address: &str, question: Question) -> Option<Report> {
+        timeout(REPORT_WITHIN, self.connections.invoke(address, VOTER_METHOD, question)).await.ok()?.ok()
+    }
+}

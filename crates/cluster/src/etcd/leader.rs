@@ -1,0 +1,148 @@
+//! What the node does whose voter leads: it keeps the members filled, one change at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use etcd_client::MemberAddOptions;
+use tokio::time::Instant;
+
+use super::log::MemberId;
+use super::membership::{EtcdMember, Membership, Question, Report, VoterState};
+use super::voter::Voter;
+use crate::Result;
+use crate::placement::voters_wanted;
+use crate::transport::address::Address;
+
+/// How long a voter may be silent, or out of touch with its leader, before it is replaced.
+const ABSENT_FOR_MAX: Duration = Duration::from_secs(5);
+/// How long a learner may take to start and catch up.
+const LEARNING_FOR_MAX: Duration = Duration::from_secs(20);
+const CHANGE_WITHIN: Duration = Duration::from_secs(5);
+/// How many nodes are asked whether they could take a member.
+const CANDIDATES_ASKED: usize = 5;
+
+#[derive(Default)]
+pub(super) struct Leader {
+    /// Since when each member has not been doing its job.
+    troubled: BTreeMap<MemberId, Instant>,
+    /// Moves the search on, past nodes that could not take a member.
+    failed_candidates: usize,
+}
+
+impl Leader {
+    /// Tells whether there is more to do soon.
+    pub async fn tend(&mut self, voter: &Voter) -> Result<bool> {
+        let membership = voter.read_membership().await?;
+        let reports = voter.reports(membership.members.iter().map(|member| member.address.clone()).collect()).await;
+        let state = |member: &EtcdMember| reports.get(&member.address).map(|report| report.state);
+        let works = |member: &EtcdMember| state(member).is_some_and(|state| member.is_filled_by(state));
+        let troubled = membership.members.iter().filter(|member| member.learner || !works(member));
+        let since = |member: &EtcdMember| self.troubled.get(&member.id).copied().unwrap_or_else(Instant::now);
+        self.troubled = troubled.map(|member| (member.id, since(member))).collect();
+        let troubled_for = |member: &EtcdMember| self.troubled.get(&member.id).map_or(Duration::ZERO, Instant::elapsed);
+        let has_stopped =
+            |member: &EtcdMember| matches!(state(member), Some(VoterState::Idle | VoterState::Stopped(..)));
+
+        if let Some(learner) = membership.members.iter().find(|member| member.learner) {
+            let allowed = if state(learner).is_some() { LEARNING_FOR_MAX } else { ABSENT_FOR_MAX };
+            if has_stopped(learner) || troubled_for(learner) > allowed {
+                self.failed_candidates += 1;
+                remove(voter, learner).await?;
+            } else if works(learner) {
+                promote(voter, learner).await?;
+            }
+            return Ok(true);
+        }
+
+        // A leader that has just lost its quorum does not know it yet. Its removal of a stopped voter would wait in the
+        // log, and take effect by that very voter's vote when it resumes.
+        if membership.voters().filter(|member| works(member)).count() <= membership.voters().count() / 2 {
+            return Ok(true);
+        }
+        let map = voter.known.lock().map.clone();
+        let wanted = voters_wanted(map.as_ref().map_or(voter.peering.founders, |map| map.node_count()));
+        let retires = |member: &EtcdMember| {
+            map.as_ref().is_some_and(|map| map.find(&member.address).is_some_and(|id| map.members[&id].retiring))
+        };
+        let broken = membership.members.iter().find(|member| has_stopped(member));
+        let broken = broken.or_else(|| membership.members.iter().find(|member| troubled_for(member) > ABSENT_FOR_MAX));
+        // Taking a working voter away is safe only while all the others work.
+        let leaving =
+            broken.or_else(|| membership.members.iter().find(|member| self.troubled.is_empty() && retires(member)));
+        if leaving.is_none() && membership.members.len() >= wanted {
+            return Ok(false);
+        }
+        // A new etcd calls on every member in turn and waits long for a silent one, so those all go before it starts.
+        let is_gone = |member: &&EtcdMember| {
+            state(member).is_none() && troubled_for(member) > ABSENT_FOR_MAX && Some(*member) != leaving
+        };
+        let also_gone: Vec<_> = membership.members.iter().filter(is_gone).collect();
+        let returned = leaving.filter(|member| has_stopped(member) && !retires(member));
+        let candidate = match returned {
+            Some(member) => Some(member.address.clone()),
+            None => self.candidate(voter, &membership).await,
+        };
+        // A member that no one else could take is left to its voter, which may return.
+        if let Some(member) = leaving.filter(|_| candidate.is_some() || membership.members.len() > wanted) {
+            remove(voter, member).await?;
+        }
+        for member in also_gone.iter().filter(|_| candidate.is_some()) {
+            remove(voter, member).await?;
+        }
+        match candidate.filter(|_| membership.members.len() - usize::from(leaving.is_some()) - also_gone.len() < wanted)
+        {
+            Some(candidate) => add(voter, &candidate).await.map(|()| true),
+            None => Ok(map.is_none()),
+        }
+    }
+
+    /// A node without a member that answers. Seeds come first, since that is where a wiped node looks.
+    async fn candidate(&mut self, voter: &Voter, membership: &Membership) -> Option<String> {
+        let mut nodes: Vec<_> = {
+            let known = voter.known.lock();
+            match &known.map {
+                Some(map) => {
+                    let staying = map.members.values().filter(|member| member.is_up() && !member.retiring);
+                    staying.map(|member| member.address.clone()).collect()
+                }
+                None => known.callers.keys().cloned().collect(),
+            }
+        };
+        nodes.retain(|node| membership.members.iter().all(|member| member.address != *node));
+        nodes.sort_by_key(|node| !voter.peering.seeds.contains(node));
+        let skipped = self.failed_candidates % nodes.len().max(1);
+        nodes.rotate_left(skipped);
+        nodes.truncate(CANDIDATES_ASKED);
+        let reports = voter.reports(nodes.clone()).await;
+        let is_free = |report: &Report| !matches!(report.state, VoterState::Running { .. });
+        let found = nodes.into_iter().find(|node| reports.get(node).is_some_and(is_free));
+        self.failed_candidates += usize::from(found.is_none());
+        found
+    }
+}
+
+async fn remove(voter: &Voter, member: &EtcdMember) -> Result<()> {
+    tracing::info!(node = member.address, "removing a member from the catalog");
+    voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.member_remove(member.id).await).await?;
+    voter.adopt(voter.read_membership().await?).await
+}
+
+async fn add(voter: &Voter, node: &str) -> Result<()> {
+    let (url, options) =
+        (voter.connections.url(node.parse::<Address>()?.raft()), MemberAddOptions::new().with_is_learner());
+    voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.member_add([url], Some(options)).await).await?;
+    let membership = voter.read_membership().await?;
+    voter.adopt(membership.clone()).await?;
+    // Whether it worked shows in the next round's report.
+    voter.ask(node, Question::JoinAsLearner(membership)).await;
+    Ok(())
+}
+
+async fn promote(voter: &Voter, member: &EtcdMember) -> Result<()> {
+    // etcd refuses until the learner has caught up.
+    if voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.member_promote(member.id).await).await.is_ok() {
+        tracing::info!(node = member.address, "a learner has caught up and now votes");
+        voter.adopt(voter.read_membership().await?).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,90 @@
+//! Who the voters are, and what they tell each other.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::log::{LogEnd, MemberId};
+use crate::encoding::{decode, encode};
+
+pub(super) const MEMBERSHIP_FILE: &str = "membership";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// The members are at least as new as this index of the log.
+    pub(super) as_of: u64,
+    pub(super) members: Vec<EtcdMember>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct EtcdMember {
+    pub(super) id: MemberId,
+    pub(super) address: String,
+    pub(super) learner: bool,
+}
+
+impl EtcdMember {
+    pub(super) fn is_filled_by(&self, state: VoterState) -> bool {
+        state == VoterState::Running { id: Some(self.id), has_leader: true }
+    }
+}
+
+impl Membership {
+    /// One that is missing or damaged is empty, and so is asked for again.
+    pub(super) fn read(folder: &Path) -> Membership {
+        let twice = std::fs::read(folder.join(MEMBERSHIP_FILE)).ok().and_then(|bytes| decode(&bytes).ok());
+        twice.filter(|(first, second): &(Membership, Membership)| encode(first) == encode(second)).unwrap_or_default().0
+    }
+
+    pub(super) fn voters(&self) -> impl Iterator<Item = &EtcdMember> + Clone {
+        self.members.iter().filter(|member| !member.learner)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum VoterState {
+    /// Has no log that it could use.
+    #[default]
+    Idle,
+    Stopped(MemberId, LogEnd),
+    Running {
+        id: Option<MemberId>,
+        has_leader: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// `is_new` if the node that asks has never heard of a cluster.
+    Report { from: String, is_new: bool },
+    /// Start as the learner that this membership has at your address.
+    JoinAsLearner(Membership),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(super) state: VoterState,
+    pub(super) membership: Membership,
+}
+
+impl Report {
+    /// A learner's word does not count: it never stands for election, so it never gives a dead leader up.
+    pub(super) fn has_leader(&self) -> bool {
+        self.membership.voters().any(|member| member.is_filled_by(self.state))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_voter_can_tell_that_there_is_a_leader() {
+        let report = |learner| Report {
+            state: VoterState::Running { id: Some(7), has_leader: true },
+            membership: Membership { as_of: 1, members: vec![EtcdMember { id: 7, address: "node".into(), learner }] },
+        };
+        assert!(report(false).has_leader());
+        assert!(!report(true).has_leader());
+    }
+}

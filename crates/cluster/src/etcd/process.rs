@@ -1,0 +1,168 @@
+//! etcd as a child process, in the node's process group and with its data under the node's folder.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use tokio_util::sync::CancellationToken;
+
+use super::membership::Membership;
+use crate::disk::folder::sync_folder;
+use crate::transport::address::Address;
+use crate::transport::credentials::{Tls, write_private};
+use crate::transport::grpc::Connections;
+use crate::{Error, Result};
+
+const PROGRAM: &str = "etcd";
+const EXIT_CHECK_EVERY: Duration = Duration::from_millis(250);
+const TLS_FILES: [&str; 3] = ["ca.pem", "voter.pem", "voter.key"];
+const FLAGS: [&str; 9] = [
+    // A voter that was paused or cut off must not unseat the leader when it returns.
+    "--pre-vote=true",
+    "--heartbeat-interval=100",
+    "--election-timeout=1000",
+    // The check refuses every change while a voter is away, which is when we make them. `leader` keeps the quorum.
+    "--strict-reconfig-check=false",
+    "--snapshot-count=10000",
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=1000",
+    "--logger=zap",
+    "--log-level=warn",
+];
+
+pub(super) enum Start<'a> {
+    Found,
+    Join(&'a Membership),
+    Resume,
+}
+
+/// Dropping it kills etcd, which is made to survive that.
+pub(super) struct Process {
+    keep_running: mpsc::Sender<()>,
+    exited: CancellationToken,
+}
+
+impl Process {
+    pub fn start(folder: &Path, address: &Address, connections: &Connections, start: Start) -> Result<Process> {
+        // etcd syncs its files, but not the names of the folders above them.
+        let snapshots = data_folder(folder).join("member/snap");
+        DirBuilder::new().recursive(true).mode(0o700).create(&snapshots)?;
+        snapshots.ancestors().take_while(|it| it.starts_with(folder)).try_for_each(sync_folder)?;
+
+        let mut command = command(folder, address, connections, &start)?;
+        let (keep_running, dropped) = mpsc::channel();
+        let exited = CancellationToken::new();
+        let on_exit = exited.clone().drop_guard();
+        // The signal for a parent's death is sent when the *thread* ends, so the child gets one of its own.
+        std::thread::Builder::new().name("voter".into()).spawn(move || {
+            let _on_exit = on_exit;
+            let supervised = command.spawn().and_then(|mut child| {
+                while child.try_wait()?.is_none() {
+                    if dropped.recv_timeout(EXIT_CHECK_EVERY) == Err(RecvTimeoutError::Disconnected) {
+                        return child.kill().and_then(|()| child.wait().map(drop));
+                    }
+                }
+                Ok(())
+            });
+            supervised.unwrap_or_else(|error| tracing::error!(%error, "{PROGRAM} could not be run"));
+        })?;
+        Ok(Process { keep_running, exited })
+    }
+
+    pub fn has_exited(&self) -> bool {
+        self.exited.is_cancelled()
+    }
+
+    pub async fn stop(self) {
+        drop(self.keep_running);
+        self.exited.cancelled().await;
+    }
+}
+
+fn command(folder: &Path, address: &Address, connections: &Connections, start: &Start) -> Result<Command> {
+    let entry = |address: &Address| format!("{address}={}", connections.url(address.raft()));
+    let (members, state) = match start {
+        Start::Found => (vec![entry(address)], "new"),
+        Start::Join(membership) => {
+            (membership.members.iter().map(|it| Ok(entry(&it.address.parse()?))).collect::<Result<_>>()?, "existing")
+        }
+        // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
+        Start::Resume => (vec![entry(address)], "existing"),
+    };
+    let mut command = Command::new(PROGRAM);
+    command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
+        format!("--name={address}"),
+        format!("--listen-client-urls={}", connections.url(address.catalog().socket())),
+        format!("--advertise-client-urls={}", connections.url(address.catalog())),
+        format!("--listen-peer-urls={}", connections.url(address.raft().socket())),
+        format!("--initial-advertise-peer-urls={}", connections.url(address.raft())),
+        format!("--initial-cluster={}", members.join(",")),
+        format!("--initial-cluster-state={state}"),
+    ]);
+    if connections.tls.is_some() {
+        for side in ["--", "--peer-"] {
+            for (flag, file) in ["trusted-ca-file", "cert-file", "key-file"].into_iter().zip(TLS_FILES) {
+                command.arg(format!("{side}{flag}")).arg(folder.join(file));
+            }
+            command.arg(format!("{side}client-cert-auth=true"));
+        }
+        // The authority is proof enough, and a packet's source need not be the address that a node goes by.
+        command.arg("--experimental-peer-skip-client-san-verification=true");
+    }
+    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    if cfg!(target_arch = "aarch64") {
+        command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
+    }
+    let log = File::create(log_file(folder))?;
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    #[cfg(target_os = "linux")]
+    // SAFETY: prctl is safe to call between fork and exec, and nothing here allocates.
+    unsafe {
+        command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?));
+    }
+    Ok(command)
+}
+
+/// Makes the voter's folder, with this start's certificate. Any node may be asked to vote, so all need etcd.
+pub(super) fn prepare(folder: &Path, tls: Option<&Tls>) -> Result<()> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    if !std::env::split_paths(&path).any(|folder| folder.join(PROGRAM).is_file()) {
+        return Err(Error::Invalid(format!("a cluster needs {PROGRAM} on the PATH (Debian's etcd-server), or --etcd")));
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    folder.parent().map_or(Ok(()), sync_folder)?;
+    let contents = tls.into_iter().flat_map(|tls| [&tls.authority, &tls.certificate, &tls.key]);
+    TLS_FILES.into_iter().zip(contents).try_for_each(|(file, content)| write_private(&folder.join(file), content))
+}
+
+/// Removes etcd's data. It loses its name first, so that a crash cannot leave half a log.
+pub(super) fn discard(folder: &Path) -> Result<()> {
+    let (data, discarded) = (data_folder(folder), folder.join("discarded"));
+    if discarded.exists() {
+        fs::remove_dir_all(&discarded)?;
+    }
+    if data.exists() {
+        fs::rename(data, &discarded)?;
+        sync_folder(folder)?;
+        fs::remove_dir_all(&discarded)?;
+    }
+    Ok(())
+}
+
+fn data_folder(folder: &Path) -> PathBuf {
+    folder.join("etcd")
+}
+
+/// Where etcd keeps Raft's log.
+pub(super) fn log_folder(folder: &Path) -> PathBuf {
+    data_folder(folder).join("member/wal")
+}
+
+/// Where etcd's messages go.
+pub(super) fn log_file(folder: &Path) -> PathBuf {
+    folder.join("etcd.log")
+}

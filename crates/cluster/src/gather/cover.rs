@@ -1,0 +1,381 @@
+//! One node's share of one gather: choosing a node for each shard, and choosing again when that fails or lags.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use super::receipt::Partial;
+use super::task::AnyTask;
+use crate::catalog::view::View;
+use crate::context::RETRY_AFTER;
+use crate::placement::GroupId;
+use crate::replication::repair::Repair;
+use crate::statement::StatementId;
+use crate::transport::latency::LatencyClass;
+use crate::transport::message::{GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
+use crate::transport::peers::Peers;
+use crate::transport::tree::DIRECT_NODES_MAX;
+use crate::{Error, NodeId, Result, Shard};
+
+/// Less than this behind its siblings, a request is not worth repeating.
+const LAG_FLOOR: Duration = Duration::from_millis(25);
+/// Long work may have large outputs, so they are combined as they arrive.
+const OUTPUTS_HELD_MAX: usize = 6;
+/// After so many nodes have failed a shard, only its holders are still asked.
+const TRIED_MAX: usize = 5;
+
+impl Role {
+    pub(super) fn gathers(self) -> bool {
+        matches!(self, Role::BranchRelay | Role::Relay)
+    }
+
+    /// The role of those that a node in this one asks.
+    pub(super) fn next(self) -> Role {
+        if self == Role::BranchRelay { Role::Relay } else { Role::IfReady }
+    }
+
+    /// When a request lags, if half of its siblings took this long. A gatherer looks after its own laggards, so it gets
+    /// more time.
+    fn lags_after(self, median: Duration) -> Duration {
+        if self.gathers() { median * 3 / 2 + LAG_FLOOR * 2 } else { median * 5 / 4 + LAG_FLOOR }
+    }
+}
+
+/// One node's view of one gather.
+pub(super) struct Gather<'a> {
+    pub peers: &'a Arc<Peers>,
+    pub admission: &'a Admission,
+    pub view: View,
+    pub task: Arc<dyn AnyTask>,
+    pub encoded: OnceLock<Result<Bytes>>,
+    pub latency: LatencyClass,
+    /// The role of those that it asks, where they are to be had and there are shards enough.
+    pub asks: Role,
+    /// Only the coordinator needs them.
+    pub branches: Vec<Vec<GroupId>>,
+    /// Those of its own request, which it passes on.
+    pub suspects: Vec<String>,
+    pub retained_for: Option<GatherId>,
+}
+
+/// What has happened to some shards so far.
+#[derive(Clone, Default)]
+struct History {
+    /// The nodes that are not to be asked now.
+    tried: Vec<NodeId>,
+    /// Those of them that declined or refused the connection. They are asked again in every further round.
+    passed_over: Vec<NodeId>,
+    /// When to give up, set at the first sign of trouble.
+    deadline: Option<Instant>,
+    /// Whether every copy has been tried before.
+    desperate: bool,
+    /// Whether a node that lags is still at work on them.
+    hedged: bool,
+}
+
+/// Held while a request runs. Only hedged requests wait for one.
+type Turn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
+
+/// Decides whether this node runs shards that it is asked to.
+pub(super) struct Admission {
+    repair: Arc<Repair>,
+    /// Held while a hedged request runs.
+    hedged_turn: tokio::sync::Mutex<()>,
+}
+
+impl Admission {
+    pub fn new(repair: Arc<Repair>) -> Admission {
+        Admission { repair, hedged_turn: tokio::sync::Mutex::default() }
+    }
+
+    /// `None` if the request is declined.
+    pub async fn accept(&self, role: Role, shards: &[Shard]) -> Option<Turn<'_>> {
+        if matches!(role, Role::IfReady | Role::Hedged) && !self.repair.has_all_of(shards) {
+            return None;
+        }
+        Some(OptionFuture::from((role == Role::Hedged).then(|| self.hedged_turn.lock())).await)
+    }
+}
+
+/// Why a node did not give a result.
+enum Miss {
+    /// Another copy may do better.
+    Here(Error),
+    Anywhere(Error),
+}
+
+impl Gather<'_> {
+    pub(super) async fn all(&self, shards: &[Shard]) -> Result<Partial> {
+        if let Some(shard) = shards.iter().find(|&&shard| shard >= self.view.map.shard_count()) {
+            return Err(Error::Invalid(format!("there is no shard {shard}")));
+        }
+        self.cover(shards, History::default()).await
+    }
+
+    pub(super) async fn combine(&self, part: Partial) -> Result<Partial> {
+        let outputs = if part.outputs.len() > 1 { self.task.combine_any(part.outputs).await? } else { part.outputs };
+        Ok(Partial { outputs, ..part })
+    }
+
+    /// Gets each of the shards run once, by nodes that have not been tried.
+    fn cover<'a>(&'a self, shards: &'a [Shard], history: History) -> BoxFuture<'a, Result<Partial>> {
+        async move {
+            let began = Instant::now();
+            let lagging = CancellationToken::new();
+            let requests = self.route(shards, &history)?;
+            let attempt = |((node, role), shards)| self.attempt(node, role, shards, history.clone(), &lagging);
+            let mut attempts: FuturesUnordered<_> =
+                requests.into_iter().map(attempt).map(FutureExt::left_future).collect();
+            let half = attempts.len() / 2;
+            let mut lag_at = None;
+            let mut whole = Partial::default();
+            loop {
+                let next = match lag_at.filter(|_| !lagging.is_cancelled()) {
+                    Some(lag_at) => timeout_at(lag_at, attempts.next()).await,
+                    None => Ok(attempts.next().await),
+                };
+                match next {
+                    Ok(None) => return Ok(whole),
+                    Ok(Some(part)) => {
+                        let part = part?;
+                        whole.receipts.extend(part.receipts);
+                        // What combining left as many as before must not be combined again and again.
+                        let is_few = part.outputs.len() < OUTPUTS_HELD_MAX;
+                        whole.outputs.extend(part.outputs);
+                        if self.latency == LatencyClass::Batch && is_few && whole.outputs.len() >= OUTPUTS_HELD_MAX {
+                            // Beside the attempts: combining may need what one of them holds until it is polled.
+                            attempts.push(self.combine(std::mem::take(&mut whole)).right_future());
+                        }
+                    }
+                    Err(_) => lagging.cancel(),
+                }
+                if self.latency == LatencyClass::Interactive && attempts.len() <= half {
+                    lag_at.get_or_insert_with(|| began + self.asks.lags_after(began.elapsed()));
+                }
+            }
+        }
+        .boxed()
+    }
+
+    /// Chooses a node for each shard.
+    fn route(&self, shards: &[Shard], history: &History) -> Result<BTreeMap<(NodeId, Role), Vec<Shard>>> {
+        let map = &self.view.map;
+        let mut groups = BTreeMap::<GroupId, Vec<Shard>>::new();
+        shards.iter().for_each(|&shard| groups.entry(map.group_of(shard)).or_default().push(shard));
+        let untried = |node: &NodeId| !history.tried.contains(node);
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        let likely =
+            |nodes: Vec<NodeId>| nodes.into_iter().find(untried).filter(|&node| self.peers.suspicion(map, node) == 0);
+        if self.asks == Role::BranchRelay {
+            for branch in &self.branches {
+                let is_spanned = branch.iter().filter(|group| groups.contains_key(group)).count() > DIRECT_NODES_MAX;
+                if let Some(branch_relay) =
+                    is_spanned.then(|| likely(self.peers.branch_relays(&self.view, branch))).flatten()
+                {
+                    let shards = branch.iter().filter_map(|group| groups.remove(group)).flatten();
+                    requests.insert((branch_relay, Role::BranchRelay), shards.collect());
+                }
+            }
+        }
+        for (group, shards) in groups {
+            let is_spanned = self.asks.gathers() && shards.len() > DIRECT_NODES_MAX;
+            if let Some(relay) = is_spanned.then(|| likely(self.peers.relays(&self.view, group))).flatten() {
+                requests.insert((relay, Role::Relay), shards);
+                continue;
+            }
+            for shard in shards {
+                let holders = map.holders(shard);
+                // In the end any neighbour will do: it may find the copies that substitutes or former holders keep.
+                let neighbours = if history.desperate && history.tried.len() < TRIED_MAX {
+                    map.group(group, shard)
+                } else {
+                    Vec::new()
+                };
+                let neighbour =
+                    neighbours.into_iter().filter(untried).filter(|&node| self.peers.suspicion(map, node) == 0).take(1);
+                let holder = holders
+                    .iter()
+                    .copied()
+                    .filter(untried)
+                    .chain(neighbour)
+                    .min_by_key(|&node| self.peers.suspicion(map, node));
+                let role = match history {
+                    History { hedged: true, .. } => Role::Hedged,
+                    _ if history.desperate || holders.len() == 1 => Role::Anyhow,
+                    _ => Role::IfReady,
+                };
+                requests.entry((holder.ok_or_else(|| self.unreachable(shard))?, role)).or_default().push(shard);
+            }
+        }
+        Ok(requests)
+    }
+
+    /// Gets the shards run by one node, or else by others.
+    async fn attempt(
+        &self,
+        node: NodeId,
+        role: Role,
+        shards: Vec<Shard>,
+        history: History,
+        lagging: &CancellationToken,
+    ) -> Result<Partial> {
+        let suspects = history.tried.iter().filter(|&&tried| self.peers.suspicion(&self.view.map, tried) > 0);
+        let suspects =
+            suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
+        let mut request = pin!(self.send(node, role, &shards, suspects));
+        let hedged = async {
+            lagging.cancelled().await;
+            let tried = [&history.tried[..], &[node]].concat();
+            let hedged = History { tried, deadline: Some(Instant::now()), hedged: true, ..History::default() };
+            self.cover(&shards, hedged).await
+        };
+        let miss = tokio::select! {
+            biased;
+            answer = &mut request => match answer {
+                Ok(part) => return Ok(part),
+                Err(miss) => Some(miss),
+            },
+            () = self.silence(node) => None,
+            Ok(part) = hedged => return Ok(part),
+        };
+        match miss {
+            Some(Miss::Anywhere(error)) => Err(error),
+            Some(Miss::Here(error)) => self.replace(node, &shards, history, error).await,
+            None => self.race(node, request, &shards, self.without(node, &history)).await,
+        }
+    }
+
+    async fn silence(&self, node: NodeId) {
+        self.peers.silence(self.view.map.address(node), self.latency.ping_timeout().duration()).await;
+    }
+
+    fn without(&self, node: NodeId, history: &History) -> History {
+        let deadline = history.deadline.or(Some(Instant::now() + self.peers.context.unreachable_timeout()));
+        History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() }
+    }
+
+    /// Covers the shards of a node that has failed them.
+    async fn replace(&self, node: NodeId, shards: &[Shard], history: History, error: Error) -> Result<Partial> {
+        let is_first = history.deadline.is_none();
+        let mut others = self.without(node, &history);
+        // A node whose disk has failed is not asked again, and its error says more than that no other was left.
+        let is_broken = !matches!(error, Error::Unreachable(_));
+        let again = if is_broken { others.clone() } else { History { deadline: others.deadline, ..history } };
+        others.passed_over.extend((!is_broken).then_some(node));
+        match self.cover(shards, others).await {
+            Err(Error::Unreachable(_)) if is_broken => {
+                match self.cover(shards, History { desperate: true, ..again }).await {
+                    Err(Error::Unreachable(_)) => Err(error),
+                    outcome => outcome,
+                }
+            }
+            // Only the first attempt at these shards begins again, with every copy.
+            Err(error) if is_first => self.insist(shards, again, error).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Covers the shards of a silent node, while its request stays out.
+    async fn race(
+        &self,
+        node: NodeId,
+        mut request: impl Future<Output = Result<Partial, Miss>> + Unpin,
+        shards: &[Shard],
+        others: History,
+    ) -> Result<Partial> {
+        let mut hedge = pin!(async {
+            match self.cover(shards, others.clone()).await {
+                Err(error) => self.insist(shards, others, error).await,
+                covered => covered,
+            }
+        });
+        let error = tokio::select! {
+            biased;
+            answer = &mut request => return match answer {
+                Ok(part) => Ok(part),
+                Err(Miss::Anywhere(error @ Error::Task { .. })) => Err(error),
+                Err(_) => hedge.await,
+            },
+            hedged = &mut hedge => match hedged {
+                Ok(_) | Err(Error::Task { .. }) => return hedged,
+                Err(error) => error,
+            },
+        };
+        // No other copy will do, so this one is waited for while it lives.
+        tokio::select! {
+            biased;
+            answer = request => answer.map_err(|miss| match miss {
+                Miss::Here(_) => error,
+                Miss::Anywhere(error) => error,
+            }),
+            () = self.silence(node) => Err(error),
+        }
+    }
+
+    /// Tries again and again, until the deadline, while the trouble is that nodes cannot be reached.
+    async fn insist(&self, shards: &[Shard], mut history: History, mut error: Error) -> Result<Partial> {
+        let passed_over = std::mem::take(&mut history.passed_over);
+        history.tried.retain(|node| !passed_over.contains(node));
+        while matches!(error, Error::Unreachable(_)) && history.deadline.is_some_and(|at| Instant::now() < at) {
+            sleep(RETRY_AFTER).await;
+            match self.cover(shards, History { desperate: true, ..history.clone() }).await {
+                Ok(part) => return Ok(part),
+                Err(next) => error = next,
+            }
+        }
+        Err(error)
+    }
+
+    async fn send(&self, node: NodeId, role: Role, shards: &[Shard], suspects: Vec<String>) -> Result<Partial, Miss> {
+        let address = self.view.map.address(node);
+        // A task that finds something unreachable has waited for it already.
+        let blame = |error| match error {
+            Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
+            _ => Miss::Anywhere(error),
+        };
+        if Some(node) == self.view.me && self.retained_for.is_none() {
+            let declined = || Miss::Here(Reply::Declined.into_error(address));
+            let _turn = self.admission.accept(role, shards).await.ok_or_else(declined)?;
+            return self.run_here(shards).await.map_err(blame);
+        }
+        let task = self.encoded.get_or_init(|| self.task.encode_any()).clone().map_err(Miss::Anywhere)?;
+        let request = TaskRequest {
+            task,
+            shards: shards.to_vec(),
+            latency: self.latency,
+            role,
+            timeout: self.peers.context.unreachable_timeout(),
+            retained_for: self.retained_for,
+            statement: StatementId::current(),
+            suspects,
+        };
+        match self.peers.call(address, Request::Run(request)).await.map_err(Miss::Here)? {
+            Reply::Ran(TaskResult { receipts, outputs }) => {
+                let outputs = outputs.into_iter().map(|output| self.task.decode_any_output(output));
+                Ok(Partial { receipts, outputs: outputs.collect::<Result<_>>().map_err(Miss::Anywhere)? })
+            }
+            Reply::Failed(error) => Err(blame(error)),
+            other => Err(Miss::Here(other.into_error(address))),
+        }
+    }
+
+    pub(super) async fn run_here(&self, shards: &[Shard]) -> Result<Partial> {
+        fail::fail_point!("gather::task");
+        let outputs = self.task.run_any(shards).await?;
+        let node = self.view.me.unwrap_or_default();
+        Ok(Partial { receipts: shards.iter().map(|&shard| Receipt { shard, node }).collect(), outputs })
+    }
+
+    fn unreachable(&self, shard: Shard) -> Error {
+        let holders: Vec<_> = self.view.map.holders(shard).iter().map(|&node| self.view.map.address(node)).collect();
+        Error::Unreachable(format!("shard {shard} is unreachable: its copies are on {}", holders.join(", ")))
+    }
+}

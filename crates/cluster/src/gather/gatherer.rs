@@ -1,0 +1,140 @@
+//! The two ends of a gather: starting one, and serving a request of one.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::FutureExt;
+use tokio::time::Instant;
+
+use super::cover::{Admission, Gather};
+use super::receipt::Complete;
+use super::retention::Retention;
+use super::task::{Handler, Task, typed};
+use crate::catalog::lease::CatalogClient;
+use crate::context::{Context, UNREACHABLE_TIMEOUT};
+use crate::replication::repair::Repair;
+use crate::statement::StatementId;
+use crate::transport::latency::LatencyClass;
+use crate::transport::message::{GatherId, Reply, Role, TaskRequest, TaskResult};
+use crate::transport::peers::Peers;
+use crate::transport::tree::branches;
+use crate::{Error, Result, Shard};
+
+/// Coordinates gathers, and serves those of other nodes.
+pub(crate) struct Gatherer {
+    context: Arc<Context>,
+    catalog: Arc<CatalogClient>,
+    peers: Arc<Peers>,
+    admission: Admission,
+    retention: Arc<Retention>,
+    pub handler: OnceLock<Arc<dyn Handler>>,
+}
+
+impl Gatherer {
+    pub fn new(
+        context: &Arc<Context>,
+        catalog: &Arc<CatalogClient>,
+        peers: &Arc<Peers>,
+        repair: &Arc<Repair>,
+    ) -> Arc<Gatherer> {
+        Arc::new(Gatherer {
+            context: context.clone(),
+            catalog: catalog.clone(),
+            peers: peers.clone(),
+            admission: Admission::new(repair.clone()),
+            retention: Retention::new(catalog, peers),
+            handler: OnceLock::new(),
+        })
+    }
+
+    /// The gather is over, so nothing need be retained for it.
+    pub fn forget(&self, gather: GatherId) {
+        self.retention.forget(gather);
+    }
+
+    /// Runs a task once for each of the shards.
+    pub async fn gather<T: Task>(
+        self: &Arc<Self>,
+        task: Arc<T>,
+        shards: &[Shard],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
+        let view = self.catalog.view();
+        let branches = branches(&view.map, latency);
+        let asks = match &branches[..] {
+            [only] if only.len() == 1 => Role::IfReady,
+            [_] => Role::Relay,
+            _ => Role::BranchRelay,
+        };
+        let cancel_guard = asks.gathers().then(|| self.retention.cancel_guard(latency));
+        let retained_for = cancel_guard.as_ref().map(|cancel_guard| cancel_guard.id);
+        let gather = Gather {
+            peers: &self.peers,
+            admission: &self.admission,
+            view,
+            task,
+            encoded: OnceLock::new(),
+            latency,
+            asks,
+            branches,
+            suspects: Vec::new(),
+            retained_for,
+        };
+        let part = gather.all(shards).await?;
+        Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
+    }
+
+    /// Does this node's part in a gather.
+    pub async fn serve(self: &Arc<Self>, request: TaskRequest) -> Result<Reply> {
+        let span = tracing::error_span!("statement", id = request.statement.map(tracing::field::display));
+        let began = Instant::now();
+        let TaskRequest { role, latency, .. } = request;
+        let shards = request.shards.len();
+        let reply = StatementId::attach(request.statement, span.clone(), self.admit_and_run(request)).await;
+        let elapsed_us = began.elapsed().as_micros() as u64;
+        match &reply {
+            // A task's own errors are the client's to hear, and may quote its data.
+            Ok(_) | Err(Error::Task { .. }) => {
+                tracing::debug!(parent: span, shards, ?role, ?latency, elapsed_us, "served a request");
+            }
+            Err(error) => tracing::warn!(parent: span, shards, elapsed_us, %error, "a request failed"),
+        }
+        reply
+    }
+
+    async fn admit_and_run(self: &Arc<Self>, request: TaskRequest) -> Result<Reply> {
+        let TaskRequest { role, latency, .. } = request;
+        for address in request.suspects.iter().filter(|address| **address != self.context.settings.address) {
+            self.peers.suspect(address);
+        }
+        let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
+        let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
+        let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
+        let work = UNREACHABLE_TIMEOUT.scope(request.timeout, self.clone().run(handler.clone(), request));
+        Ok(Reply::Ran(match retained_for {
+            Some(key) => self.retention.run_once(key, latency, StatementId::inherit(work).boxed()).await?,
+            None => work.await?,
+        }))
+    }
+
+    async fn run(self: Arc<Self>, handler: Arc<dyn Handler>, request: TaskRequest) -> Result<TaskResult> {
+        let TaskRequest { task, shards, latency, role, retained_for, suspects, .. } = request;
+        let encoded = OnceLock::from(Ok(task.clone()));
+        let task = handler.decode(task).await?;
+        let gather = Gather {
+            peers: &self.peers,
+            admission: &self.admission,
+            view: self.catalog.view(),
+            task,
+            encoded,
+            latency,
+            asks: role.next(),
+            branches: Vec::new(),
+            suspects,
+            retained_for,
+        };
+        let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
+        let part = gather.combine(part).await?;
+        let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
+        Ok(TaskResult { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()? })
+    }
+}

@@ -1,0 +1,177 @@
+//! Starting a node on a real machine: its folder, its catalog and its port.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use nix::time::ClockId;
+use parking_lot::Mutex;
+use store::Store;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tonic::service::Routes;
+
+use crate::catalog::embedded::Embedded;
+use crate::catalog::{Catalog, embedded};
+use crate::config::{Config, Peering};
+use crate::context::Settings;
+use crate::disk::folder::{claim_folder, lock_folder, was_claimed};
+use crate::etcd::catalog::{Endpoints, Etcd};
+use crate::etcd::voter;
+use crate::etcd::voter::Voter;
+use crate::node::Node;
+use crate::placement::{SHARDS_MAX, dedicated_voters, losses_survived};
+use crate::transport::address::Address;
+use crate::transport::credentials::Tls;
+use crate::transport::grpc;
+use crate::transport::grpc::Connections;
+use crate::{Error, Result};
+
+const SHARDS_A_NODE: u32 = 4;
+const SHARDS_MIN: u32 = 8;
+const ADDRESS_ALONE: &str = "local";
+/// How long a node waits for its first look at its own disk. Until that is done, others take its work.
+const FIRST_PASS_WAIT: Duration = Duration::from_secs(1);
+
+/// What a node has that its simulation has not.
+pub(crate) struct Machine {
+    pub store: Store,
+    /// The runtime that runs the network.
+    pub runtime: Handle,
+    pub connections: Arc<Connections>,
+    /// For calls to what is mounted.
+    pub bulk_connections: Arc<Connections>,
+    pub mounted: Arc<OnceLock<Routes>>,
+    embedded: Option<Embedded>,
+    voter: Option<Arc<Voter>>,
+    stop: CancellationToken,
+    lock: Mutex<Option<File>>,
+}
+
+impl Machine {
+    pub async fn start(config: Config) -> Result<(Arc<Node>, Machine)> {
+        let settings = settings(&config)?;
+        let data = &config.data;
+        let connections = Connections::new(config.peering.as_ref().map(tls).transpose()?.flatten());
+        std::fs::create_dir_all(data)?;
+        let lock = Mutex::new(Some(lock_folder(data).await?));
+        let other_kind = if config.peering.is_some() { embedded::FILE } else { voter::FOLDER };
+        if data.join(other_kind).exists() {
+            let problem = "a node cannot change between running alone and in a cluster";
+            return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
+        }
+        let store = Store::open(&data.join("store"))?;
+        let stop = CancellationToken::new();
+        let bulk_connections = connections.for_bulk();
+        let mut machine = Machine {
+            store,
+            runtime: Handle::current(),
+            connections,
+            bulk_connections,
+            mounted: Arc::default(),
+            embedded: None,
+            voter: None,
+            stop,
+            lock,
+        };
+        let catalog = machine.open_catalog(&config, &settings)?;
+        let disk = Arc::new(machine.store.clone());
+        let node = Node::new(settings, catalog, machine.connections.clone(), disk, machine.stop.clone());
+        if let Some(peering) = &config.peering {
+            let router = machine.voter.clone().map_or_else(axum::Router::new, Voter::router);
+            let responder: Weak<Node> = Arc::downgrade(&node);
+            let address = peering.address.parse()?;
+            let tls = machine.connections.tls.as_ref();
+            grpc::serve(&address, tls, responder, router, machine.mounted.clone(), machine.stop.clone()).await?;
+            tracing::info!(address = peering.address, seeds = ?peering.seeds, "looking for the cluster");
+        }
+        if let Some(voter) = &machine.voter {
+            node.context.spawn(voter.clone().run());
+        }
+        node.join(|cluster| claim_folder(data, cluster)).await?;
+        let _ = timeout(FIRST_PASS_WAIT, node.repair.begun.cancelled()).await;
+        match node.catalog.view().map.node_count() {
+            1 => tracing::info!("this node runs alone and keeps one copy: the loss of its disk is not survived"),
+            nodes @ 2..=4 => tracing::warn!(
+                "a cluster of {nodes} nodes survives the loss of {} of them; it takes five nodes to survive two",
+                losses_survived(nodes)
+            ),
+            nodes => tracing::info!(nodes, "joined the cluster"),
+        }
+        Ok((node, machine))
+    }
+
+    fn open_catalog(&mut self, config: &Config, settings: &Settings) -> Result<Arc<dyn Catalog>> {
+        Ok(match &config.peering {
+            None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
+            Some(peering) if peering.etcd.is_empty() => {
+                let has_history = was_claimed(&config.data);
+                let voter =
+                    self.voter.insert(Voter::open(&config.data, peering, self.connections.clone(), has_history)?);
+                Arc::new(Etcd::new(Endpoints::Voters(voter.clone()), self.connections.tls.clone(), settings))
+            }
+            Some(peering) => {
+                let tls = peering.credentials.as_deref().map(Tls::for_own_etcd).transpose()?.flatten();
+                Arc::new(Etcd::new(
+                    Endpoints::Given(peering.etcd.clone()),
+                    tls.or(self.connections.tls.clone()),
+                    settings,
+                ))
+            }
+        })
+    }
+
+    pub async fn stop(&self) {
+        self.stop.cancel();
+        if let Some(voter) = &self.voter {
+            voter.stop().await;
+        }
+        if let Some(embedded) = &self.embedded {
+            embedded.close();
+        }
+        self.lock.lock().take();
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.stop.cancel();
+    }
+}
+
+fn settings(config: &Config) -> Result<Settings> {
+    let founders = config.peering.as_ref().map_or(1, |peering| peering.founders.max(1));
+    let holders = founders - dedicated_voters(founders);
+    let shard_count = config.shards.unwrap_or((holders as u32).saturating_mul(SHARDS_A_NODE).max(SHARDS_MIN));
+    if !(1..=SHARDS_MAX).contains(&shard_count) {
+        return Err(Error::Invalid(format!("the number of shards must be from 1 to {SHARDS_MAX}")));
+    }
+    Ok(Settings {
+        address: config.peering.as_ref().map_or(ADDRESS_ALONE.into(), |peering| peering.address.clone()),
+        label: config.label.clone(),
+        incarnation: RandomState::new().hash_one(std::process::id()),
+        unreachable_timeout: config.unreachable_timeout,
+        busy_for: Arc::new(busy_for),
+        founders,
+        shard_count,
+    })
+}
+
+fn busy_for() -> Duration {
+    let cores = Handle::current().metrics().num_workers();
+    ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from) / cores as u32
+}
+
+fn tls(peering: &Peering) -> Result<Option<Tls>> {
+    let address: Address = peering.address.parse()?;
+    peering.seeds.iter().try_for_each(|seed| seed.parse::<Address>().map(drop))?;
+    if peering.seeds.is_empty() == peering.etcd.is_empty() {
+        return Err(Error::Invalid("a node of a cluster needs either seeds or an etcd".into()));
+    }
+    if peering.credentials.is_none() && !address.socket().ip().is_loopback() {
+        return Err(Error::Invalid(format!("{address} is not loopback, so it needs the cluster's credentials")));
+    }
+    peering.credentials.as_ref().map(|folder| Tls::for_host(folder, address.host())).transpose()
+}

@@ -1,0 +1,225 @@
+//! Finding a segment that this node lacks.
+//!
+//! Its holders usually have it. But it may still lie with a substitute or a former holder, and nothing
+//! records that, so a node that the holders cannot help asks their group, and then everyone. It does not ask everyone
+//! while the holders are merely silent: the likeliest cause is that all nodes want the segment at once.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use store::{Aligned, SegmentId};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::catalog::lease::CatalogClient;
+use crate::context::{Context, RETRY_AFTER};
+use crate::disk::{CHUNK_BYTES, Disk, Receiver};
+use crate::transport::latency::PingTimeout;
+use crate::transport::message::{Reply, Request};
+use crate::transport::peers::Peers;
+use crate::transport::tree::CANDIDATES_MAX;
+use crate::{Error, NodeId, Place, Result, Segment};
+
+/// How many chunks are asked for ahead.
+const CHUNKS_IN_FLIGHT: usize = 3;
+/// The same for all the large segments of shards together. Whatever an analyst sends queues behind these.
+const BULK_CHUNKS_IN_FLIGHT: usize = 2;
+/// How often a reader fetches a copy that is damaged or shed again before it can be read.
+pub(crate) const FETCHES_A_READ_MAX: usize = 3;
+
+/// A copy that is partly here. All sources have the same bytes, so any can go on where another stopped.
+struct Download {
+    segment: Segment,
+    offset: u64,
+    /// Without one, the bytes go to `memory`.
+    receiver: Option<Box<dyn Receiver>>,
+    memory: Aligned,
+    /// Whether a node that should have had it has said that it does not.
+    was_declined: bool,
+}
+
+/// Reads segments, from this disk or from other nodes.
+pub(crate) struct Fetcher {
+    context: Arc<Context>,
+    disk: Arc<dyn Disk>,
+    catalog: Arc<CatalogClient>,
+    peers: Arc<Peers>,
+    /// For each segment that is being fetched, so that it is fetched once.
+    locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
+    bulk_chunks: Semaphore,
+}
+
+impl Fetcher {
+    pub fn new(
+        context: &Arc<Context>,
+        disk: &Arc<dyn Disk>,
+        catalog: &Arc<CatalogClient>,
+        peers: &Arc<Peers>,
+    ) -> Arc<Fetcher> {
+        Arc::new(Fetcher {
+            context: context.clone(),
+            disk: disk.clone(),
+            catalog: catalog.clone(),
+            peers: peers.clone(),
+            locks: Mutex::default(),
+            bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
+        })
+    }
+
+    async fn lock(&self, segment: Segment) -> tokio::sync::OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(&segment).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(segment, Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+
+    /// A verified copy of a segment.
+    pub async fn read(&self, segment: Segment) -> Result<Bytes> {
+        for _ in 0..FETCHES_A_READ_MAX {
+            if let Some(content) = self.disk.read(segment).await? {
+                return Ok(content);
+            }
+            match Box::pin(self.bring(segment)).await {
+                Err(Error::DiskFull(_)) => break,
+                brought => brought?,
+            }
+        }
+        // This disk cannot keep a copy, or keep it intact.
+        Box::pin(self.borrow(segment)).await
+    }
+
+    pub async fn read_chunk(&self, segment: Segment, offset: u64) -> Result<Reply> {
+        let chunk = self.disk.read_range(segment, offset, CHUNK_BYTES).await?;
+        Ok(chunk.map_or(Reply::Declined, Reply::Chunk))
+    }
+
+    /// Fetches a segment for a reader. What every node will want enters each group once, through one node.
+    pub async fn bring(&self, segment: Segment) -> Result<()> {
+        let view = self.catalog.view();
+        let began = Instant::now();
+        let mut sources = Vec::new();
+        let away = |group: &u32| *group != view.map.group_of(segment.home(view.map.shard_count()));
+        let group = view.me.filter(|_| segment.place() == Place::Replicated).map(|me| view.map.members[&me].group);
+        if let Some(group) = group.filter(away).filter(|_| !self.context.unreachable_timeout().is_zero()) {
+            let proxies = self.peers.likeliest_first(&view.map, view.map.group(group, segment.0.scatter()));
+            // After one that was silent the holders are asked, since a reader cannot wait for a second.
+            let is_early = |_: &NodeId| began.elapsed() < PingTimeout::Short.duration();
+            for proxy in
+                proxies.into_iter().take(CANDIDATES_MAX).take_while(is_early).map(|proxy| view.map.address(proxy))
+            {
+                let keep = Request::Keep { segment, sources: Vec::new(), content: None };
+                if let Ok(reply) = self.peers.ask(proxy, keep, PingTimeout::Short.duration()).await {
+                    sources.extend(matches!(reply, Reply::Done).then(|| proxy.to_owned()));
+                    break;
+                }
+            }
+        }
+        self.fetch(segment, sources, self.context.unreachable_timeout().saturating_sub(began.elapsed())).await
+    }
+
+    /// Gets a synced copy from `hints`, the holders or anyone. Searches twice, and then again and again for `wait`.
+    pub async fn fetch(&self, segment: Segment, hints: Vec<String>, wait: Duration) -> Result<()> {
+        let deadline = Instant::now() + wait;
+        let _fetching = self.lock(segment).await;
+        if self.disk.holds(segment).await? {
+            return Ok(());
+        }
+        let receiver = Some(self.disk.receive().await?);
+        let mut download =
+            Download { segment, offset: 0, receiver, memory: Aligned::with_capacity(0), was_declined: false };
+        self.download(&mut download, &hints, deadline).await?;
+        download.receiver.expect("a download keeps its receiver").finish(segment).await
+    }
+
+    /// Reads a segment from other nodes without keeping it.
+    async fn borrow(&self, segment: Segment) -> Result<Bytes> {
+        let memory = Aligned::with_capacity(segment.bytes() as usize);
+        let mut download = Download { segment, offset: 0, receiver: None, memory, was_declined: false };
+        self.download(&mut download, &[], Instant::now() + self.context.unreachable_timeout()).await?;
+        let content = Bytes::from(download.memory);
+        let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
+        is_intact.then_some(content).ok_or_else(|| unreachable(segment))
+    }
+
+    /// The first search is a quick one, among the nodes that are likely to answer.
+    async fn download(&self, download: &mut Download, hints: &[String], deadline: Instant) -> Result<()> {
+        let segment = download.segment;
+        let mut ping_timeout = PingTimeout::Short;
+        loop {
+            let view = self.catalog.view();
+            let wait = ping_timeout.duration();
+            let map = &view.map;
+            let is_asked = |node: &NodeId| ping_timeout != PingTimeout::Short || self.peers.suspicion(map, *node) == 0;
+            let is_busy = |node: NodeId| Some(node) != view.me && map.members[&node].is_up();
+            let addresses = |nodes: Vec<NodeId>| -> Vec<String> {
+                let nodes = self.peers.likeliest_first(map, nodes).into_iter().filter(is_asked);
+                nodes.map(|node| map.address(node).to_owned()).collect()
+            };
+            let mut holders = map.holders_of(&segment).to_vec();
+            let turn = view.me.unwrap_or_default() as usize % holders.len();
+            holders.rotate_left(turn);
+            if self.pull(download, hints, wait).await? || self.pull(download, &addresses(holders), wait).await? {
+                return Ok(());
+            }
+            let group = map.group_of(segment.home(map.shard_count()));
+            let (near, far): (Vec<_>, _) = map.up().partition(|node| map.members[node].group == group);
+            let are_holders_busy =
+                !download.was_declined && map.holders_of(&segment).iter().any(|&holder| is_busy(holder));
+            for nodes in [near, if are_holders_busy { Vec::new() } else { far }] {
+                let asked = nodes.into_iter().filter(is_asked).map(|node| (node, vec![segment])).collect();
+                let found = self.peers.who_holds(&view, asked, None, wait).await.remove(&segment).unwrap_or_default();
+                if self.pull(download, &addresses(found), wait).await? {
+                    return Ok(());
+                }
+            }
+            // A node that runs alone has no one to wait for.
+            if (ping_timeout != PingTimeout::Short && Instant::now() >= deadline) || map.members.len() == 1 {
+                return Err(unreachable(segment));
+            }
+            ping_timeout = PingTimeout::Ordinary;
+            sleep(RETRY_AFTER * (1 + map.members.len() as u32 / 100)).await;
+        }
+    }
+
+    /// Tells whether these sources were enough to finish the download. Errors are this node's disk's.
+    async fn pull(&self, download: &mut Download, sources: &[String], ping_timeout: Duration) -> Result<bool> {
+        let segment = download.segment;
+        let is_bulk = segment.place() != Place::Replicated && segment.bytes() > CHUNK_BYTES;
+        for source in sources {
+            let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
+            let ask = |offset| async move {
+                let _turn = OptionFuture::from(is_bulk.then(|| self.bulk_chunks.acquire())).await;
+                self.peers.ask(source, Request::Read { segment, offset }, ping_timeout).await
+            };
+            let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
+            while let Some(Ok(reply)) = chunks.next().await {
+                let Reply::Chunk(chunk) = reply else {
+                    download.was_declined = true;
+                    break;
+                };
+                download.offset += CHUNK_BYTES;
+                match download.receiver.take() {
+                    Some(receiver) => download.receiver = Some(receiver.append(chunk).await?),
+                    None => download.memory.extend(&chunk),
+                }
+            }
+            if download.offset >= segment.bytes() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn unreachable(segment: Segment) -> Error {
+    Error::Unreachable(format!("no intact copy of {segment} is reachable"))
+}

@@ -1,0 +1,68 @@
+//! Reading the manifests that names stand for.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+
+use super::fetch::Fetcher;
+use crate::catalog::lease::CatalogClient;
+use crate::catalog::record;
+use crate::catalog::snapshot::{Pin, Snapshot};
+use crate::catalog::view::Binding;
+use crate::{Result, Segment};
+
+/// What the names stand for.
+pub(crate) struct LiveSet {
+    manifests: Vec<Segment>,
+    snapshots: Vec<Snapshot>,
+    /// How many manifests could not be read.
+    pub unread: u64,
+}
+
+impl LiveSet {
+    /// Manifests included. These are the whole cluster's, so a node should keep only those that concern it.
+    pub fn segments(&self) -> impl Iterator<Item = Segment> {
+        self.snapshots.iter().flat_map(Snapshot::segments).chain(&self.manifests).copied()
+    }
+}
+
+/// Turns names into snapshots.
+pub(crate) struct Manifests {
+    catalog: Arc<CatalogClient>,
+    fetcher: Arc<Fetcher>,
+}
+
+impl Manifests {
+    pub fn new(catalog: &Arc<CatalogClient>, fetcher: &Arc<Fetcher>) -> Arc<Manifests> {
+        Arc::new(Manifests { catalog: catalog.clone(), fetcher: fetcher.clone() })
+    }
+
+    pub async fn lookup(&self, name: &str) -> Result<Option<Snapshot>> {
+        self.snapshot_of(self.catalog.binding(&format!("{}{name}", record::NAMES)).await?).await
+    }
+
+    pub async fn snapshot_of(&self, binding: Option<Binding>) -> Result<Option<Snapshot>> {
+        match binding.and_then(|binding| binding.pin) {
+            Some(pin) => self.load(pin).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    pub async fn load(&self, pin: Arc<Pin>) -> Result<Snapshot> {
+        let id = pin.id;
+        pin.load(|| self.fetcher.read(id)).await
+    }
+
+    /// Loads all of these that can be read.
+    pub async fn live(&self, pins: Vec<Arc<Pin>>) -> LiveSet {
+        let manifests = pins.iter().map(|pin| pin.id).collect();
+        let mut live = LiveSet { manifests, snapshots: Vec::new(), unread: 0 };
+        for snapshot in join_all(pins.into_iter().map(|pin| self.load(pin))).await {
+            match snapshot {
+                Ok(snapshot) => live.snapshots.push(snapshot),
+                Err(_) => live.unread += 1,
+            }
+        }
+        live
+    }
+}

@@ -1,0 +1,7 @@
+//! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`), giving new ones their three
+//! `copies`, and the `repair` that restores lost copies and collects garbage.
+
+pub(crate) mod copies;
+pub(crate) mod fetch;
+pub(crate) mod manifests;
+pub(crate) mod repair;

@@ -1,0 +1,158 @@
+//! Particular troubles in a cluster of two groups: mostly what a long gather costs when nodes die or its caller leaves.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::client::{Job, Work, all_shards};
+use super::world::World;
+use crate::node::Node;
+use crate::transport::tree::branches;
+use crate::{Change, LatencyClass, Place, Shard};
+
+thread_local! {
+    /// Each run of a shard, with its node, and a handle that the run holds while it lasts.
+    static RUNS: RefCell<Vec<(Shard, String, Arc<()>)>> = RefCell::default();
+    /// The address of a node that takes `SLOWNESS` times as long as the others.
+    static SLOW: RefCell<Option<String>> = RefCell::default();
+}
+
+const SLOWNESS: u64 = 20;
+
+pub async fn toil(node: &Node, shard: Shard, seconds: u64) {
+    let running = Arc::new(());
+    RUNS.with_borrow_mut(|runs| runs.push((shard, node.context.settings.address.clone(), running.clone())));
+    let is_slow = SLOW.with_borrow(|slow| slow.as_ref() == Some(&node.context.settings.address));
+    sleep(Duration::from_secs(seconds * if is_slow { SLOWNESS } else { 1 })).await;
+}
+
+fn still_running() -> usize {
+    RUNS.with_borrow(|runs| runs.iter().filter(|(.., running)| Arc::strong_count(running) > 1).count())
+}
+
+/// Half of the shards are done after a second, and the others after a minute.
+async fn start() -> (Arc<World>, Arc<Work>) {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 26, false).await;
+    sleep(Duration::from_secs(5)).await;
+    let node = world.serving(0).unwrap();
+    let job = Job::Toil(all_shards(&node).into_iter().map(|shard| if shard % 4 < 2 { 1 } else { 60 }).collect());
+    (world, Arc::new(Work { node, job }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_dies_costs_only_its_own_shards() {
+    let (world, work) = start().await;
+    let (node, view, shards) = (&work.node, work.node.catalog.view(), all_shards(&work.node));
+    let home = view.map.members[&view.me.unwrap()].group;
+    let other = view.map.members.values().find(|member| member.group != home).unwrap().group;
+    let relay = view.map.address(node.peers.relays(&view, other)[0]);
+    let kill = async {
+        sleep(Duration::from_secs(10)).await;
+        world.kill(relay.parse().unwrap());
+    };
+    let (gathered, ()) = tokio::join!(node.gatherer.gather(work.clone(), &shards, LatencyClass::Batch), kill);
+    assert!(gathered.is_ok());
+    let mut elsewhere: Vec<_> = RUNS.take().into_iter().filter(|run| run.1 != relay).map(|run| run.0).collect();
+    elsewhere.sort_unstable();
+    assert_eq!(elsewhere, shards);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_shard_is_run_twice_when_relays_on_two_levels_freeze() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 400, false).await;
+    sleep(Duration::from_secs(10)).await;
+    let node = world.serving(0).unwrap();
+    let (view, shards) = (node.catalog.view(), all_shards(&node));
+    let branch = branches(&view.map, LatencyClass::Interactive).pop().unwrap();
+    let index = |id| view.map.address(id).parse().unwrap();
+    let branch_relay = node.peers.branch_relays(&view, &branch)[0];
+    let at_branch_relay = world.serving(index(branch_relay)).unwrap();
+    let frozen = [branch_relay, at_branch_relay.peers.relays(&at_branch_relay.catalog.view(), branch[0])[0]];
+    let freeze = async {
+        sleep(Duration::from_millis(900)).await;
+        frozen.into_iter().for_each(|id| world.pause(index(id)));
+    };
+    let work = Arc::new(Work { node: node.clone(), job: Job::Toil(vec![1; shards.len()]) });
+    let (gathered, ()) = tokio::join!(node.gatherer.gather(work, &shards, LatencyClass::Interactive), freeze);
+    assert!(gathered.is_ok());
+    let is_unharmed = |shard: &Shard| !frozen.contains(&view.map.holders(*shard)[0]);
+    let mut runs: Vec<_> = RUNS.take().into_iter().map(|run| run.0).filter(is_unharmed).collect();
+    runs.sort_unstable();
+    assert_eq!(runs, Vec::from_iter(shards.into_iter().filter(is_unharmed)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lags_is_not_waited_for() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 26, false).await;
+    sleep(Duration::from_secs(5)).await;
+    let (node, began) = (world.serving(0).unwrap(), Instant::now());
+    let shards = all_shards(&node);
+    let map = node.catalog.view().map;
+    SLOW.set(Some(map.address(map.holders(0)[0]).into()));
+    let work = Arc::new(Work { node: node.clone(), job: Job::Toil(vec![1; shards.len()]) });
+    assert!(node.gatherer.gather(work, &shards, LatencyClass::Interactive).await.is_ok());
+    assert!(began.elapsed() < Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_gather_stops_its_work_on_every_node() {
+    let (_world, work) = start().await;
+    let shards = all_shards(&work.node);
+    for latency in [LatencyClass::Interactive, LatencyClass::Batch] {
+        let mut gather = Box::pin(work.node.gatherer.gather(work.clone(), &shards, latency));
+        assert!(timeout(Duration::from_secs(10), &mut gather).await.is_err());
+        assert!(still_running() > 0);
+        drop(gather);
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(still_running(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_whose_coordinator_has_died_stops() {
+    let (world, work) = start().await;
+    let node = work.node.clone();
+    let context = node.context.clone();
+    context.spawn(async move { drop(node.gatherer.gather(work, &all_shards(&node), LatencyClass::Batch).await) });
+    sleep(Duration::from_secs(5)).await;
+    world.kill(0);
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(still_running(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_declined_is_asked_again_when_the_others_are_silent() {
+    let (world, work) = start().await;
+    let (node, view) = (&work.node, work.node.catalog.view());
+    let shard = all_shards(node).into_iter().find(|&shard| Some(view.map.holders(shard)[0]) == view.me).unwrap();
+    // With no room for its copy of one segment, the node does not count itself ready for the shard.
+    world.fill_disk(0);
+    let writer = world.serving(1).unwrap();
+    let write = writer.committer.begin("name", Bytes::new()).await.unwrap();
+    let staged = writer.replicator.stage_bytes(write.id(), Place::Shard(shard), "content".into()).await.unwrap();
+    write.commit(vec![staged], |_| Ok(Change::Replace(Bytes::new()))).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert!(!node.repair.has_all_of(&[shard]));
+    world.nodes().into_iter().skip(1).for_each(|other| world.pause(other));
+    assert!(node.gatherer.gather(work.clone(), &[shard], LatencyClass::Interactive).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_a_substitute_keeps_is_not_missing() {
+    let (world, work) = start().await;
+    let (node, map) = (&work.node, work.node.catalog.view().map);
+    let shard = all_shards(node).into_iter().find(|&shard| map.address(map.holders(shard)[0]) == "0").unwrap();
+    world.fill_disk(map.address(map.holders(shard)[1]).parse().unwrap());
+    let write = node.committer.begin("name", Bytes::new()).await.unwrap();
+    let staged = node.replicator.stage_bytes(write.id(), Place::Shard(shard), "content".into()).await.unwrap();
+    let substitute = staged.copies.iter().find(|node| !map.holders(shard).contains(node)).unwrap();
+    let substitute: usize = map.address(*substitute).parse().unwrap();
+    write.commit(vec![staged], |_| Ok(Change::Replace(Bytes::new()))).await.unwrap();
+    assert_eq!(node.monitor.health().await.unwrap().missing_copies, 0);
+    world.machines.lock()[substitute].disk.clear();
+    assert!(node.monitor.health().await.unwrap().missing_copies > 0);
+}

@@ -1,0 +1,216 @@
+//! The real network: unary gRPC over one HTTP/2 connection for each peer, with postcard for protobuf.
+
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use axum::response::IntoResponse;
+use axum::routing::{MethodRouter, post};
+use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::service::Routes;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Channel, Endpoint, Server};
+use tower::ServiceExt;
+
+use super::address::Address;
+use super::credentials::Tls;
+use super::message::{Network, Reply, Request, Responder};
+use crate::{Error, Result};
+
+const NODE_METHOD: &str = "/whatif.Peer/Node";
+const MESSAGE_BYTES_MAX: usize = 1 << 30;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection with calls on it is dropped after this much silence twice over, so that after a
+/// partition a new one is made at once, and not when TCP's back-off gets round to it.
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(4);
+/// How a node finds out that a caller has vanished, and its work can stop.
+const CALLER_KEEPALIVE: Duration = Duration::from_secs(15);
+/// A node that wakes from a pause finds many calls that have been cancelled, which is no attack.
+const CANCELLED_CALLS_MAX: usize = 1 << 16;
+/// Otherwise a node would in time have a connection to every other.
+const HANG_UP_AFTER: Duration = Duration::from_secs(60);
+
+/// Connections to other nodes, each made when first used.
+pub(crate) struct Connections {
+    pub tls: Option<Tls>,
+    channels: Mutex<Channels>,
+    is_watched_while_idle: bool,
+}
+
+#[derive(Default)]
+struct Channels {
+    recent: HashMap<String, Channel>,
+    /// Not used since the last sweep. They are closed at the next, once the calls on them have ended.
+    idle: HashMap<String, Channel>,
+    swept: Option<Instant>,
+}
+
+impl Channels {
+    fn get(&mut self, address: &str) -> Option<Channel> {
+        if self.swept.is_none_or(|swept| swept.elapsed() > HANG_UP_AFTER) {
+            (self.idle, self.swept) = (std::mem::take(&mut self.recent), Some(Instant::now()));
+        }
+        self.recent.extend(self.idle.remove_entry(address));
+        self.recent.get(address).cloned()
+    }
+}
+
+impl Connections {
+    pub fn new(tls: Option<Tls>) -> Arc<Connections> {
+        Arc::new(Connections { tls, channels: Mutex::default(), is_watched_while_idle: false })
+    }
+
+    /// A second set, for bulk. No ping goes over these to find out that one has gone stale, so they look for
+    /// themselves.
+    pub fn for_bulk(&self) -> Arc<Connections> {
+        Arc::new(Connections { tls: self.tls.clone(), channels: Mutex::default(), is_watched_while_idle: true })
+    }
+
+    pub fn url(&self, address: impl std::fmt::Display) -> String {
+        format!("{}://{address}", if self.tls.is_some() { "https" } else { "http" })
+    }
+
+    pub fn channel(&self, address: &str) -> Result<Channel> {
+        if let Some(channel) = self.channels.lock().get(address) {
+            return Ok(channel);
+        }
+        let invalid = |error| Error::Invalid(format!("node {address} cannot be called: {error}"));
+        let mut endpoint = Endpoint::from_shared(self.url(address))
+            .map_err(invalid)?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(KEEPALIVE)
+            .keep_alive_timeout(KEEPALIVE)
+            .keep_alive_while_idle(self.is_watched_while_idle)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        if let Some(tls) = &self.tls {
+            endpoint = endpoint.tls_config(tls.client()).map_err(invalid)?;
+        }
+        Ok(self.channels.lock().recent.entry(address.into()).or_insert_with(|| endpoint.connect_lazy()).clone())
+    }
+
+    pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {
+        let failed = |cause: &str| Error::Unreachable(format!("node {address} is unreachable: {cause}"));
+        let mut client = tonic::client::Grpc::new(self.channel(address)?).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        client.ready().await.map_err(|error| failed(&error.to_string()))?;
+        let method = http::uri::PathAndQuery::from_static(method);
+        match client.unary(tonic::Request::new(question), method, Postcard(PhantomData)).await {
+            Ok(answer) => Ok(answer.into_inner()),
+            Err(status) if status.code() == tonic::Code::OutOfRange => {
+                Err(Error::Io(format!("a message between nodes is over {MESSAGE_BYTES_MAX} bytes")))
+            }
+            Err(status) => Err(failed(status.message())),
+        }
+    }
+}
+
+#[async_trait]
+impl Network for Connections {
+    async fn call(&self, address: &str, request: Request) -> Result<Reply> {
+        self.invoke(address, NODE_METHOD, request).await
+    }
+}
+
+/// Serves the peer port until the node stops. `router` has the voter's method, and unknown ones go to what is
+/// `mounted`.
+pub(crate) async fn serve(
+    address: &Address,
+    tls: Option<&Tls>,
+    node: Weak<dyn Responder>,
+    router: axum::Router,
+    mounted: Arc<OnceLock<Routes>>,
+    stop: CancellationToken,
+) -> Result<()> {
+    let for_node = move |request| {
+        let node = node.upgrade();
+        async move { Some(node?.answer(request).await) }
+    };
+    let others = async move |request: axum::extract::Request| match mounted.get() {
+        Some(routes) => routes.clone().oneshot(request).await.into_response(),
+        None => Status::unavailable("the node is starting").into_http::<axum::body::Body>(),
+    };
+    let router = router.route(NODE_METHOD, method(for_node));
+
+    let mut server = Server::builder()
+        .http2_keepalive_interval(Some(CALLER_KEEPALIVE))
+        .http2_keepalive_timeout(Some(CALLER_KEEPALIVE))
+        .http2_max_pending_accept_reset_streams(Some(CANCELLED_CALLS_MAX))
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+    let invalid = |cause: String| Error::Invalid(format!("cannot listen for other nodes on {address}: {cause}"));
+    if let Some(tls) = tls {
+        server =
+            server.tls_config(tls.server().timeout(CONNECT_TIMEOUT)).map_err(|error| invalid(error.to_string()))?;
+    }
+    let listener = super::address::listen(&[address.socket()]).await.map_err(|error| invalid(error.to_string()))?;
+    let incoming = TcpIncoming::from(listener);
+    let routes = Routes::from(router.fallback(others));
+    let serving =
+        server.serve_with_incoming_shutdown(routes, incoming.with_nodelay(Some(true)), stop.cancelled_owned());
+    tokio::spawn(async { serving.await.expect("errors of single connections do not end the server") });
+    Ok(())
+}
+
+/// A unary gRPC method. If `answer` gives nothing, the caller hears that the node is unavailable.
+pub(crate) fn method<Q: Message, A: Message, F: Future<Output = Option<A>> + Send + 'static>(
+    answer: impl Fn(Q) -> F + Clone + Send + Sync + 'static,
+) -> MethodRouter {
+    post(move |request: axum::extract::Request| async move {
+        let service = tower::service_fn(move |question: tonic::Request<Q>| {
+            let answer = answer(question.into_inner());
+            async { answer.await.map(tonic::Response::new).ok_or_else(|| Status::unavailable("it is not running")) }
+        });
+        let mut server = tonic::server::Grpc::new(Postcard(PhantomData)).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        server.unary(service, request).await
+    })
+}
+
+pub(crate) trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {}
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Message for T {}
+
+struct Postcard<Out, In>(PhantomData<(Out, In)>);
+
+impl<Out: Message, In: Message> Codec for Postcard<Out, In> {
+    type Encode = Out;
+    type Decode = In;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Postcard(PhantomData)
+    }
+
+    fn decoder(&mut self) -> Self {
+        Postcard(PhantomData)
+    }
+}
+
+impl<Out: Message, In> Encoder for Postcard<Out, In> {
+    type Item = Out;
+    type Error = Status;
+
+    fn encode(&mut self, item: Out, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        postcard::to_io(&item, buffer.writer()).map(drop).map_err(|error| Status::internal(error.to_string()))
+    }
+}
+
+impl<Out, In: Message> Decoder for Postcard<Out, In> {
+    type Item = In;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
+        let bytes = buffer.copy_to_bytes(buffer.remaining());
+        postcard::from_bytes(&bytes).map(Some).map_err(|error| Status::invalid_argument(error.to_string()))
+    }
+}

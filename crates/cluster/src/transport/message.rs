@@ -1,0 +1,165 @@
+//! What nodes say to each other.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::latency::LatencyClass;
+use crate::catalog::lease::Notice;
+use crate::catalog::record::Revision;
+use crate::statement::StatementId;
+use crate::{Error, NodeId, Result, Segment, Shard};
+
+#[async_trait]
+pub(crate) trait Network: Send + Sync {
+    /// An error is the network's; the peer's own come as [`Reply::Failed`]. The call may wait for ever on
+    /// a peer that has stopped. Dropping it cancels the peer's work.
+    async fn call(&self, address: &str, request: Request) -> Result<Reply>;
+}
+
+/// The other end of a [`Network`].
+#[async_trait]
+pub(crate) trait Responder: Send + Sync {
+    async fn answer(&self, request: Request) -> Reply;
+}
+
+/// Each may be repeated without harm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Ping,
+    /// A key has changed.
+    Notice(Notice),
+    /// Pass each of these on to its address, and answer with `Relayed`.
+    Relay {
+        requests: Vec<(String, Request)>,
+        ping_timeout: Duration,
+    },
+    /// Run a task, and answer with `Ran` or `Declined`.
+    Run(TaskRequest),
+    /// A gather is over, so its work need not be retained.
+    Forget(GatherId),
+    /// Have a synced copy of a segment, which is `content` or can be had from `sources`.
+    Keep {
+        segment: Segment,
+        sources: Vec<String>,
+        content: Option<Bytes>,
+    },
+    /// Answer with a `Chunk` of a segment.
+    Read {
+        segment: Segment,
+        offset: u64,
+    },
+    /// Tell with `Held` which of these segments are synced and intact here. With `map`, say so only
+    /// while the map has that stamp.
+    Holds {
+        segments: Vec<Segment>,
+        map: Option<Revision>,
+    },
+    /// Count the missing copies, by a map with at least this stamp.
+    Audit {
+        map: Revision,
+    },
+    FreeBytes,
+    Health,
+    /// Begin to retire the node at this address.
+    Retire(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    Failed(Error),
+    Declined,
+    Relayed(Vec<Option<Reply>>),
+    Ran(TaskResult),
+    Chunk(Bytes),
+    Held(Vec<bool>),
+    Audit(Audit),
+    FreeBytes(u64),
+    Health(Health),
+}
+
+impl Reply {
+    /// The error for a reply that is not the one hoped for.
+    pub fn into_error(self, address: &str) -> Error {
+        match self {
+            Reply::Failed(error) => error,
+            _ => Error::Unreachable(format!("node {address} is not ready")),
+        }
+    }
+}
+
+/// Asks a node to run a task on some shards, or to have that done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TaskRequest {
+    pub task: Bytes,
+    pub shards: Vec<Shard>,
+    pub latency: LatencyClass,
+    pub role: Role,
+    pub timeout: Duration,
+    /// The gather for which the result is retained. Set wherever there are relays.
+    pub retained_for: Option<GatherId>,
+    pub statement: Option<StatementId>,
+    /// The nodes that were silent when asked for these shards, so that the next need not find that out again.
+    pub suspects: Vec<String>,
+}
+
+/// The answer to an [`TaskRequest`]: outputs, with the receipts of the shards that went into them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TaskResult {
+    pub receipts: Vec<Receipt>,
+    pub outputs: Vec<Bytes>,
+}
+
+/// What a node is to do with the shards of an [`TaskRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Role {
+    /// Gather the shards of several groups from those groups' relays.
+    BranchRelay,
+    /// Gather the shards from their holders.
+    Relay,
+    /// Run the shards, but decline if some of their segments would have to be fetched first.
+    IfReady,
+    /// The same, but after any other such request, since another node is running them too.
+    Hedged,
+    /// Run the shards, whatever it takes.
+    Anyhow,
+}
+
+/// Says that a shard's output is in the part that this travels with. The node that ran the shard writes it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub shard: Shard,
+    pub node: NodeId,
+}
+
+/// The coordinator's incarnation, and a count.
+pub(crate) type GatherId = (u64, u64);
+
+/// What one node says of itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Audit {
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    pub votes: bool,
+    pub missing_copies: u64,
+    /// Some of those.
+    pub lacking: Vec<Segment>,
+}
+
+/// How the whole cluster is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Health {
+    /// How many nodes the map has.
+    pub nodes: u64,
+    /// How many of them answered.
+    pub nodes_up: u64,
+    /// Copies of committed segments that no node which answered could vouch for.
+    pub missing_copies: u64,
+    /// How many voters the catalog lacks.
+    pub missing_voters: u64,
+    /// The sum of the two.
+    pub under_replicated: u64,
+}
