@@ -22,11 +22,11 @@ The first two are the hash alone over 86 MB, and were not built into the product
 cheaper, but every kernel would have to make it.
 
 **What it costs.** BLAKE3 was 1.8% of the samples of a plain query and 1.6% to 2.0% of a capture's, in a build whose own crates were
-optimised less; against 7c01512's times that is about 3%. Peak heap in two runs, before and after: the plain query 48 and 48 MiB against 49 and 53,
-the capture 86 and 101 against 85 and 95. After a scenario, heap and mappings together were 172 MiB before and 207 after.
+optimised less; against 7c01512's times that is about 3%. In two runs the plain query's peak heap went from 48 MiB to 49 and 53,
+and the capture's from 86 and 101 to 85 and 95. After a scenario, heap and mappings together were 172 MiB before and 207 after.
 
 Terms get 3/8 of `--memory-mib`. With 128 MiB, so that about half of them fit, the scenario took 146 ms against 48 in the same build; 9% of
-that was hashing. The first version had a plain LRU, and review pointed out that a scan of slightly too many terms would then never hit, and would push out
+that was hashing. The first version had a plain LRU, under which a scan of slightly too many terms would never hit, and would push out
 the small levels too. Now what is in use stays.
 
 **What is not covered.** A fault in memory after the check. A shard whose terms alone pass the node's memory, which a mapping could page.

@@ -131,6 +131,15 @@ impl Monitor {
         let replies = self.ask_all(view, Request::Audit { map: view.map_stamp }).await.into_iter();
         let audit = |(node, reply)| if let Reply::Audit(audit) = reply { Some((node, audit)) } else { None };
         let mut audits: BTreeMap<_, _> = replies.filter_map(audit).collect();
+        // A copy that moves home during one look may be seen neither there nor at its substitute.
+        for _ in 0..2 {
+            self.excuse_substitutes(view, &mut audits).await;
+        }
+        audits
+    }
+
+    /// Stops counting as missing the segments that have all their copies somewhere.
+    async fn excuse_substitutes(&self, view: &View, audits: &mut BTreeMap<NodeId, Audit>) {
         let retiring = Vec::from_iter(view.map.up().filter(|node| view.map.members[node].retiring));
         let mut asked = BTreeMap::<_, Vec<_>>::new();
         let listed = audits.values().filter(|audit| audit.lacking.len() as u64 == audit.missing_copies);
@@ -144,9 +153,8 @@ impl Monitor {
         let has_all_copies =
             |segment: &Segment| found.get(segment).is_some_and(|nodes| nodes.len() >= view.map.copies());
         for audit in audits.values_mut() {
-            audit.missing_copies -= audit.lacking.iter().filter(|segment| has_all_copies(segment)).count() as u64;
+            audit.missing_copies -= audit.lacking.extract_if(.., |segment| has_all_copies(segment)).count() as u64;
         }
-        audits
     }
 
     pub async fn node_statuses(&self) -> Result<Vec<NodeStatus>> {
