@@ -5,6 +5,7 @@
 
 mod axis;
 mod bind;
+mod build;
 mod declaration;
 mod limits;
 mod parse;

@@ -10,7 +10,7 @@ use sqlparser::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitMut, VisitorMut,
 };
 
-use crate::bind::naming::{limit_position, position, run, source_position, tail_position};
+use crate::bind::naming::{limit_position, operands_of, position, source_position, tail_position};
 use crate::syntax::start;
 use crate::{Parameter, parse};
 
@@ -230,7 +230,7 @@ impl<'a> Editor<'a> {
 
     /// The conjuncts of a clause that are not dropped.
     fn remaining(&self, clause: Option<&Expr>) -> Vec<Expr> {
-        let conjuncts = clause.into_iter().flat_map(|clause| run(clause, &BinaryOperator::And));
+        let conjuncts = clause.into_iter().flat_map(|clause| operands_of(clause, &BinaryOperator::And));
         let kinds = [OperatorKind::Where, OperatorKind::Having];
         conjuncts.filter(|conjunct| self.relaxed(&kinds, position(conjunct)).is_none()).cloned().collect()
     }

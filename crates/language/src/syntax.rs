@@ -229,7 +229,7 @@ impl Condition {
         if !crate::parse::is_shallow(self.0.as_ref()) {
             return vec![(self.0.to_string(), self.clone())];
         }
-        let conjuncts = crate::bind::naming::run(&self.0, &ast::BinaryOperator::And).into_iter();
+        let conjuncts = crate::bind::naming::operands_of(&self.0, &ast::BinaryOperator::And).into_iter();
         conjuncts.map(|conjunct| (conjunct.to_string(), Condition(Arc::new(conjunct.clone())))).collect()
     }
 }

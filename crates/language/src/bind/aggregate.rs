@@ -3,12 +3,13 @@
 use exact::{Aggregate, Code, Error, Expr, Fold, Function, Result, Type};
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::Binder;
 use super::call::arguments;
 use super::scope::Clause;
-use super::{Binder, canonical};
+use crate::build::expr::canonical;
 
 #[derive(Clone, Copy)]
-pub(super) enum Statistic {
+pub(super) enum AggregateFunction {
     Plain(Fold),
     Average,
     /// `bool_and` is the least of its values, and `bool_or` the greatest.
@@ -27,18 +28,18 @@ const OTHERS: &str = "array_agg bit_and bit_or bit_xor corr covar_pop covar_samp
 /// Where an aggregate's own argument and filter stand.
 const ARGUMENT: Clause = Clause::Row("the argument of an aggregate");
 
-impl Statistic {
-    pub fn named(name: &str) -> Result<Option<Statistic>> {
+impl AggregateFunction {
+    pub fn named(name: &str) -> Result<Option<AggregateFunction>> {
         Ok(Some(match name {
-            "count" => Statistic::Plain(Fold::Count),
-            "sum" => Statistic::Plain(Fold::Sum),
-            "min" => Statistic::Plain(Fold::Min),
-            "max" => Statistic::Plain(Fold::Max),
-            "avg" => Statistic::Average,
-            "bool_and" | "every" => Statistic::Logical(Fold::Min),
-            "bool_or" => Statistic::Logical(Fold::Max),
+            "count" => AggregateFunction::Plain(Fold::Count),
+            "sum" => AggregateFunction::Plain(Fold::Sum),
+            "min" => AggregateFunction::Plain(Fold::Min),
+            "max" => AggregateFunction::Plain(Fold::Max),
+            "avg" => AggregateFunction::Average,
+            "bool_and" | "every" => AggregateFunction::Logical(Fold::Min),
+            "bool_or" => AggregateFunction::Logical(Fold::Max),
             "variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop" => {
-                Statistic::Dispersion { of_sample: !name.ends_with("pop"), is_root: name.starts_with("stddev") }
+                AggregateFunction::Dispersion { of_sample: !name.ends_with("pop"), is_root: name.starts_with("stddev") }
             }
             _ if OTHERS.split(' ').any(|other| other == name) => {
                 return Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(
@@ -51,24 +52,24 @@ impl Statistic {
 
     fn takes(self, ty: Type) -> bool {
         match self {
-            Statistic::Plain(Fold::Min | Fold::Max) => ty != Type::Bool,
-            Statistic::Logical(_) => ty == Type::Bool,
-            Statistic::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,
-            Statistic::Dispersion { .. } => ty.is_number() || ty.is_float(),
-            Statistic::Plain(_) => true,
+            AggregateFunction::Plain(Fold::Min | Fold::Max) => ty != Type::Bool,
+            AggregateFunction::Logical(_) => ty == Type::Bool,
+            AggregateFunction::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,
+            AggregateFunction::Dispersion { .. } => ty.is_number() || ty.is_float(),
+            AggregateFunction::Plain(_) => true,
         }
     }
 }
 
 impl Binder<'_> {
-    pub(super) fn aggregate(&mut self, statistic: Statistic, name: &str, call: &ast::Function) -> Result<Expr> {
+    pub(super) fn aggregate(&mut self, function: AggregateFunction, name: &str, call: &ast::Function) -> Result<Expr> {
         self.check_aggregate_allowed()?;
-        let mentioned = self.mentions.len();
-        let argument = self.in_clause(ARGUMENT, |binder| binder.aggregate_argument(statistic, name, call))?;
-        let columns: Vec<_> = self.mentions.drain(mentioned..).map(|(column, _)| column).collect();
-        let (own, outer) = self.frames.split_last().expect("aggregates are allowed in this frame");
+        let mentioned = self.scopes.mentions.len();
+        let argument = self.in_clause(ARGUMENT, |binder| binder.aggregate_argument(function, name, call))?;
+        let columns: Vec<_> = self.scopes.mentions.drain(mentioned..).map(|(column, _)| column).collect();
+        let (own, outer) = self.scopes.levels.split_last().expect("aggregates are allowed in this level");
         if columns.iter().all(|column| own.scope.name_of(*column).is_none())
-            && columns.iter().any(|column| outer.iter().any(|frame| frame.scope.name_of(*column).is_some()))
+            && columns.iter().any(|column| outer.iter().any(|level| level.scope.name_of(*column).is_some()))
         {
             let hint = "Compute it in a subquery in FROM, and refer to its column.";
             return Err(Error::unsupported("an outer query's aggregate inside a subquery").with_hint(hint));
@@ -76,18 +77,20 @@ impl Binder<'_> {
 
         let distinct = matches!(&call.args, FunctionArguments::List(list)
             if list.duplicate_treatment == Some(DuplicateTreatment::Distinct));
-        match statistic {
-            Statistic::Plain(Fold::Count) => self.count(argument, distinct),
-            Statistic::Plain(Fold::Sum) => self.sum(argument, distinct),
-            Statistic::Plain(fold) | Statistic::Logical(fold) => self.fold(fold, argument, false),
-            Statistic::Average => {
-                let copy = self.copy_expr(&argument)?;
+        match function {
+            AggregateFunction::Plain(Fold::Count) => self.count(argument, distinct),
+            AggregateFunction::Plain(Fold::Sum) => self.sum(argument, distinct),
+            AggregateFunction::Plain(fold) | AggregateFunction::Logical(fold) => self.fold(fold, argument, false),
+            AggregateFunction::Average => {
+                let copy = self.builder.copy_expr(&argument)?;
                 let (sum, count) = (self.sum(copy, distinct)?, self.count(argument, distinct)?);
                 let exact = sum.ty().as_numeric();
                 Expr::call(Function::Divide, vec![sum.cast(exact)?, count])
             }
-            Statistic::Dispersion { .. } if distinct => Err(Error::unsupported(format_args!("{name} with DISTINCT"))),
-            Statistic::Dispersion { of_sample, is_root } => {
+            AggregateFunction::Dispersion { .. } if distinct => {
+                Err(Error::unsupported(format_args!("{name} with DISTINCT")))
+            }
+            AggregateFunction::Dispersion { of_sample, is_root } => {
                 let variance = self.variance(argument, of_sample)?;
                 if is_root { Expr::call(Function::Root, vec![variance]) } else { Ok(variance) }
             }
@@ -101,8 +104,9 @@ impl Binder<'_> {
             let ty = value.ty().as_numeric();
             value.cast(ty)
         };
-        let square = call(Function::Multiply, exact(self.copy_expr(&argument)?)?, self.copy_expr(&argument)?)?;
-        let copy = self.copy_expr(&argument)?;
+        let square =
+            call(Function::Multiply, exact(self.builder.copy_expr(&argument)?)?, self.builder.copy_expr(&argument)?)?;
+        let copy = self.builder.copy_expr(&argument)?;
         let (count, sum) = (exact(self.count(copy, false)?)?, exact(self.sum(argument, false)?)?);
         let squares = call(Function::Multiply, count.clone(), self.sum(square, false)?)?;
         let spread = call(Function::Subtract, squares, call(Function::Multiply, sum.clone(), sum)?)?;
@@ -115,7 +119,7 @@ impl Binder<'_> {
     }
 
     fn check_aggregate_allowed(&mut self) -> Result<()> {
-        let message = match self.frame().clause {
+        let message = match self.scopes.current().clause {
             Clause::Result => return Ok(()),
             ARGUMENT => "aggregate function calls cannot be nested".to_owned(),
             Clause::Row(place) | Clause::Plain(place) => format!("aggregate functions are not allowed in {place}"),
@@ -129,23 +133,23 @@ impl Binder<'_> {
     }
 
     /// The value to fold: NULL for a row that `FILTER` leaves out.
-    fn aggregate_argument(&mut self, statistic: Statistic, name: &str, call: &ast::Function) -> Result<Expr> {
+    fn aggregate_argument(&mut self, function: AggregateFunction, name: &str, call: &ast::Function) -> Result<Expr> {
         let unknown =
             |what: &str| Error::new(Code::UNKNOWN_FUNCTION, format!("function {name}({what}) does not exist"));
         let star = matches!(&call.args, FunctionArguments::List(list)
             if list.duplicate_treatment.is_none() && list.args == [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
-        let value = match statistic {
-            Statistic::Plain(Fold::Count) if star => true.into(),
+        let value = match function {
+            AggregateFunction::Plain(Fold::Count) if star => true.into(),
             _ if star => return Err(unknown("")),
             _ => {
                 let [argument] = arguments(name, call)?[..] else {
                     return Err(unknown("…").with_hint("It takes one argument."));
                 };
                 let operand = self.operand(argument)?;
-                self.typed(operand, if statistic.takes(Type::Text) { Type::Text } else { Type::Bool })?
+                self.typing.typed(operand, if function.takes(Type::Text) { Type::Text } else { Type::Bool })?
             }
         };
-        if !statistic.takes(value.ty()) {
+        if !function.takes(value.ty()) {
             return Err(unknown(value.ty().name()));
         }
         let Some(filter) = &call.filter else { return Ok(value) };
@@ -167,19 +171,19 @@ impl Binder<'_> {
         }
         // Canonical values have lost their trailing zeros, on which the digits of a later division depend. Adding
         // zero times the plain sum brings them back.
-        let copy = self.copy_expr(&argument)?;
+        let copy = self.builder.copy_expr(&argument)?;
         let zero = Expr::call(Function::Multiply, vec![self.fold(Fold::Sum, copy, false)?, Expr::integer(0)])?;
         Expr::call(Function::Add, vec![self.fold(Fold::Sum, canonical(argument), true)?, zero])
     }
 
-    /// The column of an aggregate of the current frame. One that is written twice is computed once.
+    /// The column of an aggregate of the current level. One that is written twice is computed once.
     fn fold(&mut self, fold: Fold, argument: Expr, distinct: bool) -> Result<Expr> {
         let aggregate = Aggregate::new(fold, argument, distinct)?;
-        if let Some((column, _)) = self.frame().aggregates.iter().find(|(_, known)| *known == aggregate) {
+        if let Some((column, _)) = self.scopes.current().aggregates.iter().find(|(_, known)| *known == aggregate) {
             return Ok((*column).into());
         }
-        let column = self.fresh.column(aggregate.ty);
-        self.frame().aggregates.push((column, aggregate));
+        let column = self.builder.column(aggregate.ty);
+        self.scopes.current().aggregates.push((column, aggregate));
         Ok(column.into())
     }
 }

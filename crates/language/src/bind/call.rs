@@ -6,7 +6,7 @@ use sqlparser::ast::{
 };
 
 use super::Binder;
-use super::aggregate::Statistic;
+use super::aggregate::AggregateFunction;
 use crate::Name;
 
 const INTERVAL_UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
@@ -18,8 +18,8 @@ impl Binder<'_> {
         if call.over.is_some() {
             let hint = "Join to a grouped subquery instead.";
             return Err(Error::unsupported(format_args!("window function {name}")).with_hint(hint));
-        } else if let Some(statistic) = Statistic::named(name)? {
-            return self.aggregate(statistic, name, call);
+        } else if let Some(function) = AggregateFunction::named(name)? {
+            return self.aggregate(function, name, call);
         } else if name == "make_interval" {
             return self.make_interval(call);
         }
@@ -35,7 +35,7 @@ impl Binder<'_> {
             && let [argument] = plain_arguments(name, call)?[..]
         {
             let operand = self.operand(argument)?;
-            return self.cast(operand, (ty, None));
+            return self.typing.cast(operand, (ty, None));
         }
         self.call(Function::named(name)?, plain_arguments(name, call)?)
     }
@@ -50,7 +50,7 @@ impl Binder<'_> {
                     known => known.to_string().to_lowercase(),
                 };
                 let operands = vec![Expr::Literal(Value::Text(field.into()), Type::Text).into(), self.operand(expr)?];
-                self.apply(Function::Extract, operands)
+                self.typing.apply(Function::Extract, operands)
             }
             Ast::Ceil { expr, field } if *field == WHOLE => self.call(Function::Ceil, [&**expr]),
             Ast::Floor { expr, field } if *field == WHOLE => self.call(Function::Floor, [&**expr]),
@@ -62,7 +62,7 @@ impl Binder<'_> {
                     None => Expr::integer(1).into(),
                 });
                 operands.extend(substring_for.as_ref().map(|count| self.operand(count)).transpose()?);
-                self.apply(Function::Substring, operands)
+                self.typing.apply(Function::Substring, operands)
             }
             Ast::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let function = match trim_where {
@@ -108,7 +108,7 @@ impl Binder<'_> {
             };
             let (unit, count) = (unused.remove(at), self.operand(count)?);
             let ty = if unit == "secs" { Type::Numeric } else { Type::Int4 };
-            let count = self.typed(count, ty)?;
+            let count = self.typing.typed(count, ty)?;
             if count.ty().coercion(ty) != Some(Coercion::Implicit) {
                 return Err(unknown());
             }
@@ -125,7 +125,7 @@ impl Binder<'_> {
             return Err(Error::unsupported("a time zone other than UTC"));
         }
         let operand = self.operand(moment)?;
-        match self.typed(operand, Type::Timestamptz)? {
+        match self.typing.typed(operand, Type::Timestamptz)? {
             moment if moment.ty() == Type::Timestamp => moment.cast(Type::Timestamptz),
             moment if moment.ty().is_moment() => moment.cast(Type::Timestamp),
             other => Err(Error::unsupported(format_args!("AT TIME ZONE on type {}", other.ty().name()))),

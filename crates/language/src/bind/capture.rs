@@ -20,11 +20,11 @@ impl Binder<'_> {
             let parameter = self.parameter(line, &declaration).map_err(|error| error.at(line.name.position))?;
             declaration.parameters.push(parameter);
         }
-        self.parameters = Some(declaration.parameters.clone());
+        self.typing.parameters = Some(declaration.parameters.clone());
         let query = self.query(&create.select)?;
         check_capturable(&query)?;
         let why_not = create.allow.why_not.as_ref().map(|pins| self.relaxable(&create.query_text, pins)).transpose()?;
-        self.parameters = None;
+        self.typing.parameters = None;
 
         for line in &create.allow.classes {
             declaration.classes.push(self.class(line)?);
@@ -48,7 +48,7 @@ impl Binder<'_> {
         }
         let mut value = |written: &ast::Expr| self.cast_constant(written, (ty, max_chars), Clause::Plain("ALLOW"));
         let (default, domain) = (value(&line.default)?, domain(&line.domain, &mut value)?);
-        if !domain.contains(&default) && !self.describing {
+        if !domain.contains(&default) && !self.typing.describing {
             let error =
                 Error::new(Code::BAD_ARGUMENT, format!("the default of ${name} is not among its allowed values"));
             return Err(blame(&line.default)(error));
@@ -82,7 +82,7 @@ impl Binder<'_> {
             let row = Scope::of_table(&table.name, table);
             let scope =
                 self.within(row, Clause::Plain("a class's scope"), |binder| binder.predicate(scope, "WHERE"))?;
-            self.simplified(scope)
+            self.typing.simplified(scope)
         });
         Ok(Class { text: line.text.clone(), table: line.table.text.clone(), action, by, scope: scope.transpose()? })
     }

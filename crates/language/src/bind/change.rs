@@ -21,7 +21,7 @@ pub(crate) fn free_constant(written: &ast::Expr) -> Result<(Value, Type)> {
     Binder::new(&BTreeMap::new(), &[]).within(Scope::default(), Clause::Plain("a range"), |binder| {
         let expr = binder.expr(written)?;
         let ty = expr.ty();
-        Ok((binder.constant(expr)?, ty))
+        Ok((binder.typing.constant(expr)?, ty))
     })
 }
 
@@ -63,9 +63,9 @@ impl Binder<'_> {
             Verb::Insert(_) => Scope::default(),
             _ => Scope::of_table(&step.alias.as_ref().unwrap_or(&step.target).text, table),
         };
-        self.mentions.clear();
+        self.scopes.mentions.clear();
         let edit = self.within(scope, Clause::Scenario, |binder| binder.edit(&step.verb, table))?;
-        let mut reads: Vec<_> = self.mentions.iter().map(|(column, _)| column.id as usize).collect();
+        let mut reads: Vec<_> = self.scopes.mentions.iter().map(|(column, _)| column.id as usize).collect();
         reads.sort_unstable();
         reads.dedup();
         Ok(Change { table: step.target.text.clone(), edit, reads, position: step.position })
@@ -94,7 +94,7 @@ impl Binder<'_> {
     fn edit_condition(&mut self, condition: Option<&ast::Expr>) -> Result<Expr> {
         let Some(condition) = condition else { return Ok(true.into()) };
         let condition = self.predicate(condition, "WHERE")?;
-        self.simplified(condition).map(in_order_of_cost)
+        self.typing.simplified(condition).map(in_order_of_cost)
     }
 
     /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.
@@ -102,7 +102,10 @@ impl Binder<'_> {
         let value = match written {
             Some(written) => {
                 let operand = self.operand(written)?;
-                self.assign(operand, column).and_then(|value| self.simplified(value)).map_err(blame(written))?
+                self.typing
+                    .assign(operand, column)
+                    .and_then(|value| self.typing.simplified(value))
+                    .map_err(blame(written))?
             }
             None => Expr::Literal(column.default.clone(), column.ty),
         };
@@ -139,7 +142,7 @@ impl Binder<'_> {
             }
             let missing =
                 table.columns.iter().zip(&row).find(|(column, value)| column.not_null && **value == Value::Null);
-            if let (Some((column, _)), false) = (missing, self.describing) {
+            if let (Some((column, _)), false) = (missing, self.typing.describing) {
                 let (column, table) = (&column.name, &table.name);
                 let message =
                     format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
@@ -152,7 +155,7 @@ impl Binder<'_> {
 
     fn assigned_constant(&mut self, written: &ast::Expr, column: &TableColumn) -> Result<Value> {
         let operand = self.operand(written)?;
-        self.assign(operand, column).and_then(|value| self.constant(value)).map_err(blame(written))
+        self.typing.assign(operand, column).and_then(|value| self.typing.constant(value)).map_err(blame(written))
     }
 
     /// A constant in `place`, as the column would store it.
@@ -173,6 +176,6 @@ impl Binder<'_> {
         clause: Clause,
     ) -> Result<Value> {
         let operand = self.within(Scope::default(), clause, |binder| binder.operand(written))?;
-        self.cast(operand, ty).and_then(|value| self.constant(value.cast(ty.0)?)).map_err(blame(written))
+        self.typing.cast(operand, ty).and_then(|value| self.typing.constant(value.cast(ty.0)?)).map_err(blame(written))
     }
 }

@@ -3,11 +3,13 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
-use super::naming::{position, run, unparenthesized};
-use super::operand::Operand;
+use super::Binder;
+use super::naming::{operands_of, position, unparenthesized};
 use super::types::declared;
-use super::{Binder, is_null, not, test};
+use super::typing::{Operand, Untyped};
+use crate::build::expr::{boolean_call, is_null, not};
 use crate::limits::{MAX_EXPRESSION_DEPTH, too_complex};
+use crate::syntax::start;
 
 /// Points an error at the expression, unless it already points somewhere.
 pub(super) fn blame(expr: &ast::Expr) -> impl FnOnce(Error) -> Error {
@@ -34,13 +36,13 @@ impl Binder<'_> {
     /// An expression that stands alone, where a quoted literal is text.
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         let operand = self.operand(expr)?;
-        self.typed(operand, Type::Text)
+        self.typing.typed(operand, Type::Text)
     }
 
     /// A boolean expression, as the argument of `construct`.
     pub(super) fn predicate(&mut self, expr: &ast::Expr, construct: &str) -> Result<Expr> {
         let operand = self.operand(expr)?;
-        let condition = self.typed(operand, Type::Bool)?;
+        let condition = self.typing.typed(operand, Type::Bool)?;
         if condition.ty() != Type::Bool {
             let message = format!("argument of {construct} must be type boolean, not type {}", condition.ty().name());
             return Err(blame(expr)(Error::new(Code::TYPE_MISMATCH, message)));
@@ -49,9 +51,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn operand(&mut self, expr: &ast::Expr) -> Result<Operand> {
-        self.spent.expression_depth += 1;
+        self.complexity.expression_depth += 1;
         let operand = match unparenthesized(expr) {
-            _ if self.spent.expression_depth > MAX_EXPRESSION_DEPTH => {
+            _ if self.complexity.expression_depth > MAX_EXPRESSION_DEPTH => {
                 Err(too_complex("operators inside one another", MAX_EXPRESSION_DEPTH))
             }
             ast::Expr::Value(literal) => self.literal(literal),
@@ -63,7 +65,7 @@ impl Binder<'_> {
             },
             other => self.compound(other).map(Operand::Typed),
         };
-        self.spent.expression_depth -= 1;
+        self.complexity.expression_depth -= 1;
         operand.map_err(blame(expr))
     }
 
@@ -73,7 +75,14 @@ impl Binder<'_> {
         args: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Result<Expr> {
         let operands = args.into_iter().map(|arg| self.operand(arg)).collect::<Result<_>>()?;
-        self.apply(function, operands)
+        self.typing.apply(function, operands)
+    }
+
+    pub(super) fn copy_operand(&mut self, operand: &Operand) -> Result<Operand> {
+        match operand {
+            Operand::Typed(expr) => self.builder.copy_expr(expr).map(Operand::Typed),
+            untyped => Ok(untyped.clone()),
+        }
     }
 
     fn compound(&mut self, expr: &ast::Expr) -> Result<Expr> {
@@ -116,11 +125,11 @@ impl Binder<'_> {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None, ..
             } => {
                 let operand = self.operand(expr)?;
-                self.cast(operand, declared(data_type)?)
+                self.typing.cast(operand, declared(data_type)?)
             }
             Ast::TypedString(typed) => {
                 let operand = self.literal(&typed.value)?;
-                self.cast(operand, declared(&typed.data_type)?)
+                self.typing.cast(operand, declared(&typed.data_type)?)
             }
             Ast::Interval(interval) => self.interval(interval),
             Ast::Function(function) => self.function(function),
@@ -128,10 +137,22 @@ impl Binder<'_> {
         }
     }
 
+    fn literal(&mut self, literal: &ast::ValueWithSpan) -> Result<Operand> {
+        self.typing.literal(literal, self.scopes.current().clause)
+    }
+
+    fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
+        let value = self.scopes.column(path)?;
+        if let [name] = path {
+            self.switches.note_qualifier(start(name.span), || self.scopes.owner_in_join(&value));
+        }
+        Ok(value)
+    }
+
     fn connective(&mut self, expr: &ast::Expr, op: &BinaryOperator) -> Result<Expr> {
         let (function, name) = if *op == BinaryOperator::And { (Function::And, "AND") } else { (Function::Or, "OR") };
-        let operands = run(expr, op).into_iter().map(|operand| self.predicate(operand, name));
-        Ok(test(function, operands.collect::<Result<_>>()?))
+        let operands = operands_of(expr, op).into_iter().map(|operand| self.predicate(operand, name));
+        Ok(boolean_call(function, operands.collect::<Result<_>>()?))
     }
 
     fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
@@ -169,8 +190,25 @@ impl Binder<'_> {
         }
     }
 
+    /// `INTERVAL '1 day'`, or `INTERVAL '3' MONTH`.
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
+        let Operand::Untyped(mut literal) = self.operand(&interval.value)? else {
+            return Err(Error::new(Code::SYNTAX, "INTERVAL takes a quoted literal")
+                .with_hint("To compute one, multiply: n * INTERVAL '1 day'."));
+        };
+        if let (Some(unit), Untyped { text: Some(text), .. }) = (&interval.leading_field, &mut literal) {
+            // With anything but a whole number, the unit would also cut off the smaller fields.
+            if interval.last_field.is_some() || text.trim().parse::<i64>().is_err() {
+                let hint = "Put the units inside the quotes, as in INTERVAL '1 day 2 hours'.";
+                return Err(Error::unsupported("this form of INTERVAL").with_hint(hint));
+            }
+            *text = format!("{text} {}", unit.to_string().to_lowercase());
+        }
+        self.typing.typed(Operand::Untyped(literal), Type::Interval)
+    }
+
     fn has_truth(&mut self, condition: &ast::Expr, truth: bool) -> Result<Expr> {
-        Ok(test(Function::Same, vec![self.predicate(condition, "IS")?, truth.into()]))
+        Ok(boolean_call(Function::Same, vec![self.predicate(condition, "IS")?, truth.into()]))
     }
 
     fn between(&mut self, value: &ast::Expr, negated: bool, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
@@ -178,9 +216,12 @@ impl Binder<'_> {
         let with_low = vec![self.copy_operand(&value)?, self.operand(low)?];
         let with_high = vec![value, self.operand(high)?];
         Ok(if negated {
-            Expr::any([self.apply(Function::Less, with_low)?, self.apply(Function::Greater, with_high)?])
+            Expr::any([self.typing.apply(Function::Less, with_low)?, self.typing.apply(Function::Greater, with_high)?])
         } else {
-            Expr::all([self.apply(Function::GreaterOrEqual, with_low)?, self.apply(Function::LessOrEqual, with_high)?])
+            Expr::all([
+                self.typing.apply(Function::GreaterOrEqual, with_low)?,
+                self.typing.apply(Function::LessOrEqual, with_high)?,
+            ])
         })
     }
 
@@ -198,7 +239,7 @@ impl Binder<'_> {
         }
         let mut operands = vec![self.operand(text)?, self.operand(pattern)?];
         operands.extend(escape.map(|escape| self.literal(escape)).transpose()?);
-        self.apply(function, operands)
+        self.typing.apply(function, operands)
     }
 
     fn case(
@@ -212,15 +253,15 @@ impl Binder<'_> {
         for branch in branches {
             conditions.push(match &subject {
                 Some(subject) => {
-                    let operands = vec![self.copy_expr(subject)?.into(), self.operand(&branch.condition)?];
-                    self.apply(Function::Equal, operands)?
+                    let operands = vec![self.builder.copy_expr(subject)?.into(), self.operand(&branch.condition)?];
+                    self.typing.apply(Function::Equal, operands)?
                 }
                 None => self.predicate(&branch.condition, "CASE/WHEN")?,
             });
             results.push(self.operand(&branch.result)?);
         }
         results.extend(otherwise.map(|otherwise| self.operand(otherwise)).transpose()?);
-        let mut results = self.unify(results, "CASE")?;
+        let mut results = self.typing.unify(results, "CASE")?;
         let ty = results[0].ty();
         let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
         let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);

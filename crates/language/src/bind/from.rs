@@ -5,19 +5,19 @@ use exact::{Code, Error, Expr, Function, Result};
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
-use super::decorrelate::depends;
-use super::naming::{run, source_position};
-use super::operand::common_type;
+use super::naming::{operands_of, source_position};
 use super::order::Consumer;
 use super::query::rename;
-use super::relax::{Conjunct, InnerJoin, Keys, movable};
+use super::relax::{Conjunct, InnerJoin, KeyEqualities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
+use super::typing::common_type;
+use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
 use crate::{Name, OperatorKind};
 
 /// The side of a join whose rows are kept when they have no match.
 #[derive(Clone, Copy, PartialEq)]
-enum Kept {
+enum Preserved {
     Neither,
     Left,
     Right,
@@ -26,14 +26,14 @@ enum Kept {
 
 /// What becomes of the other conjuncts of an inner join that `WHY NOT` relaxes. They move to `WHERE`, which matters
 /// only if an outer join on the way may pad the rows.
-struct Moved<'c> {
+struct MovedConjuncts<'c> {
     padded: bool,
     to_where: &'c mut Vec<Expr>,
 }
 
-impl Moved<'_> {
-    fn further(&mut self, padded: bool) -> Moved<'_> {
-        Moved { padded: self.padded || padded, to_where: self.to_where }
+impl MovedConjuncts<'_> {
+    fn further(&mut self, padded: bool) -> MovedConjuncts<'_> {
+        MovedConjuncts { padded: self.padded || padded, to_where: self.to_where }
     }
 }
 
@@ -42,58 +42,61 @@ impl Binder<'_> {
     pub(super) fn filtered_sources(&mut self, select: &ast::Select) -> Result<(Plan, Scope)> {
         let (mut items, mut scope, mut conditions) = (Vec::new(), Scope::default(), Vec::new());
         for item in &select.from {
-            self.enter(scope, Clause::Lateral);
-            let (plan, names) = self.joined(item, Moved { padded: !items.is_empty(), to_where: &mut conditions })?;
-            scope = self.leave().scope;
+            self.scopes.enter(scope, Clause::Lateral);
+            let (plan, names) =
+                self.joined(item, MovedConjuncts { padded: !items.is_empty(), to_where: &mut conditions })?;
+            scope = self.scopes.leave().scope;
             scope.append(names)?;
             items.push(plan);
         }
-        self.enter(scope, Clause::Row("WHERE"));
+        self.scopes.enter(scope, Clause::Row("WHERE"));
         let mut conjuncts = self.conjuncts(select.selection.as_ref(), "WHERE")?;
-        let scope = self.leave().scope;
+        let scope = self.scopes.leave().scope;
 
         let mut items = items.into_iter();
         let mut plan = items.next().unwrap_or_else(Plan::unit);
         for item in select.from.iter().skip(1) {
             let right = items.next().expect("each item has a plan");
-            let keys = self.take_keys(&mut conjuncts, &plan, &right, items.as_slice());
-            (plan, _) =
-                self.inner_join(InnerJoin { left: plan, right, position: source_position(&item.relation), keys })?;
+            let keys = self.switches.take_keys(&mut conjuncts, &plan, &right, items.as_slice(), &self.subqueries);
+            (plan, _) = self.switches.inner_join(
+                &mut self.builder,
+                InnerJoin { left: plan, right, position: source_position(&item.relation), keys },
+            )?;
         }
-        conditions.extend(self.droppable(conjuncts, OperatorKind::Where));
-        Ok((self.filter(plan, conditions)?, scope))
+        conditions.extend(self.switches.droppable(conjuncts, OperatorKind::Where));
+        Ok((self.subqueries.filter(&mut self.builder, plan, conditions)?, scope))
     }
 
     pub(super) fn conjuncts<'q>(&mut self, clause: Option<&'q ast::Expr>, name: &str) -> Result<Vec<Conjunct<'q>>> {
-        let conjuncts = clause.into_iter().flat_map(|clause| run(clause, &BinaryOperator::And));
+        let conjuncts = clause.into_iter().flat_map(|clause| operands_of(clause, &BinaryOperator::And));
         conjuncts.map(|written| Ok(Conjunct { written, bound: self.predicate(written, name)? })).collect()
     }
 
-    fn joined(&mut self, item: &ast::TableWithJoins, mut moved: Moved) -> Result<(Plan, Scope)> {
+    fn joined(&mut self, item: &ast::TableWithJoins, mut moved: MovedConjuncts) -> Result<(Plan, Scope)> {
         let pads_left = |joins: &[ast::Join]| {
             use JoinOperator::{FullOuter, Right, RightOuter};
             joins.iter().any(|join| matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_)))
         };
         let (mut plan, mut scope) = self.source(&item.relation, moved.further(pads_left(&item.joins)))?;
         for (index, join) in item.joins.iter().enumerate() {
-            self.enter(scope, Clause::Lateral);
+            self.scopes.enter(scope, Clause::Lateral);
             let right = self.source(&join.relation, moved.further(true))?;
-            let (left, moved) = ((plan, self.leave().scope), moved.further(pads_left(&item.joins[index..])));
+            let (left, moved) = ((plan, self.scopes.leave().scope), moved.further(pads_left(&item.joins[index..])));
             (plan, scope) = self.without_lateral(|binder| binder.join(left, join, right, moved))?;
         }
         Ok((plan, scope))
     }
 
     pub(super) fn count_relation(&mut self) -> Result<()> {
-        self.spent.relations += 1;
-        if self.spent.relations > MAX_RELATIONS {
+        self.complexity.relations += 1;
+        if self.complexity.relations > MAX_RELATIONS {
             Err(too_complex("tables and subqueries", MAX_RELATIONS))
         } else {
             Ok(())
         }
     }
 
-    fn source(&mut self, source: &TableFactor, moved: Moved) -> Result<(Plan, Scope)> {
+    fn source(&mut self, source: &TableFactor, moved: MovedConjuncts) -> Result<(Plan, Scope)> {
         self.count_relation()?;
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
@@ -113,8 +116,8 @@ impl Binder<'_> {
                 // The alias hides the joined tables from WHERE, so conjuncts move only as far as the parenthesis.
                 let mut conditions = Vec::new();
                 let (plan, scope) =
-                    self.joined(table_with_joins, Moved { padded: false, to_where: &mut conditions })?;
-                (self.filter(plan, conditions)?, None, scope.columns, alias)
+                    self.joined(table_with_joins, MovedConjuncts { padded: false, to_where: &mut conditions })?;
+                (self.subqueries.filter(&mut self.builder, plan, conditions)?, None, scope.columns, alias)
             }
             TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } => {
                 let name = Name::of_relation(name);
@@ -129,12 +132,12 @@ impl Binder<'_> {
     }
 
     fn relation(&mut self, name: &Name, unqualified: bool) -> Result<(Plan, Columns)> {
-        if unqualified && let Some(rows) = self.named_query(&name.text)? {
+        if unqualified && let Some(rows) = self.ctes.copy(&name.text, &mut self.builder)? {
             let columns = rows.columns();
             return Ok((rows.plan, columns));
         }
         let table = self.table(name)?;
-        let scanned: Vec<_> = table.columns.iter().map(|column| self.fresh.column(column.ty)).enumerate().collect();
+        let scanned: Vec<_> = table.columns.iter().map(|column| self.builder.column(column.ty)).enumerate().collect();
         let columns = scanned.iter().map(|(at, column)| (table.columns[*at].name.clone(), (*column).into())).collect();
         Ok((Plan::Scan { source: Source::Named(name.text.clone()), columns: scanned }, columns))
     }
@@ -144,68 +147,70 @@ impl Binder<'_> {
         left: (Plan, Scope),
         join: &ast::Join,
         right: (Plan, Scope),
-        moved: Moved,
+        moved: MovedConjuncts,
     ) -> Result<(Plan, Scope)> {
         let ((left, mut scope), (right, right_scope)) = (left, right);
         let (kept, constraint) = kind_of(join)?;
         let (keys, others) = match constraint {
             Some(JoinConstraint::On(condition)) => {
                 scope.append(right_scope)?;
-                self.enter(scope, JOIN_CONDITIONS);
+                self.scopes.enter(scope, JOIN_CONDITIONS);
                 let mut others = self.conjuncts(Some(condition), "JOIN/ON")?;
-                scope = self.leave().scope;
-                (self.take_keys(&mut others, &left, &right, &[]), others)
+                scope = self.scopes.leave().scope;
+                (self.switches.take_keys(&mut others, &left, &right, &[], &self.subqueries), others)
             }
             _ => {
                 let names = merged_names(constraint, &scope, &right_scope);
                 let on = merge(&mut scope, right_scope, &names, kept)?;
-                (Keys::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
+                (KeyEqualities::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
-        if kept != Kept::Neither {
+        if kept != Preserved::Neither {
             let on = match keys {
-                Keys::Written(keys) => keys.into_iter().chain(others).map(|conjunct| conjunct.bound).collect(),
-                Keys::Using(_, on) => on,
+                KeyEqualities::Written(keys) => keys.into_iter().chain(others).map(|conjunct| conjunct.bound).collect(),
+                KeyEqualities::Using(_, on) => on,
             };
             return Ok((self.outer_join(left, kept, right, on)?, scope));
         }
-        let (plan, switch) =
-            self.inner_join(InnerJoin { left, right, position: source_position(&join.relation), keys })?;
-        let mut conditions = self.droppable(others, OperatorKind::Where);
+        let (plan, switch) = self.switches.inner_join(
+            &mut self.builder,
+            InnerJoin { left, right, position: source_position(&join.relation), keys },
+        )?;
+        let mut conditions = self.switches.droppable(others, OperatorKind::Where);
         if let Some(switch) = switch.filter(|_| moved.padded) {
             let in_where: Vec<_>;
             (conditions, in_where) = conditions.into_iter().map(|condition| movable(condition, &switch)).unzip();
             moved.to_where.extend(in_where);
         }
-        Ok((self.filter(plan, conditions)?, scope))
+        Ok((self.subqueries.filter(&mut self.builder, plan, conditions)?, scope))
     }
 
-    fn outer_join(&mut self, mut left: Plan, kept: Kept, mut right: Plan, mut on: Vec<Expr>) -> Result<Plan> {
-        if kept != Kept::Left && depends(&right, &left.columns()) {
+    fn outer_join(&mut self, mut left: Plan, kept: Preserved, mut right: Plan, mut on: Vec<Expr>) -> Result<Plan> {
+        if kept != Preserved::Left && depends(&right, &left.columns()) {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             return Err(Error::new(Code::new(b"42P10"), message));
-        } else if kept == Kept::Right {
+        } else if kept == Preserved::Right {
             std::mem::swap(&mut left, &mut right);
         }
-        self.attach_to_sides(&mut left, &mut right, &mut on)?;
+        self.subqueries.attach_to_sides(&mut self.builder, &mut left, &mut right, &mut on)?;
         match kept {
-            Kept::Both if depends(&right, &left.columns()) => {
+            Preserved::Both if depends(&right, &left.columns()) => {
                 Err(Error::unsupported("a subquery that reads both sides of a FULL JOIN"))
             }
-            Kept::Both => Ok(left.join(JoinKind::Full, right, on)),
-            _ => self.dependent_join(left, JoinKind::Left, right, on),
+            Preserved::Both => Ok(left.join(JoinKind::Full, right, on)),
+            _ => Decorrelator::new(&mut self.builder).dependent_join(left, JoinKind::Left, right, on),
         }
     }
 }
 
 /// A cross join has no constraint.
-fn kind_of(join: &ast::Join) -> Result<(Kept, Option<&JoinConstraint>)> {
+fn kind_of(join: &ast::Join) -> Result<(Preserved, Option<&JoinConstraint>)> {
     let (kept, constraint) = match &join.join_operator {
-        JoinOperator::CrossJoin(JoinConstraint::None) => return Ok((Kept::Neither, None)),
-        JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Kept::Neither, constraint),
-        JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Kept::Left, constraint),
-        JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Kept::Right, constraint),
-        JoinOperator::FullOuter(constraint) => (Kept::Both, constraint),
+        JoinOperator::CrossJoin(JoinConstraint::None) => return Ok((Preserved::Neither, None)),
+        JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (Preserved::Neither, constraint),
+        JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (Preserved::Left, constraint),
+        JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (Preserved::Right, constraint),
+        JoinOperator::FullOuter(constraint) => (Preserved::Both, constraint),
         _ => return Err(Error::unsupported("this kind of join")),
     };
     if *constraint == JoinConstraint::None {
@@ -229,7 +234,7 @@ fn merged_names(constraint: Option<&JoinConstraint>, left: &Scope, right: &Scope
 }
 
 /// Joins two scopes as `USING (names)` does, and gives its conditions.
-fn merge(left: &mut Scope, mut right: Scope, names: &[Name], kept: Kept) -> Result<Vec<Expr>> {
+fn merge(left: &mut Scope, mut right: Scope, names: &[Name], kept: Preserved) -> Result<Vec<Expr>> {
     let (mut merged, mut on) = (Columns::new(), Vec::new());
     for name in names {
         let take = |columns: &mut Columns, side: &str| {
@@ -246,8 +251,8 @@ fn merge(left: &mut Scope, mut right: Scope, names: &[Name], kept: Kept) -> Resu
             let ty = common_type([left.ty(), right.ty()].into_iter(), "JOIN/USING")?;
             on.push(Expr::call(Function::Equal, vec![left.clone(), right.clone()])?);
             let value = match kept {
-                Kept::Both => return Expr::call(Function::Coalesce, vec![left, right]),
-                Kept::Right => right,
+                Preserved::Both => return Expr::call(Function::Coalesce, vec![left, right]),
+                Preserved::Right => right,
                 _ => left,
             };
             let ty = if ty.is_numeric() { value.ty().as_numeric() } else { ty };

@@ -3,11 +3,12 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
+use super::Binder;
 use super::expr::{comparison, not_if};
 use super::naming::unparenthesized;
-use super::operand::{Operand, Untyped, common_type};
 use super::types::declared;
-use super::{Binder, not, test};
+use super::typing::{Operand, Untyped, common_type};
+use crate::build::expr::{boolean_call, not};
 
 impl Binder<'_> {
     /// The members of `(a, b)`. Anything else is a row of one.
@@ -19,7 +20,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn typed_row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
-        self.row(expr)?.into_iter().map(|member| self.typed(member, Type::Text)).collect()
+        self.row(expr)?.into_iter().map(|member| self.typing.typed(member, Type::Text)).collect()
     }
 
     pub(super) fn compare(&mut self, left: &ast::Expr, comparison: Function, right: &ast::Expr) -> Result<Expr> {
@@ -36,7 +37,8 @@ impl Binder<'_> {
         if left.len() != right.len() {
             return Err(Error::new(Code::SYNTAX, "unequal number of entries in row expressions"));
         }
-        let pairs = left.into_iter().zip(right).map(|(left, right)| self.apply(comparison.clone(), vec![left, right]));
+        let pairs =
+            left.into_iter().zip(right).map(|(left, right)| self.typing.apply(comparison.clone(), vec![left, right]));
         let pairs = pairs.collect::<Result<Vec<_>>>()?;
         let strictly = match comparison {
             Function::Equal | Function::Same => return Ok(Expr::all(pairs)),
@@ -48,15 +50,15 @@ impl Binder<'_> {
         let mut branches = Vec::new();
         let (last, leading) = pairs.split_last().expect("a row has a member");
         for pair in leading {
-            let args = self.copy_expr(pair)?.args().to_vec();
-            let equal = test(Function::Same, vec![test(Function::Equal, args.clone()), true.into()]);
-            branches.extend([not(equal), test(strictly.clone(), args)]);
+            let args = self.builder.copy_expr(pair)?.args().to_vec();
+            let equal = boolean_call(Function::Same, vec![boolean_call(Function::Equal, args.clone()), true.into()]);
+            branches.extend([not(equal), boolean_call(strictly.clone(), args)]);
         }
         if branches.is_empty() {
             return Ok(last.clone());
         }
         branches.push(last.clone());
-        Ok(test(Function::Case, branches))
+        Ok(boolean_call(Function::Case, branches))
     }
 
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
@@ -88,12 +90,12 @@ impl Binder<'_> {
             let mut fixed = fixed.into_iter();
             let mut array = Vec::new();
             for member in members.extract_if(.., |_| fixed.next() == Some(true)) {
-                let member = self.typed(member, ty)?;
+                let member = self.typing.typed(member, ty)?;
                 // Numerics are compared as they are, and keep their own scales.
                 array.push(if ty.is_float() { member.cast(ty)? } else { member }.into());
             }
             let value = self.copy_operand(&value)?;
-            let value = self.typed(value, ty)?;
+            let value = self.typing.typed(value, ty)?;
             match self.any_member(value.into(), Function::Equal, array)? {
                 Expr::Call { function: Function::Or, args, .. } => matches = args,
                 single => matches.push(single),
@@ -101,19 +103,19 @@ impl Binder<'_> {
         }
         for member in members {
             let operands = vec![self.copy_operand(&value)?, member];
-            matches.push(self.apply(Function::Equal, operands)?);
+            matches.push(self.typing.apply(Function::Equal, operands)?);
         }
         Ok(Expr::any(matches))
     }
 
     /// Whether an expression reads a column of the innermost query's own rows, be it in an aggregate or a subquery.
     fn reads_this_level(&self, expr: &Expr) -> bool {
-        let frame = self.frames.last().expect("every expression is bound in a frame");
-        expr.columns().into_iter().any(|column| match frame.aggregates.iter().find(|(own, _)| *own == column) {
+        let level = self.scopes.levels.last().expect("every expression is bound in a level");
+        expr.columns().into_iter().any(|column| match level.aggregates.iter().find(|(own, _)| *own == column) {
             Some((_, aggregate)) => self.reads_this_level(&aggregate.argument),
             None => {
-                frame.scope.name_of(column).is_some()
-                    || self.subquery_exprs(column).into_iter().any(|inner| self.reads_this_level(inner))
+                level.scope.name_of(column).is_some()
+                    || self.subqueries.subquery_exprs(column).into_iter().any(|inner| self.reads_this_level(inner))
             }
         })
     }
@@ -136,7 +138,7 @@ impl Binder<'_> {
                 // The members of `ARRAY[…]` settle their type among themselves, unless a cast gives it.
                 if let (ast::Expr::Array(_), Some(members)) = (array, &mut members) {
                     let ty = common_type(members.iter().filter_map(Operand::ty), "ARRAY")?;
-                    let typed = members.drain(..).map(|member| self.typed(member, ty).map(Operand::Typed));
+                    let typed = members.drain(..).map(|member| self.typing.typed(member, ty).map(Operand::Typed));
                     *members = typed.collect::<Result<_>>()?;
                 }
                 match members {
@@ -157,7 +159,10 @@ impl Binder<'_> {
             } if !matches!(unparenthesized(expr), ast::Expr::Cast { .. }) => {
                 let ty = declared(member)?;
                 let Some(members) = self.array(expr)? else { return Ok(None) };
-                members.into_iter().map(|member| self.cast(member, ty).map(|member| Some(member.into()))).collect()
+                members
+                    .into_iter()
+                    .map(|member| self.typing.cast(member, ty).map(|member| Some(member.into())))
+                    .collect()
             }
             other => match self.operand(other)? {
                 Operand::Untyped(Untyped { text: None, .. }) => Ok(None),
@@ -178,13 +183,13 @@ impl Binder<'_> {
         // Where the types do not agree, the comparison with the odd one says so.
         let common = common_type(known, "IN").ok();
         let suggested = common.or(value.ty()).unwrap_or(Type::Text);
-        let mut value = self.typed(value, suggested)?;
+        let mut value = self.typing.typed(value, suggested)?;
         let (mut constants, mut others) = (Vec::with_capacity(members.len()), Vec::new());
         let listable = comparison == Function::Equal && common.is_some() && members.len() > 1 && !suggested.is_float();
         for member in members {
-            let member = self.typed(member, suggested)?;
+            let member = self.typing.typed(member, suggested)?;
             let fixed = listable && !member.contains(&|part| matches!(part, Expr::Column(_) | Expr::Parameter(..)));
-            match if fixed && !matches!(member, Expr::Literal(..)) { self.simplified(member)? } else { member } {
+            match if fixed && !matches!(member, Expr::Literal(..)) { self.typing.simplified(member)? } else { member } {
                 Expr::Literal(constant, ty) if listable && constant != Value::Null => {
                     constants.push(listed(constant, ty, suggested)?);
                 }
@@ -197,12 +202,12 @@ impl Binder<'_> {
         }
         let mut matches = Vec::new();
         for other in others {
-            matches.push(Expr::call(comparison.clone(), vec![self.copy_expr(&value)?, other])?);
+            matches.push(Expr::call(comparison.clone(), vec![self.builder.copy_expr(&value)?, other])?);
         }
         if !constants.is_empty() {
             let ty = if suggested.is_numeric() { value.ty().as_numeric() } else { suggested };
             value = value.cast(ty)?;
-            matches.insert(0, test(Function::In(constants.into()), vec![value]));
+            matches.insert(0, boolean_call(Function::In(constants.into()), vec![value]));
         }
         Ok(Expr::any(matches))
     }

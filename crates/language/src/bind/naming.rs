@@ -114,7 +114,7 @@ pub(crate) fn unparenthesized(mut expr: &Expr) -> &Expr {
 }
 
 /// The operands of a run of `AND`s or of `OR`s, in the order written.
-pub(crate) fn run<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
+pub(crate) fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
     let (mut operands, mut pending) = (Vec::new(), vec![expr]);
     while let Some(expr) = pending.pop() {
         match unparenthesized(expr) {

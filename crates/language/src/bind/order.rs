@@ -4,13 +4,14 @@ use algebra::{Plan, SortKey};
 use exact::{Code, Column, Error, Expr, Result, Type};
 use sqlparser::ast::{self, LimitClause, OrderByKind};
 
+use super::Binder;
 use super::expr::blame;
-use super::inherit::{inherited_order, is_listed, is_sorted, limit_branches};
 use super::naming::{limit_position, tail_position};
-use super::query::Rows;
+use super::query::BoundQuery;
 use super::scope::{Clause, Scope};
 use super::select::Target;
-use super::{Binder, bigint, canonical};
+use crate::build::expr::{bigint, canonical};
+use crate::build::inherit::{inherited_order, is_listed, is_sorted, limit_branches};
 use crate::limits::{MAX_COLUMNS, too_complex};
 
 /// What takes a query's rows.
@@ -27,7 +28,7 @@ pub(super) enum Consumer {
 
 /// What follows a query's body.
 #[derive(Default)]
-pub(super) struct Tail<'q> {
+pub(super) struct OrderAndLimit<'q> {
     pub order: &'q [ast::OrderByExpr],
     offset: Option<&'q ast::Expr>,
     /// `FETCH FIRST ROW ONLY` has no expression.
@@ -38,7 +39,7 @@ pub(super) struct Tail<'q> {
     limit_position: Option<u32>,
 }
 
-impl<'q> Tail<'q> {
+impl<'q> OrderAndLimit<'q> {
     pub fn is_empty(&self) -> bool {
         self.order.is_empty() && !self.limits()
     }
@@ -56,7 +57,7 @@ impl<'q> Tail<'q> {
         }
     }
 
-    pub fn of(query: &'q ast::Query, consumer: Consumer) -> Result<Tail<'q>> {
+    pub fn of(query: &'q ast::Query, consumer: Consumer) -> Result<OrderAndLimit<'q>> {
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             Some(OrderByKind::Expressions(keys)) if keys.len() > MAX_COLUMNS => {
                 return Err(too_complex("sort keys", MAX_COLUMNS));
@@ -79,7 +80,7 @@ impl<'q> Tail<'q> {
                 return Err(Error::new(Code::SYNTAX, "multiple LIMIT clauses not allowed"));
             }
         }
-        Ok(Tail {
+        Ok(OrderAndLimit {
             order,
             offset,
             count,
@@ -92,29 +93,29 @@ impl<'q> Tail<'q> {
 
 impl Binder<'_> {
     /// Applies the tail to `VALUES`, a set operation or a query in parentheses.
-    pub(super) fn order_result(&mut self, rows: Rows, tail: &Tail) -> Result<Rows> {
+    pub(super) fn order_result(&mut self, rows: BoundQuery, tail: &OrderAndLimit) -> Result<BoundQuery> {
         if tail.is_empty() && !tail.inherits_order(&rows.plan) {
             return Ok(rows);
         }
         let columns = rows.columns();
-        let shown = columns.len();
+        let width = columns.len();
         let mut targets: Vec<_> =
             columns.iter().map(|(name, value)| Target::new(name.clone(), value.clone())).collect();
         let keys = self.within(Scope::of(None, columns), Clause::Plain("ORDER BY"), |binder| {
             binder.sort_targets(tail.order, &mut targets)
         })?;
         let mut plan = rows.plan;
-        let names: Vec<_> = targets[..shown].iter().map(|target| target.name.clone()).collect();
-        let columns = self.materialize(&mut plan, targets.into_iter().map(|target| target.value).collect());
-        Ok(Rows::named(self.finish(plan, &columns, shown, &keys, tail)?, names))
+        let names: Vec<_> = targets[..width].iter().map(|target| target.name.clone()).collect();
+        let columns = self.builder.materialize(&mut plan, targets.into_iter().map(|target| target.value).collect());
+        Ok(BoundQuery::named(self.finish(plan, &columns, width, &keys, tail)?, names))
     }
 
     /// The target that each item of `ORDER BY` names. One that is not in the select list is added after it.
     pub(super) fn sort_targets(&mut self, order: &[ast::OrderByExpr], targets: &mut Vec<Target>) -> Result<Vec<usize>> {
-        let shown = targets.len();
+        let width = targets.len();
         let mut places = Vec::new();
         for item in order {
-            places.push(match Target::find(&targets[..shown], &item.expr, "ORDER BY")? {
+            places.push(match Target::find(&targets[..width], &item.expr, "ORDER BY")? {
                 Some(place) => place,
                 None => {
                     let value = self.expr(&item.expr)?;
@@ -128,14 +129,14 @@ impl Binder<'_> {
         Ok(places)
     }
 
-    /// Sorts by the columns at `places` and then by the others that are `shown`, limits, and keeps only those.
+    /// Sorts by the columns at `places` and then by the others among the first `width`, limits, and keeps only those.
     pub(super) fn finish(
         &mut self,
         mut plan: Plan,
         columns: &[Column],
-        shown: usize,
+        width: usize,
         places: &[usize],
-        tail: &Tail,
+        tail: &OrderAndLimit,
     ) -> Result<Plan> {
         let offset = self.row_count(tail.offset, "OFFSET")?;
         let count = match tail.count {
@@ -147,17 +148,17 @@ impl Binder<'_> {
             limit_branches(&mut plan, &count);
         }
         if is_inherited || !tail.order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
-            let mut keys = if is_inherited { inherited_order(&mut plan, &mut self.fresh) } else { Vec::new() };
+            let mut keys = if is_inherited { inherited_order(&mut plan, &mut self.builder) } else { Vec::new() };
             let written = places.iter().zip(tail.order).map(|(place, item)| {
                 let descending = item.options.asc == Some(false);
                 (*place, descending, item.options.nulls_first.unwrap_or(descending))
             });
             let mut used = vec![false; columns.len()];
-            for (place, descending, nulls_first) in written.chain((0..shown).map(|place| (place, false, false))) {
+            for (place, descending, nulls_first) in written.chain((0..width).map(|place| (place, false, false))) {
                 if !std::mem::replace(&mut used[place], true) {
                     let column = match canonical(columns[place].into()) {
                         Expr::Column(column) => column,
-                        other => self.compute(&mut plan, other),
+                        other => self.builder.compute(&mut plan, other),
                     };
                     if keys.iter().all(|key| key.column != column) {
                         keys.push(SortKey { column, descending, nulls_first });
@@ -168,35 +169,34 @@ impl Binder<'_> {
                 plan = Plan::Sort { input: Box::new(plan), keys };
             }
             // Ties show where a limit cuts through them, which may be one of a query further out.
-            if let (true, Some(relaxing)) = (is_inherited && tail.limits(), &mut self.relaxing) {
-                relaxing.wording.widths.append(&mut relaxing.branches);
+            if is_inherited && tail.limits() {
+                self.switches.note_inherited_order();
             }
-            let ties_show = !is_inherited && (tail.limits() || tail.consumer == Consumer::Query);
-            if let (true, Some(relaxing), Some(position)) = (ties_show, &mut self.relaxing, tail.position) {
-                relaxing.wording.widths.push((position, shown));
+            if !is_inherited && (tail.limits() || tail.consumer == Consumer::Query) {
+                self.switches.note_ties(tail.position, width);
             }
         }
         if tail.limits() {
             let [offset, count] = match tail.count {
-                Some(_) => self.droppable_limit(tail.limit_position, [offset, count]),
+                Some(_) => self.switches.droppable_limit(tail.limit_position, [offset, count]),
                 None => [offset, count],
             };
             plan = Plan::Limit { input: Box::new(plan), offset, count };
         }
-        Ok(plan.keep(columns[..shown].to_vec()))
+        Ok(plan.keep(columns[..width].to_vec()))
     }
 
     fn row_count(&mut self, written: Option<&ast::Expr>, clause: &'static str) -> Result<Expr> {
         let Some(written) = written else { return Ok(Expr::null(Type::Int8)) };
         let operand = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.operand(written))?;
-        let count = self.typed(operand, Type::Int8)?;
+        let count = self.typing.typed(operand, Type::Int8)?;
         let error = if !count.columns().is_empty() {
             Error::unsupported(format_args!("a column in {clause}"))
         } else if !count.ty().is_number() {
             let message = format!("argument of {clause} must be type bigint, not type {}", count.ty().name());
             Error::new(Code::TYPE_MISMATCH, message)
         } else {
-            match self.simplified(count.cast(Type::Int8)?)? {
+            match self.typing.simplified(count.cast(Type::Int8)?)? {
                 Expr::Literal(exact::Value::Int(..0), _) => {
                     let code = if clause == "LIMIT" { b"2201W" } else { b"2201X" };
                     Error::new(Code::new(code), format!("{clause} must not be negative"))

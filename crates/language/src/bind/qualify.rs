@@ -5,14 +5,14 @@
 
 use exact::{Expr, Function, Type, Value};
 
-use super::{not, split, test};
+use crate::build::expr::{boolean_call, not, split_conjuncts};
 
 /// A list this long is hashed, for the price of two calls.
 const MIN_HASHED_MEMBERS: usize = 9;
 
 pub(super) fn in_order_of_cost(condition: Expr) -> Expr {
     let mut conjuncts = Vec::new();
-    split(with_denials_apart(condition), &mut conjuncts);
+    split_conjuncts(with_denials_apart(condition), &mut conjuncts);
     let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::Call { function: Function::Equal, .. });
     if conjuncts.iter().any(Expr::can_fail) {
         // The planner sets equalities aside to reason about them, and puts them back last.
@@ -21,7 +21,7 @@ pub(super) fn in_order_of_cost(condition: Expr) -> Expr {
     // `AND` goes on after a NULL, so each guard is made false instead.
     let guards = conjuncts.iter().rposition(Expr::can_fail).unwrap_or(0);
     for guard in &mut conjuncts[..guards] {
-        *guard = test(Function::Coalesce, vec![std::mem::replace(guard, false.into()), false.into()]);
+        *guard = boolean_call(Function::Coalesce, vec![std::mem::replace(guard, false.into()), false.into()]);
     }
     Expr::all(conjuncts)
 }

@@ -1,31 +1,22 @@
 //! Whole queries: `WITH`, and the kinds of body.
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Result};
-use sqlparser::ast::{self, SetExpr};
+use exact::{Code, Column, Error, Expr, Result};
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::Binder;
-use super::inherit::{is_listed, is_sorted};
-use super::operand::Untyped;
-use super::order::{Consumer, Tail};
+use super::order::{Consumer, OrderAndLimit};
 use super::scope::{Clause, Columns, Scope};
+use super::typing::{Operand, Untyped};
+use crate::build::inherit::{is_listed, is_sorted};
+use crate::build::set::SetOperation;
 use crate::limits::{MAX_COLUMNS, MAX_PLAN_DEPTH, too_complex};
 use crate::syntax::start;
 
 /// A query's result. The plan has exactly the outputs' columns, in order.
-pub(super) struct Rows {
+pub(super) struct BoundQuery {
     pub plan: Plan,
     pub outputs: Vec<Output>,
-}
-
-/// A query that `WITH` names.
-pub(super) struct NamedQuery {
-    name: String,
-    rows: Rows,
-    /// What it says about `MATERIALIZED`, if anything.
-    materialized: Option<bool>,
-    /// The columns of each copy so far.
-    uses: Vec<Vec<Column>>,
 }
 
 #[derive(Clone)]
@@ -36,11 +27,11 @@ pub(super) struct Output {
     pub untyped: Option<Untyped>,
 }
 
-impl Rows {
-    pub fn named(plan: Plan, names: impl IntoIterator<Item = String>) -> Rows {
+impl BoundQuery {
+    pub fn named(plan: Plan, names: impl IntoIterator<Item = String>) -> BoundQuery {
         let outputs =
             names.into_iter().zip(plan.columns()).map(|(name, column)| Output { name, column, untyped: None });
-        Rows { outputs: outputs.collect(), plan }
+        BoundQuery { outputs: outputs.collect(), plan }
     }
 
     pub fn columns(&self) -> Columns {
@@ -49,15 +40,15 @@ impl Rows {
 }
 
 impl Binder<'_> {
-    pub(super) fn rows(&mut self, query: &ast::Query, consumer: Consumer) -> Result<Rows> {
+    pub(super) fn rows(&mut self, query: &ast::Query, consumer: Consumer) -> Result<BoundQuery> {
         if !query.locks.is_empty() || query.for_clause.is_some() {
             return Err(Error::unsupported("SELECT … FOR").with_hint("Rows never change, so they need no lock."));
         }
-        let in_sight = self.named_queries.len();
+        let in_sight = self.ctes.len();
         if let Some(with) = &query.with {
             self.with(with)?;
         }
-        let tail = Tail::of(query, consumer)?;
+        let tail = OrderAndLimit::of(query, consumer)?;
         let rows = match &*query.body {
             SetExpr::Select(select) => self.select(select, &tail)?,
             body => {
@@ -65,22 +56,16 @@ impl Binder<'_> {
                 self.order_result(rows, &tail)?
             }
         };
-        for NamedQuery { materialized, uses, .. } in self.named_queries.drain(in_sight..) {
-            if materialized.unwrap_or(uses.len() > 1) {
-                for column in uses.iter().flatten() {
-                    self.pullable.remove(column);
-                }
-            }
-        }
+        self.ctes.truncate(in_sight, &mut self.builder);
         if depth(&rows.plan) > MAX_PLAN_DEPTH {
             return Err(too_complex("steps of computation on top of one another", MAX_PLAN_DEPTH));
         }
         Ok(rows)
     }
 
-    pub(super) fn body(&mut self, body: &SetExpr) -> Result<Rows> {
+    pub(super) fn body(&mut self, body: &SetExpr) -> Result<BoundQuery> {
         match body {
-            SetExpr::Select(select) => self.select(select, &Tail::default()),
+            SetExpr::Select(select) => self.select(select, &OrderAndLimit::default()),
             SetExpr::Query(query) => self.rows(query, Consumer::Query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
@@ -93,51 +78,62 @@ impl Binder<'_> {
     }
 
     /// One side of a set operation.
-    fn branch(&mut self, body: &SetExpr) -> Result<Rows> {
+    fn branch(&mut self, body: &SetExpr) -> Result<BoundQuery> {
         let rows = self.body(body)?;
         // To sort by a literal would settle its type.
-        if let (SetExpr::Select(select), Some(relaxing)) = (body, &mut self.relaxing)
+        if let SetExpr::Select(select) = body
             && rows.outputs.iter().all(|output| output.untyped.is_none())
             && !is_sorted(&rows.plan)
             && !is_listed(&rows.plan)
         {
-            relaxing.branches.push((start(select.select_token.0.span), rows.outputs.len()));
+            self.switches.note_branch(start(select.select_token.0.span), rows.outputs.len());
         }
         Ok(rows)
     }
 
-    fn with(&mut self, with: &ast::With) -> Result<()> {
-        if with.recursive {
-            return Err(Error::unsupported("WITH RECURSIVE").at(start(with.with_token.0.span)));
+    fn set_operation(
+        &mut self,
+        left: BoundQuery,
+        op: SetOperator,
+        quantifier: SetQuantifier,
+        right: BoundQuery,
+    ) -> Result<BoundQuery> {
+        let all = match quantifier {
+            SetQuantifier::All => true,
+            SetQuantifier::None | SetQuantifier::Distinct => false,
+            other => return Err(Error::unsupported(format_args!("{op} {other}"))),
+        };
+        let operation = match op {
+            SetOperator::Union => SetOperation::Union,
+            SetOperator::Intersect => SetOperation::Intersect,
+            SetOperator::Except | SetOperator::Minus => SetOperation::Except,
+        };
+        let names: Vec<_> = left.outputs.iter().map(|output| output.name.clone()).collect();
+        let sides = self.align([left, right], &op.to_string())?;
+        Ok(BoundQuery::named(self.builder.set_operation(operation, all, sides)?, names))
+    }
+
+    /// Both sides, with the same types.
+    fn align(&mut self, sides: [BoundQuery; 2], construct: &str) -> Result<[Plan; 2]> {
+        let [BoundQuery { plan: left, outputs: of_left }, BoundQuery { plan: right, outputs: of_right }] = sides;
+        if of_left.len() != of_right.len() {
+            return Err(Error::new(
+                Code::SYNTAX,
+                format!("each {construct} query must have the same number of columns"),
+            ));
         }
-        let first = self.named_queries.len();
-        for cte in &with.cte_tables {
-            let name = &cte.alias.name;
-            if self.named_queries[first..].iter().any(|known| known.name == name.value) {
-                let message = format!("WITH query name \"{}\" specified more than once", name.value);
-                return Err(Error::new(Code::new(b"42712"), message).at(start(name.span)));
+        let mut sides = [(left, Vec::new()), (right, Vec::new())];
+        for outputs in of_left.into_iter().zip(of_right) {
+            let operands = <[_; 2]>::from(outputs)
+                .map(|output| output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped));
+            for ((plan, columns), value) in sides.iter_mut().zip(self.typing.unify(operands.into(), construct)?) {
+                columns.push(if let Expr::Column(column) = value { column } else { self.builder.compute(plan, value) });
             }
-            self.count_relation()?;
-            let mut rows = self.rows(&cte.query, Consumer::Query)?;
-            rename(rows.outputs.iter_mut().map(|output| &mut output.name), &cte.alias)?;
-            let materialized = cte.materialized.map(|said| said == ast::CteAsMaterialized::Materialized);
-            self.named_queries.push(NamedQuery { name: name.value.clone(), rows, materialized, uses: Vec::new() });
         }
-        Ok(())
+        Ok(sides.map(|(plan, columns)| plan.keep(columns)))
     }
 
-    /// A copy of the `WITH` query of this name, if there is one.
-    pub(super) fn named_query(&mut self, name: &str) -> Result<Option<Rows>> {
-        let Some(place) = self.named_queries.iter().rposition(|known| known.name == name) else { return Ok(None) };
-        let rows = &self.named_queries[place].rows;
-        let (plan, names) =
-            (rows.plan.clone(), rows.outputs.iter().map(|output| output.name.clone()).collect::<Vec<_>>());
-        let copy = self.copy_plan(&plan)?;
-        self.named_queries[place].uses.push(copy.columns());
-        Ok(Some(Rows::named(copy, names)))
-    }
-
-    fn values(&mut self, values: &ast::Values) -> Result<Rows> {
+    fn values(&mut self, values: &ast::Values) -> Result<BoundQuery> {
         let width = values.rows[0].content.len();
         if let Some(odd) = values.rows.iter().find(|row| row.content.len() != width) {
             let error = Error::new(Code::SYNTAX, "VALUES lists must all be the same length");
@@ -150,11 +146,11 @@ impl Binder<'_> {
             let operands = self.within(Scope::default(), Clause::Plain("VALUES"), |binder| {
                 values.rows.iter().map(|row| binder.operand(&row.content[at])).collect()
             })?;
-            let column = self.unify(operands, "VALUES")?;
-            columns.push(self.fresh.column(column[0].ty()));
+            let column = self.typing.unify(operands, "VALUES")?;
+            columns.push(self.builder.column(column[0].ty()));
             rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
         }
-        Ok(Rows::named(Plan::Values { columns, rows }, (1..).map(|number| format!("column{number}"))))
+        Ok(BoundQuery::named(Plan::Values { columns, rows }, (1..).map(|number| format!("column{number}"))))
     }
 }
 

@@ -3,35 +3,39 @@
 //! The rest of the binder passes every conjunct, inner join and limit through here. Unless a relaxable query is being
 //! bound, each comes back as it was.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use algebra::{JoinKind, Plan};
-use exact::{Code, Column, Error, Expr, Function, Result, Type};
+use exact::{Code, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
-use super::decorrelate::{depends, fails_on_rows};
 use super::naming::{position, unparenthesized};
-use super::{Argument, Binder, is_null, not, test};
+use super::{Argument, Binder};
+use crate::build::PlanBuilder;
+use crate::build::decorrelate::Decorrelator;
+use crate::build::expr::{boolean_call, is_null, never_null_in, not};
+use crate::build::subqueries::Subqueries;
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
 use crate::relaxable::string_literal;
 use crate::{Name, Operator, OperatorKind, Relaxable, Select, Wording, parse};
 
-/// The most conditions of one subquery for which it is planned both ways. Each doubles it.
-const MAX_SPLITS: usize = 3;
+/// Gives each operator its switch, while a relaxable query is being bound.
+#[derive(Default)]
+pub(super) struct Switches(Option<Relaxing>);
 
-pub(super) struct Relaxing {
+struct Relaxing {
     /// The number of the first operator's parameter.
     first_switch: usize,
     /// What `EXCEPT` lists, and whether the query has it.
     pins: Vec<(Name, bool)>,
-    found: Vec<(Operator, Label)>,
+    found: Vec<(Operator, OperatorLabel)>,
     /// The position and width of each branch of a set operation, until some limit is found to inherit an order.
-    pub branches: Vec<(u32, usize)>,
-    pub wording: Wording,
+    branches: Vec<(u32, usize)>,
+    wording: Wording,
 }
 
 /// What an operator is named by.
-enum Label {
+enum OperatorLabel {
     Conjuncts(Vec<ast::Expr>),
     Words(String),
 }
@@ -48,37 +52,42 @@ pub(super) struct InnerJoin<'q> {
     pub right: Plan,
     /// Where the joined table is written.
     pub position: Option<u32>,
-    pub keys: Keys<'q>,
+    pub keys: KeyEqualities<'q>,
 }
 
-pub(super) enum Keys<'q> {
+pub(super) enum KeyEqualities<'q> {
     Written(Vec<Conjunct<'q>>),
     Using(Vec<String>, Vec<Expr>),
 }
 
-impl Label {
+impl OperatorLabel {
     /// The spellings by which `EXCEPT` can name it.
     fn spellings(&self) -> Vec<String> {
         match self {
-            Label::Conjuncts(conjuncts) => conjuncts.iter().map(|each| unparenthesized(each).to_string()).collect(),
-            Label::Words(words) => vec![words.clone()],
+            OperatorLabel::Conjuncts(conjuncts) => {
+                conjuncts.iter().map(|each| unparenthesized(each).to_string()).collect()
+            }
+            OperatorLabel::Words(words) => vec![words.clone()],
         }
     }
 }
 
 impl Binder<'_> {
+    /// The query of a capture, bound again with switches.
     pub(super) fn relaxable(&mut self, text: &str, pins: &[Name]) -> Result<Relaxable> {
         let tree = parse::query(text)?;
         if !parse::is_shallow(&tree) {
             return Err(too_complex("operators inside one another", MAX_PARSER_DEPTH));
         }
-        let arguments = self.arguments.iter().map(|argument| match argument {
+        let arguments = self.typing.arguments.iter().map(|argument| match argument {
             Argument::Typed(value, ty) => format!("({})", value.to_sql(*ty)),
             Argument::Untyped(Some(text)) => string_literal(text),
             Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
         });
-        self.relaxing = Some(Relaxing {
-            first_switch: self.parameters.as_ref().map_or(0, Vec::len),
+        let first_switch = self.typing.parameters.as_ref().map_or(0, Vec::len);
+        self.subqueries.first_switch = Some(first_switch);
+        self.switches.0 = Some(Relaxing {
+            first_switch,
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             found: Vec::new(),
             branches: Vec::new(),
@@ -86,7 +95,8 @@ impl Binder<'_> {
         });
         // Its positions count from the start of the query, not of the statement.
         let plan = self.query(&Select::of(tree)).map_err(|error| Error { position: None, ..error })?.plan;
-        let Relaxing { pins, found, wording, .. } = self.relaxing.take().expect("it was set above");
+        self.subqueries.first_switch = None;
+        let Relaxing { pins, found, wording, .. } = self.switches.0.take().expect("it was set above");
 
         let spellings = || found.iter().flat_map(|(_, label)| label.spellings()).collect::<Vec<_>>().join("; ");
         if let Some((pin, _)) = pins.iter().find(|(_, used)| !used) {
@@ -100,10 +110,45 @@ impl Binder<'_> {
         }
         Ok(Relaxable { plan, operators: named(text, found)?, source: wording })
     }
+}
+
+impl Switches {
+    /// Whether a relaxable query is being bound.
+    pub(super) fn is_relaxing(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Notes the number of columns at an `ORDER BY` or a limit whose ties can show.
+    pub(super) fn note_ties(&mut self, position: Option<u32>, width: usize) {
+        if let (Some(relaxing), Some(position)) = (&mut self.0, position) {
+            relaxing.wording.widths.push((position, width));
+        }
+    }
+
+    /// Notes a branch of a set operation that has no order of its own.
+    pub(super) fn note_branch(&mut self, position: u32, width: usize) {
+        if let Some(relaxing) = &mut self.0 {
+            relaxing.branches.push((position, width));
+        }
+    }
+
+    /// Notes a limit that inherits its order, so that the ties in the branches so far can show.
+    pub(super) fn note_inherited_order(&mut self) {
+        if let Some(relaxing) = &mut self.0 {
+            relaxing.wording.widths.append(&mut relaxing.branches);
+        }
+    }
+
+    /// Notes the relation that a bare name belongs to, in case its conjunct moves to where more are in sight.
+    pub(super) fn note_qualifier<'n>(&mut self, position: u32, relation: impl FnOnce() -> Option<&'n Name>) {
+        if let Some(relaxing) = &mut self.0 {
+            relaxing.wording.qualifiers.extend(relation().map(|relation| (position, relation.text.clone())));
+        }
+    }
 
     /// The switch of a new operator. None if nothing is being relaxed, or if it is pinned.
-    fn switch(&mut self, kind: OperatorKind, at: Option<u32>, label: impl FnOnce() -> Label) -> Option<Expr> {
-        let relaxing = self.relaxing.as_mut()?;
+    fn switch(&mut self, kind: OperatorKind, at: Option<u32>, label: impl FnOnce() -> OperatorLabel) -> Option<Expr> {
+        let relaxing = self.0.as_mut()?;
         let (label, mut pinned) = (label(), false);
         let spellings = label.spellings();
         for (_, used) in relaxing.pins.iter_mut().filter(|(pin, _)| spellings.contains(&pin.text)) {
@@ -116,17 +161,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn operator_count(&self) -> usize {
-        self.relaxing.as_ref().map_or(0, |relaxing| relaxing.found.len())
+        self.0.as_ref().map_or(0, |relaxing| relaxing.found.len())
     }
 
     fn newest_operator(&mut self) -> &mut Operator {
-        &mut self.relaxing.as_mut().and_then(|relaxing| relaxing.found.last_mut()).expect("it has a switch").0
+        &mut self.0.as_mut().and_then(|relaxing| relaxing.found.last_mut()).expect("it has a switch").0
     }
 
     /// The conjuncts, each of which holds whenever it is dropped.
     pub(super) fn droppable(&mut self, conjuncts: Vec<Conjunct>, kind: OperatorKind) -> Vec<Expr> {
         let conditions = conjuncts.into_iter().map(|Conjunct { written, bound }| {
-            let Some(switch) = self.switch(kind, position(written), || Label::Conjuncts(vec![written.clone()])) else {
+            let Some(switch) = self.switch(kind, position(written), || OperatorLabel::Conjuncts(vec![written.clone()]))
+            else {
                 return bound;
             };
             self.newest_operator().subject = subject(written, &bound).map(ToString::to_string);
@@ -142,9 +188,10 @@ impl Binder<'_> {
         left: &Plan,
         right: &Plan,
         later: &[Plan],
-    ) -> Keys<'q> {
-        if self.relaxing.is_none() {
-            return Keys::Written(Vec::new());
+        subqueries: &Subqueries,
+    ) -> KeyEqualities<'q> {
+        if self.0.is_none() {
+            return KeyEqualities::Written(Vec::new());
         }
         let sides = [left.columns(), right.columns(), later.iter().flat_map(Plan::columns).collect()];
         let reads =
@@ -153,111 +200,58 @@ impl Binder<'_> {
             (Expr::Call { function: Function::Equal, args, .. }, ast::Expr::BinaryOp { .. }) => {
                 let read = BTreeSet::from([reads(&args[0]), reads(&args[1])]);
                 read == BTreeSet::from([[true, false, false], [false, true, false]])
-                    && !self.has_subquery(&conjunct.bound)
+                    && !subqueries.has_subquery(&conjunct.bound)
             }
             _ => false,
         };
-        Keys::Written(conjuncts.extract_if(.., is_key).collect())
+        KeyEqualities::Written(conjuncts.extract_if(.., is_key).collect())
     }
 
     /// The join, which keeps unmatched rows when it is relaxed, and its switch.
-    pub(super) fn inner_join(&mut self, join: InnerJoin) -> Result<(Plan, Option<Expr>)> {
+    pub(super) fn inner_join(&mut self, builder: &mut PlanBuilder, join: InnerJoin) -> Result<(Plan, Option<Expr>)> {
         let InnerJoin { left, mut right, position: at, keys } = join;
         let (label, subject, places, on) = match keys {
-            Keys::Written(keys) => {
+            KeyEqualities::Written(keys) => {
                 let subject = keys.first().and_then(|key| looked_up(key, &right)).map(ToString::to_string);
                 let places = keys.iter().filter_map(|key| position(key.written)).collect();
                 let (written, on) = keys.into_iter().map(|key| (key.written.clone(), key.bound)).unzip();
-                (Label::Conjuncts(written), subject, places, on)
+                (OperatorLabel::Conjuncts(written), subject, places, on)
             }
-            Keys::Using(names, on) => (Label::Words(parse::using(&names)), names.first().cloned(), Vec::new(), on),
+            KeyEqualities::Using(names, on) => {
+                (OperatorLabel::Words(parse::using(&names)), names.first().cloned(), Vec::new(), on)
+            }
         };
         let switch = if on.is_empty() { None } else { self.switch(OperatorKind::Join, at, || label) };
-        let Some(switch) = switch else { return Ok((self.dependent_join(left, JoinKind::Inner, right, on)?, None)) };
+        let Some(switch) = switch else {
+            return Ok((Decorrelator::new(builder).dependent_join(left, JoinKind::Inner, right, on)?, None));
+        };
         let operator = self.newest_operator();
         (operator.subject, operator.keys) = (subject, places);
 
         let own = right.columns();
-        let witness = on.iter().find_map(|key| never_null_in(key, &own));
-        let witness = witness.unwrap_or_else(|| self.compute(&mut right, true.into()));
-        let matched = Expr::any([switch.clone(), not(is_null(witness.into()))]);
-        Ok((self.dependent_join(left, JoinKind::Left, right, on)?.filter(vec![matched]), Some(switch)))
+        let presence = on.iter().find_map(|key| never_null_in(key, &own));
+        let presence = presence.unwrap_or_else(|| builder.compute(&mut right, true.into()));
+        let matched = Expr::any([switch.clone(), not(is_null(presence.into()))]);
+        Ok((
+            Decorrelator::new(builder).dependent_join(left, JoinKind::Left, right, on)?.filter(vec![matched]),
+            Some(switch),
+        ))
     }
 
     /// Makes both counts of a `LIMIT` vanish when it is dropped.
     pub(super) fn droppable_limit(&mut self, at: Option<u32>, counts: [Expr; 2]) -> [Expr; 2] {
-        let Some(switch) = self.switch(OperatorKind::Limit, at, || Label::Words("LIMIT".to_owned())) else {
+        let Some(switch) = self.switch(OperatorKind::Limit, at, || OperatorLabel::Words("LIMIT".to_owned())) else {
             return counts;
         };
         let args = |count| vec![switch.clone(), Expr::null(Type::Int8), count];
         counts.map(|count| Expr::Call { function: Function::Case, args: args(count), ty: Type::Int8 })
-    }
-
-    /// The switches on the equalities that tie a subquery to the rows of `plan`. `$switch OR a = b` is no key to hash
-    /// on, so the subquery is better planned for each setting of these.
-    pub(super) fn correlation_switches(&self, plan: &Plan, rows: &Plan) -> Vec<Expr> {
-        let Some(relaxing) = &self.relaxing else { return Vec::new() };
-        let (outer, mut switches) = (plan.columns(), Vec::new());
-        // All of the plans run, and none may fail on account of another's setting.
-        let mut can_fail = false;
-        rows.walk(&mut |node| {
-            can_fail |= matches!(node, Plan::Aggregate { .. }) && node.exprs().into_iter().any(fails_on_rows);
-            let Plan::Filter { conditions, .. } = node else { return };
-            for condition in conditions {
-                can_fail |= fails_on_rows(condition);
-                if let Expr::Call { function: Function::Or, args, .. } = condition
-                    && let [switch @ Expr::Parameter(index, _), Expr::Call { function: Function::Equal, .. }] =
-                        &args[..]
-                    && *index >= relaxing.first_switch
-                    && condition.columns().iter().any(|column| outer.contains(column))
-                    && !switches.contains(switch)
-                {
-                    switches.push(switch.clone());
-                }
-            }
-        });
-        switches.truncate(if can_fail || !depends(rows, &outer) { 0 } else { MAX_SPLITS });
-        switches
-    }
-
-    /// A copy of the subquery for one setting of a switch, and what its columns have become.
-    pub(super) fn with_switch(
-        &mut self,
-        rows: &Plan,
-        switch: &Expr,
-        on: bool,
-    ) -> Result<(Plan, BTreeMap<Column, Expr>)> {
-        let mut copy = self.copy_plan(rows)?;
-        copy.walk_mut(&mut |node| {
-            let Plan::Filter { conditions, .. } = node else { return };
-            for condition in conditions {
-                if let Expr::Call { function: Function::Or, args, .. } = condition
-                    && args[0] == *switch
-                {
-                    *condition = if on { true.into() } else { Expr::any(args.drain(1..)) };
-                }
-            }
-        });
-        let columns = rows.columns().into_iter().zip(copy.columns().into_iter().map(Expr::from)).collect();
-        Ok((copy, columns))
     }
 }
 
 /// The conditions that stand in for a join's other conjuncts where they move to `WHERE` past an outer join: one for
 /// the join's place, and one for `WHERE`.
 pub(super) fn movable(condition: Expr, switch: &Expr) -> (Expr, Expr) {
-    (test(Function::Or, vec![switch.clone(), condition.clone()]), Expr::any([not(switch.clone()), condition]))
-}
-
-/// One of `columns` that is not NULL wherever the expression is not.
-pub(super) fn never_null_in(expr: &Expr, columns: &[Column]) -> Option<Column> {
-    match expr {
-        Expr::Column(column) => columns.contains(column).then_some(*column),
-        Expr::Call { function, args, .. } if function.is_strict() => {
-            args.iter().find_map(|arg| never_null_in(arg, columns))
-        }
-        _ => None,
-    }
+    (boolean_call(Function::Or, vec![switch.clone(), condition.clone()]), Expr::any([not(switch.clone()), condition]))
 }
 
 /// The side of a key equality that is over the earlier tables.
@@ -283,12 +277,12 @@ fn subject<'q>(written: &'q ast::Expr, bound: &Expr) -> Option<&'q ast::Expr> {
 }
 
 /// Gives each operator its text as written, and a number if an earlier one has the same.
-fn named(text: &str, found: Vec<(Operator, Label)>) -> Result<Vec<Operator>> {
+fn named(text: &str, found: Vec<(Operator, OperatorLabel)>) -> Result<Vec<Operator>> {
     let mut operators = Vec::new();
     for (operator, label) in found {
         let name = match label {
-            Label::Conjuncts(conjuncts) => parse::as_written(text, &conjuncts)?.join(" AND "),
-            Label::Words(words) => words,
+            OperatorLabel::Conjuncts(conjuncts) => parse::as_written(text, &conjuncts)?.join(" AND "),
+            OperatorLabel::Words(words) => words,
         };
         operators.push(Operator { name, ..operator });
     }

@@ -20,7 +20,7 @@ pub(super) struct Scope {
 }
 
 /// One level of a statement, such as a `SELECT`, while its expressions are bound.
-pub(super) struct Frame {
+pub(super) struct QueryLevel {
     pub scope: Scope,
     pub clause: Clause,
     /// Those found so far.
@@ -34,7 +34,7 @@ pub(super) enum Clause {
     Result,
     /// Any other part of a query, by its name in messages.
     Row(&'static str),
-    /// No place at all. The frame holds the items to the left in a `FROM`, which only `LATERAL` sees.
+    /// No place at all. The level holds the items to the left in a `FROM`, which only `LATERAL` sees.
     Lateral,
     /// The condition of `WHY NOT` or `SHOW POLYNOMIAL`.
     Question,
@@ -91,51 +91,31 @@ pub(super) fn find<'c>(columns: &'c Columns, name: &str) -> Result<Option<&'c Ex
     }
 }
 
-impl Binder<'_> {
-    pub(super) fn frame(&mut self) -> &mut Frame {
-        self.frames.last_mut().expect("every expression is bound in a frame")
+/// The levels of a statement around the expression that is being bound, by which its names are resolved.
+#[derive(Default)]
+pub(super) struct Scopes {
+    /// The outermost first.
+    pub levels: Vec<QueryLevel>,
+    /// Each use of a column outside an aggregate, and its position.
+    pub mentions: Vec<(Column, u32)>,
+}
+
+impl Scopes {
+    pub(super) fn current(&mut self) -> &mut QueryLevel {
+        self.levels.last_mut().expect("every expression is bound in a level")
     }
 
     pub(super) fn enter(&mut self, scope: Scope, clause: Clause) {
-        self.frames.push(Frame { scope, clause, aggregates: Vec::new() });
+        self.levels.push(QueryLevel { scope, clause, aggregates: Vec::new() });
     }
 
-    pub(super) fn leave(&mut self) -> Frame {
-        self.frames.pop().expect("a frame was entered")
-    }
-
-    pub(super) fn within<T>(
-        &mut self,
-        scope: Scope,
-        clause: Clause,
-        bind: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        self.enter(scope, clause);
-        let bound = bind(self)?;
-        self.leave();
-        Ok(bound)
-    }
-
-    /// Binds a part of the current frame that is another kind of place.
-    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let before = std::mem::replace(&mut self.frame().clause, clause);
-        let bound = bind(self)?;
-        self.frame().clause = before;
-        Ok(bound)
-    }
-
-    /// Binds something in a `FROM` that cannot see the items to its left.
-    pub(super) fn without_lateral<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let seen = self.frames.iter().rposition(|frame| frame.clause != Clause::Lateral).map_or(0, |at| at + 1);
-        let hidden = self.frames.split_off(seen);
-        let bound = bind(self)?;
-        self.frames.extend(hidden);
-        Ok(bound)
+    pub(super) fn leave(&mut self) -> QueryLevel {
+        self.levels.pop().expect("a level was entered")
     }
 
     /// The columns of the nearest relation of this name. A schema before it adds nothing.
     pub(super) fn qualified(&self, name: &ast::Ident) -> Result<&Columns> {
-        self.frames.iter().rev().find_map(|frame| frame.scope.relation(&name.value)).ok_or_else(|| {
+        self.levels.iter().rev().find_map(|level| level.scope.relation(&name.value)).ok_or_else(|| {
             let message = format!("missing FROM-clause entry for table \"{}\"", name.value);
             Error::new(Code::UNKNOWN_RELATION, message).at(start(name.span))
         })
@@ -147,23 +127,25 @@ impl Binder<'_> {
         let found = match path {
             [.., relation, name] => find(self.qualified(relation)?, &name.value),
             _ => {
-                let mut levels = self.frames.iter().rev();
-                levels.find_map(|frame| find(&frame.scope.columns, &path[0].value).transpose()).transpose()
+                let mut levels = self.levels.iter().rev();
+                levels.find_map(|level| find(&level.scope.columns, &path[0].value).transpose()).transpose()
             }
         };
         let Some(value) = found.map_err(|error| error.at(position))?.cloned() else {
             return Err(self.unknown_column(path).at(position));
         };
         self.mention(&value, position);
-        if let (Some(relaxing), [_]) = (&mut self.relaxing, path) {
-            let joins = self.frames.iter().filter(|frame| frame.clause == JOIN_CONDITIONS);
-            let mut relations = joins.flat_map(|frame| &frame.scope.relations);
-            let owner = relations.find(|(_, columns)| columns.iter().any(|(_, known)| *known == value));
-            relaxing.wording.qualifiers.extend(owner.map(|(relation, _)| (position, relation.text.clone())));
-        }
         Ok(value)
     }
 
+    /// The relation that has this value, among those that a join's conditions see.
+    pub(super) fn owner_in_join(&self, value: &Expr) -> Option<&Name> {
+        let joins = self.levels.iter().filter(|level| level.clause == JOIN_CONDITIONS);
+        let mut relations = joins.flat_map(|level| &level.scope.relations);
+        relations.find(|(_, columns)| columns.iter().any(|(_, known)| known == value)).map(|(relation, _)| relation)
+    }
+
+    /// Notes that the columns of a value are used at this position.
     pub(super) fn mention(&mut self, value: &Expr, position: u32) {
         value.walk(&mut |part| {
             if let Expr::Column(column) = part {
@@ -184,7 +166,7 @@ impl Binder<'_> {
             }
             _ => format!("column \"{}\" does not exist", last.value),
         };
-        let relations = self.frames.iter().rev().flat_map(|frame| &frame.scope.relations);
+        let relations = self.levels.iter().rev().flat_map(|level| &level.scope.relations);
         let candidates =
             relations.flat_map(|(relation, columns)| columns.iter().map(move |(name, _)| (relation, name)));
         let nearest = candidates
@@ -200,6 +182,38 @@ impl Binder<'_> {
     /// Whether a reserved word is a function about the session that is written without parentheses.
     fn is_session_word(word: &str) -> bool {
         word.starts_with("current_") || word.ends_with("user")
+    }
+}
+
+impl Binder<'_> {
+    /// Binds something at a level of its own.
+    pub(super) fn within<T>(
+        &mut self,
+        scope: Scope,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.scopes.enter(scope, clause);
+        let bound = bind(self)?;
+        self.scopes.leave();
+        Ok(bound)
+    }
+
+    /// Binds a part of the current level that is another kind of place.
+    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let before = std::mem::replace(&mut self.scopes.current().clause, clause);
+        let bound = bind(self)?;
+        self.scopes.current().clause = before;
+        Ok(bound)
+    }
+
+    /// Binds something in a `FROM` that cannot see the items to its left.
+    pub(super) fn without_lateral<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let seen = self.scopes.levels.iter().rposition(|level| level.clause != Clause::Lateral).map_or(0, |at| at + 1);
+        let hidden = self.scopes.levels.split_off(seen);
+        let bound = bind(self)?;
+        self.scopes.levels.extend(hidden);
+        Ok(bound)
     }
 }
 

@@ -6,10 +6,10 @@ use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifie
 use super::Binder;
 use super::expr::blame;
 use super::naming::{cast_name, column_name, unparenthesized};
-use super::operand::{Operand, Untyped};
-use super::order::Tail;
-use super::query::{Output, Rows};
+use super::order::OrderAndLimit;
+use super::query::{BoundQuery, Output};
 use super::scope::{Clause, GROUP_KEYS, find};
+use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
@@ -54,44 +54,44 @@ impl Target {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, tail: &Tail) -> Result<Rows> {
+    pub(super) fn select(&mut self, select: &ast::Select, tail: &OrderAndLimit) -> Result<BoundQuery> {
         let here = |error: Error| error.at(start(select.select_token.0.span));
         let (distinct, group_by) = check_clauses(select).map_err(here)?;
         let (mut plan, scope) = self.filtered_sources(select)?;
 
-        self.enter(scope, Clause::Result);
-        let mentioned = self.mentions.len();
+        self.scopes.enter(scope, Clause::Result);
+        let mentioned = self.scopes.mentions.len();
         let mut targets = self.targets(&select.projection).map_err(here)?;
-        let shown = targets.len();
+        let width = targets.len();
         let having = self.conjuncts(select.having.as_ref(), "HAVING")?;
-        let mut having = self.droppable(having, OperatorKind::Having);
+        let mut having = self.switches.droppable(having, OperatorKind::Having);
         let places = self.sort_targets(tail.order, &mut targets)?;
-        let keys = self.in_clause(GROUP_KEYS, |binder| binder.group_keys(group_by, &targets[..shown]))?;
-        let frame = self.leave();
+        let keys = self.in_clause(GROUP_KEYS, |binder| binder.group_keys(group_by, &targets[..width]))?;
+        let level = self.scopes.leave();
 
-        let grouped = !group_by.is_empty() || select.having.is_some() || !frame.aggregates.is_empty();
+        let grouped = !group_by.is_empty() || select.having.is_some() || !level.aggregates.is_empty();
         if grouped {
             let above = targets.iter_mut().map(|target| &mut target.value).chain(&mut having);
-            plan = self.group(plan, frame, keys, above.collect(), mentioned)?;
-            plan = self.filter(plan, having)?;
+            plan = self.group(plan, level, keys, above.collect(), mentioned)?;
+            plan = self.subqueries.filter(&mut self.builder, plan, having)?;
         }
-        plan = self.attach(plan, targets.iter_mut().map(|target| &mut target.value))?;
+        plan = self.subqueries.attach(&mut self.builder, plan, targets.iter_mut().map(|target| &mut target.value))?;
         let (values, labels): (Vec<_>, Vec<_>) =
             targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
-        let mut columns = self.materialize(&mut plan, values);
+        let mut columns = self.builder.materialize(&mut plan, values);
         if !grouped && !distinct && tail.is_empty() {
-            self.pullable.extend(&columns);
+            self.builder.pullable.extend(&columns);
         }
         if distinct {
-            if let Some(hidden) = places.iter().position(|place| *place >= shown) {
+            if let Some(hidden) = places.iter().position(|place| *place >= width) {
                 let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
                 return Err(blame(&tail.order[hidden].expr)(Error::new(Code::new(b"42P10"), message)));
             }
-            (plan, columns) = self.group_by_value(plan, &columns, Vec::new());
+            (plan, columns) = self.builder.group_by_value(plan, &columns, Vec::new());
         }
-        let plan = self.finish(plan, &columns, shown, &places, tail)?;
+        let plan = self.finish(plan, &columns, width, &places, tail)?;
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
-        Ok(Rows { plan, outputs: outputs.take(shown).collect() })
+        Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
     }
 
     fn targets(&mut self, items: &[SelectItem]) -> Result<Vec<Target>> {
@@ -102,7 +102,7 @@ impl Binder<'_> {
                     let unnamed = self.target(expr)?;
                     let name = match (unparenthesized(expr), &unnamed.value) {
                         // As in a rerun, where it is a literal cast to its type.
-                        (ast::Expr::Value(_), Expr::Parameter(_, ty)) if self.parameters.is_some() => {
+                        (ast::Expr::Value(_), Expr::Parameter(_, ty)) if self.typing.parameters.is_some() => {
                             cast_name(*ty).to_owned()
                         }
                         _ => column_name(expr, &self.scalar_names),
@@ -124,13 +124,13 @@ impl Binder<'_> {
     fn target(&mut self, expr: &ast::Expr) -> Result<Target> {
         let operand = self.operand(expr)?;
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
-        Ok(Target { name: String::new(), value: self.typed(operand, Type::Text)?, untyped })
+        Ok(Target { name: String::new(), value: self.typing.typed(operand, Type::Text)?, untyped })
     }
 
     fn expand(&mut self, star: &SelectItem) -> Result<Vec<Target>> {
         let (columns, options) = match star {
             SelectItem::Wildcard(options) => {
-                let scope = &self.frame().scope;
+                let scope = &self.scopes.current().scope;
                 if scope.relations.is_empty() && scope.columns.is_empty() {
                     return Err(Error::new(Code::SYNTAX, "SELECT * with no tables specified is not valid"));
                 }
@@ -139,11 +139,11 @@ impl Binder<'_> {
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
                 if let Some(relation) = name.0.last().and_then(ast::ObjectNamePart::as_ident) =>
             {
-                (self.qualified(relation)?.clone(), options)
+                (self.scopes.qualified(relation)?.clone(), options)
             }
             _ => return Err(Error::unsupported("this kind of select item")),
         };
-        columns.iter().for_each(|(_, value)| self.mention(value, start(options.wildcard_token.0.span)));
+        columns.iter().for_each(|(_, value)| self.scopes.mention(value, start(options.wildcard_token.0.span)));
         Ok(columns.into_iter().map(|(name, value)| Target::new(name, value)).collect())
     }
 
@@ -156,13 +156,13 @@ impl Binder<'_> {
         for item in items {
             // Here, unlike in ORDER BY, a column of the input wins over a target of the same name.
             let is_input = matches!(unparenthesized(item), ast::Expr::Identifier(name)
-                if find(&self.frame().scope.columns, &name.value).map_err(blame(item))?.is_some());
+                if find(&self.scopes.current().scope.columns, &name.value).map_err(blame(item))?.is_some());
             let key = match if is_input { None } else { Target::find(targets, item, "GROUP BY")? } {
-                Some(place) => self.copy_expr(&targets[place].value)?,
+                Some(place) => self.builder.copy_expr(&targets[place].value)?,
                 None => self.expr(item)?,
             };
             let columns = key.columns();
-            if self.frame().aggregates.iter().any(|(column, _)| columns.contains(column)) {
+            if self.scopes.current().aggregates.iter().any(|(column, _)| columns.contains(column)) {
                 return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
             } else if keys.len() == MAX_COLUMNS {
                 return Err(too_complex("group keys", MAX_COLUMNS));

@@ -3,8 +3,7 @@
 use exact::{Code, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, DataType, ExactNumberInfo, TimezoneInfo};
 
-use super::Binder;
-use super::operand::{Operand, Untyped};
+use super::typing::{Operand, Typing};
 use crate::TableColumn;
 
 /// The digits after the point that a timestamp always has.
@@ -75,7 +74,7 @@ pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> 
     Ok(TableColumn { max_chars, ..TableColumn::new(name, ty) })
 }
 
-impl Binder<'_> {
+impl Typing<'_> {
     pub(super) fn cast(&mut self, operand: Operand, (ty, max_chars): (Type, Option<u32>)) -> Result<Expr> {
         let value = self.typed(operand, ty)?;
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
@@ -94,22 +93,5 @@ impl Binder<'_> {
             value = Expr::call(Function::Varchar { chars, cut: false }, vec![value])?;
         }
         Ok(value)
-    }
-
-    /// `INTERVAL '1 day'`, or `INTERVAL '3' MONTH`.
-    pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
-        let Operand::Untyped(mut literal) = self.operand(&interval.value)? else {
-            return Err(Error::new(Code::SYNTAX, "INTERVAL takes a quoted literal")
-                .with_hint("To compute one, multiply: n * INTERVAL '1 day'."));
-        };
-        if let (Some(unit), Untyped { text: Some(text), .. }) = (&interval.leading_field, &mut literal) {
-            // With anything but a whole number, the unit would also cut off the smaller fields.
-            if interval.last_field.is_some() || text.trim().parse::<i64>().is_err() {
-                let hint = "Put the units inside the quotes, as in INTERVAL '1 day 2 hours'.";
-                return Err(Error::unsupported("this form of INTERVAL").with_hint(hint));
-            }
-            *text = format!("{text} {}", unit.to_string().to_lowercase());
-        }
-        self.typed(Operand::Untyped(literal), Type::Interval)
     }
 }

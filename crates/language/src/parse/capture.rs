@@ -10,7 +10,7 @@ use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use super::tokens::ALLOW;
-use crate::bind::naming::{run, unparenthesized};
+use crate::bind::naming::{operands_of, unparenthesized};
 use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
 use crate::{CreateCapture, Name};
 
@@ -50,7 +50,7 @@ impl Reader<'_> {
             vec![super::using(&self.enclosed(|reader| Ok(reader.name()?.text))?)]
         } else {
             let condition = self.expr()?;
-            run(&condition, &ast::BinaryOperator::And)
+            operands_of(&condition, &ast::BinaryOperator::And)
                 .into_iter()
                 .map(|each| unparenthesized(each).to_string())
                 .collect()

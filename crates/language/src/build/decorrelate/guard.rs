@@ -11,8 +11,7 @@
 use algebra::Plan;
 use exact::{Column, Expr, Function};
 
-use super::decorrelate::fails_on_rows;
-use super::{is_null, not, test};
+use crate::build::expr::{boolean_call, fails_on_rows, is_null, not};
 
 /// Conditions over `outer` that hold wherever `expr` reads `stand_in`, which stands for the subquery `rows`.
 pub(super) fn guards(outer: &Plan, rows: &Plan, stand_in: Column, expr: &Expr) -> Vec<Expr> {
@@ -34,7 +33,8 @@ fn find_guards(expr: &Expr, column: Column, guards: &mut Vec<Expr>) {
     let Expr::Call { function, args, .. } = expr else { return };
     let reads = |at: &usize| args[*at].contains(&|part| *part == Expr::Column(column));
     let [place] = (0..args.len()).filter(reads).collect::<Vec<_>>()[..] else { return };
-    let is_not = |value: bool, condition: &Expr| not(test(Function::Same, vec![condition.clone(), value.into()]));
+    let is_not =
+        |value: bool, condition: &Expr| not(boolean_call(Function::Same, vec![condition.clone(), value.into()]));
     for (at, earlier) in args[..place].iter().enumerate() {
         guards.push(match function {
             Function::And => is_not(false, earlier),

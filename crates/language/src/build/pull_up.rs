@@ -15,8 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function, Result};
 
-use super::relax::never_null_in;
-use super::{size, substitute};
+use super::expr::{never_null_in, size, substitute};
 
 /// The most nodes that are written out for one use of a column.
 const MAX_PULLED_NODES: usize = 200;

@@ -2,25 +2,26 @@
 //!
 //! Nearly always the outer columns appear only in conditions, and those can be *pulled* up into the join: through
 //! projections and joins as they are, and through an aggregate if they are equalities, whose inner sides become
-//! further group keys. Anything else is left to [`super::domain`].
+//! further group keys. Anything else is left to [`domain`].
+
+mod answer;
+mod domain;
+mod guard;
 
 use algebra::{JoinKind, Plan, join_keys};
 use exact::{Aggregate, Column, Expr, Function, Result};
 
-use super::{Binder, split, test};
+pub use self::answer::SubqueryKind;
+use super::PlanBuilder;
+use super::expr::{boolean_call, fails_on_rows, split_conjuncts};
 
 fn reads(expr: &Expr, outer: &[Column]) -> bool {
     expr.contains(&|part| matches!(part, Expr::Column(column) if outer.contains(column)))
 }
 
 /// Whether any part of the plan reads one of these columns of an outer row.
-pub(super) fn depends(plan: &Plan, outer: &[Column]) -> bool {
+pub fn depends(plan: &Plan, outer: &[Column]) -> bool {
     plan.contains(&|node| node.exprs().into_iter().any(|expr| reads(expr, outer)))
-}
-
-/// Whether an error may depend on which rows it is evaluated for. That of a constant, not yet computed here, does not.
-pub(super) fn fails_on_rows(expr: &Expr) -> bool {
-    expr.contains(&|part| part.call_can_fail() && !part.columns().is_empty())
 }
 
 /// Whether the plan computes something that may fail. Freed from its outer row, it would also compute that for rows
@@ -29,9 +30,32 @@ fn computes_fallibly(plan: &Plan) -> bool {
     plan.contains(&|node| matches!(node, Plan::Extend { .. }) && node.exprs().into_iter().any(fails_on_rows))
 }
 
-impl Binder<'_> {
+/// Joins one subquery to its outer rows.
+pub struct Decorrelator<'b> {
+    builder: &'b mut PlanBuilder,
+    /// What holds of the outer rows for which the subquery's value is read. See [`guard`].
+    guards: Vec<Expr>,
+}
+
+impl Decorrelator<'_> {
+    /// For a subquery whose value is read for every outer row.
+    pub fn new(builder: &mut PlanBuilder) -> Decorrelator<'_> {
+        Decorrelator { builder, guards: Vec::new() }
+    }
+
+    /// For the subquery `rows`, whose value `expr` reads as `stand_in`, perhaps only for some rows of `outer`.
+    pub fn guarded_by<'b>(
+        builder: &'b mut PlanBuilder,
+        outer: &Plan,
+        rows: &Plan,
+        stand_in: Column,
+        expr: &Expr,
+    ) -> Decorrelator<'b> {
+        Decorrelator { builder, guards: guard::guards(outer, rows, stand_in, expr) }
+    }
+
     /// A join that is no `FULL` one.
-    pub(super) fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
+    pub fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
         let outer = left.columns();
         if !depends(&right, &outer) {
             return Ok(left.join(kind, right, self.guarded(on)));
@@ -57,7 +81,7 @@ impl Binder<'_> {
 
     /// Prepares `rows` to be aggregated for all rows of `left` at once. Gives the group keys, and the conditions that
     /// match a row of `left` with its one group.
-    pub(super) fn keyed(
+    fn keyed(
         &mut self,
         left: &Plan,
         rows: Plan,
@@ -92,7 +116,7 @@ impl Binder<'_> {
         }
         let part = |conditions: Vec<Expr>, pulled: &mut Vec<Expr>| {
             let mut conjuncts = Vec::new();
-            conditions.into_iter().for_each(|condition| split(condition, &mut conjuncts));
+            conditions.into_iter().for_each(|condition| split_conjuncts(condition, &mut conjuncts));
             pulled.extend(conjuncts.extract_if(.., |conjunct| reads(conjunct, outer)));
             conjuncts
         };
@@ -142,13 +166,13 @@ impl Binder<'_> {
             let key = match equality.right {
                 Expr::Column(column) if inner.contains(&column) => column,
                 other if fails_on_rows(&other) => return None,
-                other => self.compute(&mut rows, other),
+                other => self.builder.compute(&mut rows, other),
             };
             if !keys.contains(&key) {
                 keys.push(key);
             }
             let function = if equality.nulls_equal { Function::Same } else { Function::Equal };
-            on.push(test(function, vec![equality.left, key.into()]));
+            on.push(boolean_call(function, vec![equality.left, key.into()]));
         }
         Some(rows)
     }

@@ -9,10 +9,11 @@
 //! Our plans are bags, whose rows arrive from many shards. So where the order shows, it is spelled out: the columns
 //! that decide it are carried up to that place, and the rows are sorted there.
 
-use algebra::{Fresh, JoinKind, Plan, SortKey};
+use algebra::{JoinKind, Plan, SortKey};
 use exact::{Column, Expr, Type};
 
-use super::bigint;
+use super::PlanBuilder;
+use super::expr::bigint;
 
 /// The input whose order the operator hands on. A join does as a nested loop would.
 fn ordering_input(plan: &Plan) -> Option<&Plan> {
@@ -29,7 +30,7 @@ fn source_of_order(plan: &Plan) -> &Plan {
 }
 
 /// Whether the plan's rows come in the order of an `ORDER BY`.
-pub(super) fn is_sorted(plan: &Plan) -> bool {
+pub fn is_sorted(plan: &Plan) -> bool {
     match source_of_order(plan) {
         Plan::Union { inputs, .. } => inputs.iter().any(is_sorted),
         source => matches!(source, Plan::Sort { .. }),
@@ -37,7 +38,7 @@ pub(super) fn is_sorted(plan: &Plan) -> bool {
 }
 
 /// Whether the plan's rows come in the order of a list: that of `VALUES`, or the branches of `UNION ALL`.
-pub(super) fn is_listed(plan: &Plan) -> bool {
+pub fn is_listed(plan: &Plan) -> bool {
     match source_of_order(plan) {
         Plan::Values { rows, .. } => rows.len() > 1,
         source => matches!(source, Plan::Union { .. }),
@@ -45,7 +46,7 @@ pub(super) fn is_listed(plan: &Plan) -> bool {
 }
 
 /// Lets each branch of a `UNION ALL` that has no order of its own stop after any `count` rows.
-pub(super) fn limit_branches(plan: &mut Plan, count: &Expr) {
+pub fn limit_branches(plan: &mut Plan, count: &Expr) {
     match plan {
         Plan::Keep { input, .. } | Plan::Extend { input, .. } => limit_branches(input, count),
         Plan::Union { inputs, .. } => {
@@ -59,12 +60,12 @@ pub(super) fn limit_branches(plan: &mut Plan, count: &Expr) {
 }
 
 /// The keys that put the plan's rows in the order that they inherit. The plan is made to hand on their columns.
-pub(super) fn inherited_order(plan: &mut Plan, fresh: &mut Fresh) -> Vec<SortKey> {
-    expose_order(plan, false, fresh)
+pub fn inherited_order(plan: &mut Plan, builder: &mut PlanBuilder) -> Vec<SortKey> {
+    expose_order(plan, false, builder)
 }
 
 /// A sort is done again above, so it stays only where a limit depends on it.
-fn expose_order(plan: &mut Plan, is_limited: bool, fresh: &mut Fresh) -> Vec<SortKey> {
+fn expose_order(plan: &mut Plan, is_limited: bool, builder: &mut PlanBuilder) -> Vec<SortKey> {
     match plan {
         Plan::Sort { keys, .. } if is_limited => keys.clone(),
         Plan::Sort { input, keys } => {
@@ -72,29 +73,29 @@ fn expose_order(plan: &mut Plan, is_limited: bool, fresh: &mut Fresh) -> Vec<Sor
             *plan = input.take();
             keys
         }
-        Plan::Limit { input, .. } => expose_order(input, true, fresh),
+        Plan::Limit { input, .. } => expose_order(input, true, builder),
         Plan::Keep { input, columns } => {
-            let keys = expose_order(input, is_limited, fresh);
+            let keys = expose_order(input, is_limited, builder);
             let hidden: Vec<_> = keys.iter().map(|key| key.column).filter(|key| !columns.contains(key)).collect();
             columns.extend(hidden);
             keys
         }
         Plan::Values { columns, rows } if rows.len() > 1 => {
-            let row_number = fresh.column(Type::Int8);
+            let row_number = builder.column(Type::Int8);
             columns.push(row_number);
             rows.iter_mut().zip(0..).for_each(|(row, number)| row.push(bigint(number)));
             vec![SortKey::ascending(row_number)]
         }
-        Plan::Union { inputs, columns } => order_of_union(inputs, columns, fresh),
+        Plan::Union { inputs, columns } => order_of_union(inputs, columns, builder),
         _ if ordering_input(plan).is_none() => Vec::new(),
-        _ => expose_order(plan.inputs_mut().remove(0), is_limited, fresh),
+        _ => expose_order(plan.inputs_mut().remove(0), is_limited, builder),
     }
 }
 
 /// By the branch's number, then by each branch's own keys, which are NULL in the others, and lastly by the columns.
-fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, fresh: &mut Fresh) -> Vec<SortKey> {
+fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, builder: &mut PlanBuilder) -> Vec<SortKey> {
     let shown: Vec<_> = branches.iter().map(Plan::columns).collect();
-    let orders: Vec<_> = branches.iter_mut().map(|branch| inherited_order(branch, fresh)).collect();
+    let orders: Vec<_> = branches.iter_mut().map(|branch| inherited_order(branch, builder)).collect();
     for (number, (branch, mut own)) in branches.iter_mut().zip(shown).enumerate() {
         let mut values = vec![bigint(number as i64)];
         for (owner, order) in orders.iter().enumerate() {
@@ -102,14 +103,14 @@ fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, fresh: &mut 
             values.extend(order.iter().map(value));
         }
         for value in values {
-            let column = fresh.column(value.ty());
+            let column = builder.column(value.ty());
             *branch = branch.take().extend(column, value);
             own.push(column);
         }
         *branch = branch.take().keep(own);
     }
-    let mut keys = vec![SortKey::ascending(fresh.column(Type::Int8))];
-    keys.extend(orders.iter().flatten().map(|key| SortKey { column: fresh.column(key.column.ty), ..*key }));
+    let mut keys = vec![SortKey::ascending(builder.column(Type::Int8))];
+    keys.extend(orders.iter().flatten().map(|key| SortKey { column: builder.column(key.column.ty), ..*key }));
     let added: Vec<_> = keys.iter().map(|key| key.column).collect();
     keys.extend(columns.iter().copied().map(SortKey::ascending));
     columns.extend(added);

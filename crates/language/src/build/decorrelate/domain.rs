@@ -9,17 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::{JoinKind, Plan, SortKey};
 use exact::{Aggregate, Column, Error, Expr, Fold, Function, Result, Type, Value};
 
-use super::decorrelate::depends;
-use super::subquery::or_of_no_rows;
-use super::{Binder, bigint, is_null, not, substitute, test};
+use super::answer::or_of_no_rows;
+use super::{Decorrelator, depends};
+use crate::build::expr::{any_value, bigint, boolean_call, is_null, not, substitute};
 
-pub(super) struct Domain {
+pub(super) struct CorrelationDomain {
     outer: Vec<Column>,
     /// Has the columns `outer`. Only copies of it are used.
     values: Plan,
 }
 
-impl Domain {
+impl CorrelationDomain {
     /// Makes an expression read these copies of the outer columns.
     pub fn localize(&self, expr: &mut Expr, keys: &[Column]) {
         substitute(expr, &self.outer.iter().zip(keys).map(|(outer, key)| (*outer, Expr::from(*key))).collect());
@@ -39,13 +39,13 @@ fn identical(left: &[Column], right: &[Column]) -> Result<Vec<Expr>> {
     };
     left.iter()
         .zip(right)
-        .map(|(left, right)| Ok(test(Function::Same, vec![identity(left)?, identity(right)?])))
+        .map(|(left, right)| Ok(boolean_call(Function::Same, vec![identity(left)?, identity(right)?])))
         .collect()
 }
 
-impl Binder<'_> {
+impl Decorrelator<'_> {
     /// The domain of the columns of `left` that `right` or the expressions `also` read.
-    pub(super) fn domain(&mut self, mut left: &Plan, right: &Plan, also: &[&Expr]) -> Domain {
+    pub(super) fn domain(&mut self, mut left: &Plan, right: &Plan, also: &[&Expr]) -> CorrelationDomain {
         let mut outer = left.columns();
         outer.retain(|column| depends(right, &[*column]) || also.iter().any(|expr| expr.columns().contains(column)));
         let read: Vec<_> = outer.iter().copied().chain(self.guards.iter().flat_map(Expr::columns)).collect();
@@ -56,11 +56,14 @@ impl Binder<'_> {
         {
             left = input;
         }
-        Domain { values: left.clone().filter(self.guards.clone()).aggregate(outer.clone(), Vec::new()), outer }
+        CorrelationDomain {
+            values: left.clone().filter(self.guards.clone()).aggregate(outer.clone(), Vec::new()),
+            outer,
+        }
     }
 
     /// The plan's rows for every value of the domain, and the columns that tell for which.
-    pub(super) fn push(&mut self, domain: &Domain, mut plan: Plan) -> Result<(Plan, Vec<Column>)> {
+    pub(super) fn push(&mut self, domain: &CorrelationDomain, mut plan: Plan) -> Result<(Plan, Vec<Column>)> {
         if !depends(&plan, &domain.outer) {
             let (values, keys) = self.domain_values(domain)?;
             return Ok((if plan == Plan::unit() { values } else { plan.join(JoinKind::Inner, values, vec![]) }, keys));
@@ -84,7 +87,7 @@ impl Binder<'_> {
                     own.extend(self.push_in_place(domain, input)?);
                     *input = input.take().keep(own);
                 }
-                let keys: Vec<_> = domain.outer.iter().map(|column| self.fresh.column(column.ty)).collect();
+                let keys: Vec<_> = domain.outer.iter().map(|column| self.builder.column(column.ty)).collect();
                 columns.extend(&keys);
                 keys
             }
@@ -92,7 +95,7 @@ impl Binder<'_> {
                 let mut inputs = Vec::new();
                 for row in rows.drain(..) {
                     let mut input = Plan::unit();
-                    self.materialize(&mut input, row);
+                    self.builder.materialize(&mut input, row);
                     inputs.push(input);
                 }
                 return self.push(domain, Plan::Union { inputs, columns: columns.clone() });
@@ -104,26 +107,26 @@ impl Binder<'_> {
         Ok((plan, keys))
     }
 
-    fn push_in_place(&mut self, domain: &Domain, plan: &mut Plan) -> Result<Vec<Column>> {
+    fn push_in_place(&mut self, domain: &CorrelationDomain, plan: &mut Plan) -> Result<Vec<Column>> {
         let (pushed, keys) = self.push(domain, plan.take())?;
         *plan = pushed;
         Ok(keys)
     }
 
-    fn domain_values(&mut self, domain: &Domain) -> Result<(Plan, Vec<Column>)> {
-        let values = self.copy_plan(&domain.values)?;
+    fn domain_values(&mut self, domain: &CorrelationDomain) -> Result<(Plan, Vec<Column>)> {
+        let values = self.builder.copy_plan(&domain.values)?;
         let keys = values.columns();
         Ok((values, keys))
     }
 
     /// An aggregate without keys has a row even for a value that has none.
-    fn push_summary(&mut self, domain: &Domain, plan: Plan) -> Result<(Plan, Vec<Column>)> {
+    fn push_summary(&mut self, domain: &CorrelationDomain, plan: Plan) -> Result<(Plan, Vec<Column>)> {
         let Plan::Aggregate { input, aggregates, .. } = plan else { unreachable!("the caller has matched it") };
         let (input, found) = self.push(domain, *input)?;
         let (mut grouped, mut results) = (Vec::new(), Vec::new());
         for (column, mut aggregate) in aggregates {
             domain.localize(&mut aggregate.argument, &found);
-            let partial = self.fresh.column(column.ty);
+            let partial = self.builder.column(column.ty);
             results.push((column, or_of_no_rows(partial, &aggregate)));
             grouped.push((partial, aggregate));
         }
@@ -135,7 +138,7 @@ impl Binder<'_> {
 
     fn push_join(
         &mut self,
-        domain: &Domain,
+        domain: &CorrelationDomain,
         kind: JoinKind,
         mut left: Plan,
         mut right: Plan,
@@ -156,23 +159,29 @@ impl Binder<'_> {
         if kind == JoinKind::Full {
             for (key, right_key) in keys.iter_mut().zip(right_keys) {
                 let args = vec![(*key).into(), right_key.into()];
-                *key = self.compute(&mut plan, Expr::Call { function: Function::Coalesce, args, ty: key.ty });
+                *key = self.builder.compute(&mut plan, Expr::Call { function: Function::Coalesce, args, ty: key.ty });
             }
         }
         Ok((plan, keys))
     }
 
     /// A limit for each value of the domain. A row's rank is the number of rows that sort before it.
-    fn push_limit(&mut self, domain: &Domain, input: Plan, offset: &Expr, count: &Expr) -> Result<(Plan, Vec<Column>)> {
+    fn push_limit(
+        &mut self,
+        domain: &CorrelationDomain,
+        input: Plan,
+        offset: &Expr,
+        count: &Expr,
+    ) -> Result<(Plan, Vec<Column>)> {
         let order = if let Plan::Sort { keys, .. } = &input { keys.clone() } else { Vec::new() };
         let (input, keys) = self.push(domain, input)?;
         let (rows, times) = self.counted(input, &keys, &order)?;
 
-        let others = self.copy_plan(&rows)?;
+        let others = self.builder.copy_plan(&rows)?;
         let other: BTreeMap<_, _> = rows.columns().into_iter().zip(others.columns()).collect();
         let mut on = identical(&keys, &keys.iter().map(|key| other[key]).collect::<Vec<_>>())?;
         on.push(sorts_before(&order, &other));
-        let (columns, before) = (rows.columns(), self.fresh.column(Type::Int8));
+        let (columns, before) = (rows.columns(), self.builder.column(Type::Int8));
         let total = Aggregate { fold: Fold::Sum, argument: other[&times].into(), distinct: false, ty: Type::Int8 };
         let ranked = rows.join(JoinKind::Left, others, on).aggregate(columns, vec![(before, total)]);
 
@@ -184,7 +193,7 @@ impl Binder<'_> {
         let bounds =
             vec![Expr::call(Function::Least, vec![end, last])?, Expr::call(Function::Greatest, vec![first, offset])?];
         let at_most = if let Expr::Literal(Value::Int(count), _) = count { *count } else { i64::MAX };
-        Ok((self.repeat(ranked, Expr::call(Function::Subtract, bounds)?, at_most)?, keys))
+        Ok((self.builder.repeat(ranked, Expr::call(Function::Subtract, bounds)?, at_most)?, keys))
     }
 
     /// One row for each value of the domain and the sort keys, and the column that says how many it stands for.
@@ -194,7 +203,7 @@ impl Binder<'_> {
         let Plan::Sort { input, .. } = input else {
             return Err(Error::unsupported("LIMIT in a correlated subquery without columns"));
         };
-        let times = self.fresh.column(Type::Int8);
+        let times = self.builder.column(Type::Int8);
         let mut aggregates = vec![(times, Aggregate::count_rows())];
         let mut groups = keys.to_vec();
         groups.extend(order.iter().map(|key| key.column));
@@ -202,19 +211,19 @@ impl Binder<'_> {
         let (visible, mut synonyms) = (input.columns(), BTreeSet::new());
         input.walk(&mut |node| {
             if let Plan::Extend { column, value: Expr::Call { function: Function::Canonical, args, .. }, .. } = node
-                && let [Expr::Column(shown)] = &args[..]
+                && let [Expr::Column(original)] = &args[..]
                 && groups.contains(column)
-                && visible.contains(shown)
-                && !groups.contains(shown)
+                && visible.contains(original)
+                && !groups.contains(original)
             {
-                synonyms.insert(*shown);
+                synonyms.insert(*original);
             }
         });
         // Each is defined anew by the aggregate, so below it goes by another number.
-        for shown in synonyms {
-            let below = self.fresh.column(shown.ty);
-            input.rename(&[(shown, below)].into());
-            aggregates.push((shown, super::group::any_value(below.into())));
+        for original in synonyms {
+            let below = self.builder.column(original.ty);
+            input.rename(&[(original, below)].into());
+            aggregates.push((original, any_value(below.into())));
         }
         Ok((input.aggregate(groups, aggregates), times))
     }
@@ -225,11 +234,13 @@ fn sorts_before(order: &[SortKey], other: &BTreeMap<Column, Column>) -> Expr {
     let mut branches = Vec::new();
     for key in order {
         let (theirs, ours) = (Expr::from(other[&key.column]), Expr::from(key.column));
-        let ahead =
-            test(if key.descending { Function::Greater } else { Function::Less }, vec![theirs.clone(), ours.clone()]);
+        let ahead = boolean_call(
+            if key.descending { Function::Greater } else { Function::Less },
+            vec![theirs.clone(), ours.clone()],
+        );
         let by_null = is_null(if key.nulls_first { theirs.clone() } else { ours.clone() });
-        branches.extend([not(test(Function::Same, vec![theirs, ours])), Expr::any([by_null, ahead])]);
+        branches.extend([not(boolean_call(Function::Same, vec![theirs, ours])), Expr::any([by_null, ahead])]);
     }
     branches.push(false.into());
-    test(Function::Case, branches)
+    boolean_call(Function::Case, branches)
 }

@@ -3,9 +3,10 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
+use super::Argument;
 use super::scope::Clause;
-use super::{Argument, Binder};
 use crate::syntax::start;
+use crate::{Coordinate, Parameter};
 
 #[derive(Clone)]
 pub(super) enum Operand {
@@ -37,13 +38,63 @@ impl From<Expr> for Operand {
     }
 }
 
-impl Binder<'_> {
-    pub(super) fn literal(&mut self, literal: &ast::ValueWithSpan) -> Result<Operand> {
+/// Gives literals and placeholders their types and values.
+pub(super) struct Typing<'a> {
+    pub arguments: &'a [Argument],
+    /// The type that each argument's first use gave it.
+    inferred: Vec<Option<Type>>,
+    /// Whether some argument is pending, so that nothing can be computed yet.
+    pub describing: bool,
+    /// The inputs of a sweep or a search.
+    pub point: Vec<Coordinate>,
+    /// The parameter that stands for the first of them, if they are left open.
+    pub open_from: Option<usize>,
+    /// The parameters, while a capture's query is bound.
+    pub parameters: Option<Vec<Parameter>>,
+}
+
+impl<'a> Typing<'a> {
+    pub(super) fn new(arguments: &'a [Argument]) -> Typing<'a> {
+        Typing {
+            arguments,
+            inferred: vec![None; arguments.len()],
+            describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
+            point: Vec::new(),
+            open_from: None,
+            parameters: None,
+        }
+    }
+
+    /// The type of each argument: as given, or else as it has been used so far, or else text.
+    pub(super) fn argument_types(&self) -> Vec<Type> {
+        let types = self.arguments.iter().zip(&self.inferred).map(|(argument, inferred)| match argument {
+            Argument::Typed(_, ty) | Argument::Pending(Some(ty)) => *ty,
+            _ => inferred.unwrap_or(Type::Text),
+        });
+        types.collect()
+    }
+
+    /// The expression with its constant parts computed, if they can be yet.
+    pub(super) fn simplified(&self, expr: Expr) -> Result<Expr> {
+        if self.describing { Ok(expr) } else { expr.simplify() }
+    }
+
+    /// The value of an expression that reads no columns.
+    pub(super) fn constant(&self, expr: Expr) -> Result<Value> {
+        match self.simplified(expr)? {
+            Expr::Literal(value, _) => Ok(value),
+            _ if self.describing => Ok(Value::Null),
+            unfolded => unfolded.evaluate_row(&|_| Value::Null),
+        }
+    }
+
+    /// A literal or a placeholder that stands in this kind of clause.
+    pub(super) fn literal(&mut self, literal: &ast::ValueWithSpan, clause: Clause) -> Result<Operand> {
         let position = start(literal.span);
         let text = match &literal.value {
             ast::Value::Number(digits, _) => return Expr::number(digits).map(Operand::Typed),
             ast::Value::Boolean(value) => return Ok(Expr::from(*value).into()),
-            ast::Value::Placeholder(name) => return self.placeholder(name, position),
+            ast::Value::Placeholder(name) => return self.placeholder(name, position, clause),
             ast::Value::Null => None,
             ast::Value::SingleQuotedString(text)
             | ast::Value::EscapedStringLiteral(text)
@@ -55,7 +106,7 @@ impl Binder<'_> {
         Ok(Operand::Untyped(Untyped { text, argument: None, position }))
     }
 
-    fn placeholder(&mut self, name: &str, position: u32) -> Result<Operand> {
+    fn placeholder(&mut self, name: &str, position: u32, clause: Clause) -> Result<Operand> {
         let unknown = || Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"));
         let bare = name.strip_prefix('$').ok_or_else(unknown)?;
         if let Some(axis) = self.point.iter().position(|input| input.name.eq_ignore_ascii_case(bare)) {
@@ -65,7 +116,7 @@ impl Binder<'_> {
         }
         let Ok(number) = bare.parse::<usize>() else {
             let Some(parameters) = &self.parameters else {
-                return Err(match self.frame().clause {
+                return Err(match clause {
                     Clause::Scenario => {
                         Error::new(Code::UNDECLARED, format!("a scenario's statement cannot read {name}"))
                             .with_hint("No line of ALLOW admits it. Write the value itself, or SWEEP it.")
@@ -119,13 +170,6 @@ impl Binder<'_> {
             });
         }
         Expr::call(function, args)
-    }
-
-    pub(super) fn copy_operand(&mut self, operand: &Operand) -> Result<Operand> {
-        match operand {
-            Operand::Typed(expr) => self.copy_expr(expr).map(Operand::Typed),
-            untyped => Ok(untyped.clone()),
-        }
     }
 
     /// The operands as values of the one type that `construct`, such as `VALUES`, gives them.

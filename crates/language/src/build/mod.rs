@@ -1,0 +1,133 @@
+//! Building plans from pieces that are already bound. Nothing here knows SQL's syntax or its names.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `subqueries`, `decorrelate` | a subquery as a join, so that no part of a plan refers to a row outside it |
+//! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
+//! | `inherit` | the order that rows bring with them, spelled out where it shows |
+//! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
+
+pub mod decorrelate;
+pub mod expr;
+pub mod inherit;
+mod pull_up;
+pub mod set;
+pub mod subqueries;
+
+use std::collections::BTreeSet;
+
+use algebra::{Fresh, Plan};
+use exact::{Aggregate, Column, Expr, Result, Type};
+
+use self::expr::{any_value, canonical, size, split_conjuncts};
+use crate::limits::{MAX_COPIED_PARTS, too_complex};
+
+/// Numbers the columns of one statement's plans, and bounds how much of them is made by copying.
+#[derive(Default)]
+pub struct PlanBuilder {
+    fresh: Fresh,
+    /// The output columns of the subqueries that PostgreSQL would pull up.
+    pub pullable: BTreeSet<Column>,
+    /// Counts against [`MAX_COPIED_PARTS`].
+    copied_parts: usize,
+}
+
+impl PlanBuilder {
+    /// A column that no plan has yet.
+    pub fn column(&mut self, ty: Type) -> Column {
+        self.fresh.column(ty)
+    }
+
+    /// Adds a column to `plan`.
+    pub fn compute(&mut self, plan: &mut Plan, value: Expr) -> Column {
+        let column = self.column(value.ty());
+        *plan = plan.take().extend(column, value);
+        column
+    }
+
+    /// A column of `plan` for each value, all different.
+    pub fn materialize(&mut self, plan: &mut Plan, values: Vec<Expr>) -> Vec<Column> {
+        let mut unused = plan.columns();
+        let columns =
+            values.into_iter().map(|value| match unused.iter().position(|column| value == Expr::Column(*column)) {
+                Some(at) => unused.swap_remove(at),
+                None => self.compute(plan, value),
+            });
+        columns.collect()
+    }
+
+    /// Groups rows whose `keys` are equal as SQL has it. Also gives the column that shows each key afterwards.
+    pub fn group_by_value(
+        &mut self,
+        mut plan: Plan,
+        keys: &[Column],
+        mut aggregates: Vec<(Column, Aggregate)>,
+    ) -> (Plan, Vec<Column>) {
+        let mut identities = keys.to_vec();
+        let mut representatives = keys.to_vec();
+        for (at, key) in keys.iter().enumerate().filter(|(_, key)| key.ty.has_synonyms()) {
+            identities[at] = self.compute(&mut plan, canonical((*key).into()));
+            representatives[at] = self.column(key.ty);
+            aggregates.push((representatives[at], any_value((*key).into())));
+        }
+        (plan.aggregate(identities, aggregates), representatives)
+    }
+
+    /// The same expression, counted as a copy.
+    pub fn copy_expr(&mut self, expr: &Expr) -> Result<Expr> {
+        self.count_copied(size(expr)).map(|()| expr.clone())
+    }
+
+    /// The same plan with columns of its own.
+    pub fn copy_plan(&mut self, plan: &Plan) -> Result<Plan> {
+        let mut parts = 0;
+        plan.walk(&mut |node| parts += 1 + node.defines().len() + node.exprs().into_iter().map(size).sum::<usize>());
+        self.count_copied(parts)?;
+        let copy = plan.renumbered(&mut self.fresh);
+        for (original, copied) in defined_in(plan).into_iter().zip(defined_in(&copy)) {
+            if self.pullable.contains(&original) {
+                self.pullable.insert(copied);
+            }
+        }
+        Ok(copy)
+    }
+
+    fn count_copied(&mut self, parts: usize) -> Result<()> {
+        self.copied_parts += parts;
+        if self.copied_parts > MAX_COPIED_PARTS {
+            return Err(too_complex("parts, once the repeated ones are written out", MAX_COPIED_PARTS));
+        }
+        Ok(())
+    }
+
+    /// Gives the next query the whole allowance of copies.
+    pub fn start_query(&mut self) {
+        self.copied_parts = 0;
+    }
+
+    /// The finished plan, with its constants folded as PostgreSQL's planner would fold them.
+    pub fn simplified(&self, plan: Plan) -> Result<Plan> {
+        pull_up::behind_guards(plan.rewrite(&mut simplify_operator)?, &self.pullable)
+    }
+}
+
+fn defined_in(plan: &Plan) -> Vec<Column> {
+    let mut columns = Vec::new();
+    plan.walk(&mut |node| columns.extend(node.defines()));
+    columns
+}
+
+fn simplify_operator(mut plan: Plan) -> Result<Plan> {
+    if let Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } = &mut plan {
+        // As one conjunction, so that a false conjunct spares those after it.
+        split_conjuncts(Expr::all(std::mem::take(conditions)).simplify()?, conditions);
+    } else {
+        for expr in plan.exprs_mut() {
+            *expr = std::mem::replace(expr, false.into()).simplify()?;
+        }
+    }
+    Ok(match plan {
+        Plan::Filter { input, conditions } => input.filter(conditions),
+        other => other,
+    })
+}

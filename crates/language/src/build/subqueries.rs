@@ -1,0 +1,264 @@
+//! Subqueries in expressions, which become joins.
+//!
+//! While an expression is bound, a fresh column stands in for each subquery in it. When the expression gets its place
+//! in the plan, below or above the grouping, the subquery is *attached*: joined to the plan there, and the stand-in
+//! replaced by an expression over what the join adds. For a row of `customers cu`,
+//!
+//! ```sql
+//! (SELECT count(*) + 1 FROM calls c WHERE c.customer_id = cu.customer_id)
+//! ```
+//!
+//! is `coalesce(n, 0) + 1` after a left join to the counts `n` by customer. The arithmetic stays in the expression, so
+//! that it sees the count of an empty group, and raises no error in a `CASE` branch that is not taken.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::Plan;
+use exact::{Column, Expr, Function, Result, Value};
+
+use super::PlanBuilder;
+use super::decorrelate::{Decorrelator, SubqueryKind, depends};
+use super::expr::{fails_on_rows, size, substitute};
+
+/// The most conditions of one subquery for which it is planned both ways. Each doubles it.
+const MAX_SPLITS: usize = 3;
+
+enum Subquery {
+    Pending {
+        plan: Plan,
+        question: SubqueryKind,
+    },
+    /// It has been joined, and this is its value.
+    Attached(Expr),
+}
+
+/// The subqueries of one statement's expressions.
+#[derive(Default)]
+pub struct Subqueries {
+    /// By the column that stands in for each one's value.
+    by_stand_in: BTreeMap<Column, Subquery>,
+    /// The text of each that may be a group key or a use of one, by its stand-in.
+    spellings: BTreeMap<Column, String>,
+    /// While a query is bound for `WHY NOT`: the number of the first parameter that is a switch.
+    pub first_switch: Option<usize>,
+}
+
+impl Subqueries {
+    /// Notes a subquery, for whose value this column stands in from now on.
+    pub fn add(&mut self, stand_in: Column, plan: Plan, question: SubqueryKind) {
+        let plan = if let SubqueryKind::Exists = question { without_projection(plan) } else { plan };
+        self.by_stand_in.insert(stand_in, Subquery::Pending { plan, question });
+    }
+
+    /// Notes a subquery's text, by which a group key is recognised.
+    pub fn spell(&mut self, stand_in: Column, spelling: String) {
+        self.spellings.insert(stand_in, spelling);
+    }
+
+    fn stand_ins(&self, expr: &Expr) -> Vec<Column> {
+        if self.by_stand_in.is_empty() {
+            return Vec::new();
+        }
+        expr.columns().into_iter().filter(|column| self.by_stand_in.contains_key(column)).collect()
+    }
+
+    /// Whether the expression reads a subquery.
+    pub fn has_subquery(&self, expr: &Expr) -> bool {
+        !self.stand_ins(expr).is_empty()
+    }
+
+    /// Puts a key in the place of the parts that are the same but for having bound its subqueries again.
+    pub fn recognize(&self, key: &Expr, expr: &mut Expr) {
+        let nodes = size(key);
+        expr.replace(&mut |part| {
+            (size(part) == nodes && self.with_subqueries_of(key, part.clone()) == *key).then(|| key.clone())
+        });
+    }
+
+    /// The expression with the stand-ins of `model` for those of its own subqueries that are spelled the same.
+    fn with_subqueries_of(&self, model: &Expr, mut expr: Expr) -> Expr {
+        let known = self.stand_ins(model);
+        let twins = self.stand_ins(&expr).into_iter().filter(|own| !known.contains(own)).filter_map(|own| {
+            let spelling = self.spellings.get(&own)?;
+            let twin = known.iter().find(|other| self.spellings.get(other) == Some(spelling))?;
+            Some((own, Expr::from(*twin)))
+        });
+        let twins = twins.collect();
+        substitute(&mut expr, &twins);
+        expr
+    }
+
+    /// The expressions of the subquery that this column stands in for, if it is one that is not yet attached.
+    pub fn subquery_exprs(&self, column: Column) -> Vec<&Expr> {
+        let Some(Subquery::Pending { plan, question }) = self.by_stand_in.get(&column) else { return Vec::new() };
+        let mut exprs = match question {
+            SubqueryKind::Scalar(asked) | SubqueryKind::Any(asked) => vec![asked],
+            SubqueryKind::Exists => Vec::new(),
+        };
+        plan.walk(&mut |node| exprs.extend(node.exprs()));
+        exprs
+    }
+
+    /// Calls `visit` on every expression of the subqueries in `expr` that are not yet attached.
+    pub fn visit_subqueries(&mut self, expr: &Expr, visit: &mut dyn FnMut(&mut Expr)) {
+        for column in self.stand_ins(expr) {
+            if let Some(Subquery::Pending { plan, question }) = self.by_stand_in.get_mut(&column) {
+                plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(&mut *visit));
+                if let Some(asked) = question.expr_mut() {
+                    visit(asked);
+                    let asked = asked.clone();
+                    self.visit_subqueries(&asked, visit);
+                }
+            }
+        }
+    }
+
+    /// Joins the subqueries of these expressions to `plan`, and makes the expressions read the result.
+    pub fn attach<'e>(
+        &mut self,
+        builder: &mut PlanBuilder,
+        mut plan: Plan,
+        exprs: impl IntoIterator<Item = &'e mut Expr>,
+    ) -> Result<Plan> {
+        for expr in exprs {
+            for column in self.stand_ins(expr) {
+                self.attach_one(builder, &mut plan, column, expr)?;
+            }
+        }
+        Ok(plan)
+    }
+
+    fn attach_one(
+        &mut self,
+        builder: &mut PlanBuilder,
+        plan: &mut Plan,
+        stand_in: Column,
+        expr: &mut Expr,
+    ) -> Result<()> {
+        let value = match self.by_stand_in.remove(&stand_in).expect("it is a stand-in") {
+            Subquery::Attached(value) => value,
+            Subquery::Pending { plan: rows, mut question } => {
+                *plan = self.attach(builder, plan.take(), question.expr_mut())?;
+                let switches = self.correlation_switches(plan, &rows);
+                let mut decorrelator = Decorrelator::guarded_by(builder, plan, &rows, stand_in, expr);
+                decorrelator.answer_for_each_setting(plan, rows, question, &switches)?
+            }
+        };
+        substitute(expr, &BTreeMap::from([(stand_in, builder.copy_expr(&value)?)]));
+        self.by_stand_in.insert(stand_in, Subquery::Attached(value));
+        Ok(())
+    }
+
+    /// Attaches each subquery of an outer join's conditions to the `kept` side if it reads only that one. Any other goes
+    /// to the `padded` side, which may thereby come to depend on the kept one.
+    pub fn attach_to_sides(
+        &mut self,
+        builder: &mut PlanBuilder,
+        kept: &mut Plan,
+        padded: &mut Plan,
+        on: &mut [Expr],
+    ) -> Result<()> {
+        for condition in on {
+            for column in self.stand_ins(condition) {
+                let mut read = BTreeSet::new();
+                self.visit_subqueries(&column.into(), &mut |expr| read.extend(expr.columns()));
+                let reads = |side: &Plan| side.columns().iter().any(|column| read.contains(column));
+                let side = if reads(kept) && !reads(padded) { &mut *kept } else { &mut *padded };
+                self.attach_one(builder, side, column, condition)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows that meet all conditions. Those without a subquery are tested first.
+    pub fn filter(&mut self, builder: &mut PlanBuilder, plan: Plan, mut conditions: Vec<Expr>) -> Result<Plan> {
+        let later: Vec<_> = conditions.extract_if(.., |condition| self.has_subquery(condition)).collect();
+        let mut plan = plan.filter(conditions);
+        for mut condition in later {
+            plan = match self.take_membership(&plan, &condition) {
+                Some((rows, mut question, wanted)) => {
+                    let plan = self.attach(builder, plan, question.expr_mut())?;
+                    Decorrelator::new(builder).filter_by_membership(plan, rows, question, wanted)?
+                }
+                None => self.attach(builder, plan, [&mut condition])?.filter(vec![condition]),
+            };
+        }
+        Ok(plan)
+    }
+
+    /// The subquery, if the condition is just `[NOT] EXISTS` or `[NOT] IN`, and the answer that lets a row pass.
+    fn take_membership(&mut self, outer: &Plan, mut condition: &Expr) -> Option<(Plan, SubqueryKind, bool)> {
+        let mut wanted = true;
+        while let Expr::Call { function: Function::Not, args, .. } = condition {
+            (condition, wanted) = (&args[0], !wanted);
+        }
+        let Expr::Column(column) = condition else { return None };
+        let Subquery::Pending { plan: rows, .. } = self.by_stand_in.get(column)? else { return None };
+        if !self.correlation_switches(outer, rows).is_empty() {
+            return None;
+        }
+        let subquery = self.by_stand_in.get_mut(column)?;
+        match std::mem::replace(subquery, Subquery::Attached(wanted.into())) {
+            Subquery::Pending { plan, question: question @ (SubqueryKind::Exists | SubqueryKind::Any(_)) } => {
+                Some((plan, question, wanted))
+            }
+            other => {
+                *subquery = other;
+                None
+            }
+        }
+    }
+
+    /// The switches on the equalities that tie a subquery to the rows of `plan`. `$switch OR a = b` is no key to hash
+    /// on, so the subquery is better planned for each setting of these.
+    fn correlation_switches(&self, plan: &Plan, rows: &Plan) -> Vec<Expr> {
+        let Some(first_switch) = self.first_switch else { return Vec::new() };
+        let (outer, mut switches) = (plan.columns(), Vec::new());
+        // All of the plans run, and none may fail on account of another's setting.
+        let mut can_fail = false;
+        rows.walk(&mut |node| {
+            can_fail |= matches!(node, Plan::Aggregate { .. }) && node.exprs().into_iter().any(fails_on_rows);
+            let Plan::Filter { conditions, .. } = node else { return };
+            for condition in conditions {
+                can_fail |= fails_on_rows(condition);
+                if let Expr::Call { function: Function::Or, args, .. } = condition
+                    && let [switch @ Expr::Parameter(index, _), Expr::Call { function: Function::Equal, .. }] =
+                        &args[..]
+                    && *index >= first_switch
+                    && condition.columns().iter().any(|column| outer.contains(column))
+                    && !switches.contains(switch)
+                {
+                    switches.push(switch.clone());
+                }
+            }
+        });
+        switches.truncate(if can_fail || !depends(rows, &outer) { 0 } else { MAX_SPLITS });
+        switches
+    }
+}
+
+/// A plan that has a row exactly when this one does.
+fn without_projection(mut plan: Plan) -> Plan {
+    /// The constants that a count may be, whether or not `WHY NOT` drops it.
+    fn always(count: &Expr, test: fn(&Value) -> bool) -> bool {
+        match count {
+            Expr::Literal(value, _) => test(value),
+            Expr::Call { function: Function::Case, args, .. } if args.len() == 3 => {
+                args[1..].iter().all(|branch| always(branch, test))
+            }
+            _ => false,
+        }
+    }
+    loop {
+        plan = match plan {
+            Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Sort { input, .. } => *input,
+            Plan::Limit { input, offset, count }
+                if always(&offset, Value::is_null)
+                    && always(&count, |count| matches!(count, Value::Null | Value::Int(1..))) =>
+            {
+                *input
+            }
+            other => return other,
+        }
+    }
+}
