@@ -58,6 +58,15 @@ fn operator(plan: &Plan) -> String {
         Plan::Aggregate { keys, aggregates, .. } => {
             format!("Aggregate by ({}) {}", listed(keys), aggregates.iter().map(aggregate).join(", "))
         }
+        Plan::Window { window, .. } => {
+            let order = window.order.iter().map(sort_key).join(", ");
+            let ties = window.tie_breakers.iter().map(|key| format!("; {}", sort_key(key))).join("");
+            let calls = window.calls.iter().map(|(column, call)| format!("#{} = {call}", column.id)).join(", ");
+            format!("Window by ({}) in order ({order}{ties}) {calls}", listed(&window.partition))
+        }
+        Plan::Series { column, series, .. } => {
+            format!("Series #{} from {} to {} step {}", column.id, series.start, series.stop, series.step)
+        }
         Plan::Union { columns, .. } => format!("Union {}", listed(columns)),
         Plan::Sort { keys, .. } => format!("Sort {}", keys.iter().map(sort_key).join(", ")),
         Plan::Limit { offset: Expr::Literal(exact::Value::Null, _), count, .. } => format!("Limit {count}"),

@@ -51,7 +51,17 @@ impl Estimate {
                 estimate.columns.insert(*column, estimate.spread(value));
                 estimate
             }
-            Plan::Keep { input, .. } | Plan::Sort { input, .. } => of(input),
+            Plan::Keep { input, .. } | Plan::Sort { input, .. } | Plan::Window { input, .. } => of(input),
+            Plan::Series { input, column, series } => {
+                let mut estimate = of(input);
+                let range = literal(&series.start).and_then(magnitude).zip(literal(&series.stop).and_then(magnitude));
+                let steps = range.zip(literal(&series.step).and_then(magnitude));
+                let length = steps.map_or(UNKNOWN_ROWS, |((start, stop), step)| (stop - start) / step + 1.0);
+                let length = if length.is_finite() { length.max(1.0) } else { 1.0 };
+                estimate.columns.insert(*column, Spread { distinct: length, range });
+                estimate.rows *= length;
+                estimate
+            }
             Plan::Vary { input, vary } => {
                 let mut estimate = of(input);
                 for (position, after) in &vary.after {
@@ -233,6 +243,9 @@ fn literal(expr: &Expr) -> Option<&Value> {
 fn magnitude(value: &Value) -> Option<f64> {
     match value {
         Value::Int(value) | Value::Timestamp(value) => Some(*value as f64),
+        Value::Interval(span) => {
+            Some((f64::from(span.months) * 30.0 + f64::from(span.days)) * MICROS_A_DAY + span.micros as f64)
+        }
         Value::Date(days) => Some(f64::from(*days) * MICROS_A_DAY),
         Value::Numeric(number) => Some(i128::try_from(&number.digits).ok()? as f64 / 10_f64.powi(number.scale.into())),
         _ => None,

@@ -16,6 +16,6 @@ pub use defer::{Lookup, defer};
 pub use estimate::estimate_rows;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};
-pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary};
+pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use source::{ColumnFacts, Distribution, Facts, Source, Sources};
 pub use stage::{Goal, Runs, Stage, Staged, stage};

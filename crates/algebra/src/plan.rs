@@ -1,6 +1,7 @@
 //! The operators.
 
-use exact::{Aggregate, Column, Expr, Type};
+use exact::{Aggregate, Column, Expr, Result, Series, SortedRows, Type, Vector, WindowCall};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Source;
@@ -25,6 +26,10 @@ pub enum Plan {
     /// The rows of an `additive` one are terms, which the operators above only add up. It may therefore give a group
     /// in several parts, such as one for each shard. It always has keys.
     Aggregate { input: Box<Plan>, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>, additive: bool },
+    /// The input's columns, then one for each of the window's calls. The rows come in no order.
+    Window { input: Box<Plan>, window: Window },
+    /// Each row of the input once for each value of its series, which is in a further column.
+    Series { input: Box<Plan>, column: Column, series: Series },
     /// `UNION ALL`. The inputs' columns match these by position, and have the same types.
     Union { inputs: Vec<Plan>, columns: Vec<Column> },
     /// The order survives `Extend`, `Keep` and `Limit` only.
@@ -59,6 +64,34 @@ impl SortKey {
     /// SQL's default order: ascending, with NULLs last.
     pub fn ascending(column: Column) -> SortKey {
         SortKey { column, descending: false, nulls_first: false }
+    }
+}
+
+/// Functions of each row's place among the other rows of its partition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// These group by identity, as an aggregate's keys do.
+    pub partition: Vec<Column>,
+    /// Rows that are equal in these are peers.
+    pub order: Vec<SortKey>,
+    /// The order among peers, if some call depends on it. With these, every copy of a plan gives the same rows.
+    pub tie_breakers: Vec<SortKey>,
+    pub calls: Vec<(Column, WindowCall)>,
+}
+
+impl Window {
+    /// The order in which the rows have to be for its calls to be evaluated.
+    pub fn sort_keys(&self) -> Vec<SortKey> {
+        let partition = self.partition.iter().copied().map(SortKey::ascending);
+        partition.chain(self.order.iter().chain(&self.tie_breakers).copied()).unique_by(|key| key.column).collect()
+    }
+
+    /// Its calls' values for some whole partitions in that order, whose columns `input` gives.
+    pub fn evaluate(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vec<Vector>> {
+        let partition: Vec<_> = self.partition.iter().map(|key| input(*key)).collect();
+        let order: Vec<_> = self.order.iter().map(|key| (input(key.column), key.descending)).collect();
+        let rows = SortedRows::new(rows, &partition, &order)?;
+        self.calls.iter().map(|(_, call)| call.evaluate(&rows, input)).collect()
     }
 }
 
@@ -110,6 +143,16 @@ impl Plan {
         Plan::Aggregate { input: Box::new(self), keys, aggregates, additive: false }
     }
 
+    /// The rows, each with the values of the window's calls.
+    pub fn window(self, window: Window) -> Plan {
+        Plan::Window { input: Box::new(self), window }
+    }
+
+    /// Each row once for each value of its series.
+    pub fn series(self, column: Column, series: Series) -> Plan {
+        Plan::Series { input: Box::new(self), column, series }
+    }
+
     /// The columns of its rows, in order.
     pub fn columns(&self) -> Vec<Column> {
         let mut columns = match self {
@@ -129,7 +172,10 @@ impl Plan {
                 columns.iter().map(|(_, column)| *column).collect()
             }
             Plan::Values { columns, .. } | Plan::Union { columns, .. } => columns.clone(),
-            Plan::Extend { column, .. } | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![*column],
+            Plan::Window { window, .. } => window.calls.iter().map(|(column, _)| *column).collect(),
+            Plan::Extend { column, .. }
+            | Plan::Series { column, .. }
+            | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![*column],
             Plan::Aggregate { aggregates, .. } => aggregates.iter().map(|(column, _)| *column).collect(),
             _ => vec![],
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use exact::{Column, Expr, Result};
 
-use crate::{Fresh, JoinKind, Plan, Source};
+use crate::{Fresh, JoinKind, Plan, Source, Window};
 
 /// The shared and the mutable accessor differ only in their references.
 macro_rules! inputs {
@@ -15,6 +15,8 @@ macro_rules! inputs {
             | Plan::Extend { input, .. }
             | Plan::Keep { input, .. }
             | Plan::Aggregate { input, .. }
+            | Plan::Window { input, .. }
+            | Plan::Series { input, .. }
             | Plan::Sort { input, .. }
             | Plan::Limit { input, .. }
             | Plan::Vary { input, .. } => vec![input],
@@ -25,7 +27,7 @@ macro_rules! inputs {
 }
 
 macro_rules! exprs {
-    ($plan:expr, $iter:ident) => {
+    ($plan:expr, $iter:ident, $exprs:ident) => {
         match $plan {
             Plan::Values { rows, .. } => rows.$iter().flatten().collect(),
             Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => conditions.$iter().collect(),
@@ -33,6 +35,8 @@ macro_rules! exprs {
             Plan::Aggregate { aggregates, .. } => {
                 aggregates.$iter().map(|(_, exact::Aggregate { argument, .. })| argument).collect()
             }
+            Plan::Window { window, .. } => window.calls.$iter().flat_map(|(_, call)| call.$exprs()).collect(),
+            Plan::Series { series: exact::Series { start, stop, step }, .. } => vec![start, stop, step],
             Plan::Limit { offset, count, .. } => vec![offset, count],
             _ => vec![],
         }
@@ -50,11 +54,11 @@ impl Plan {
 
     /// This operator's own expressions.
     pub fn exprs(&self) -> Vec<&Expr> {
-        exprs!(self, iter)
+        exprs!(self, iter, exprs)
     }
 
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        exprs!(self, iter_mut)
+        exprs!(self, iter_mut, exprs_mut)
     }
 
     /// The columns of its inputs that this operator itself looks at.
@@ -63,6 +67,7 @@ impl Plan {
         match self {
             Plan::Keep { columns: keys, .. } | Plan::Aggregate { keys, .. } => columns.extend(keys),
             Plan::Sort { keys, .. } => columns.extend(keys.iter().map(|key| key.column)),
+            Plan::Window { window, .. } => columns.extend(window.sort_keys().iter().map(|key| key.column)),
             Plan::Vary { vary, .. } => columns.extend(vary.reads()),
             Plan::Union { inputs, .. } => columns.extend(inputs.iter().flat_map(Plan::columns)),
             _ => {}
@@ -146,7 +151,13 @@ impl Plan {
             Plan::Values { columns, .. } | Plan::Keep { columns, .. } | Plan::Union { columns, .. } => {
                 columns.iter_mut().collect()
             }
-            Plan::Extend { column, .. } | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![column],
+            Plan::Extend { column, .. }
+            | Plan::Series { column, .. }
+            | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![column],
+            Plan::Window { window: Window { partition, order, tie_breakers, calls }, .. } => {
+                let keys = order.iter_mut().chain(tie_breakers).map(|key| &mut key.column);
+                partition.iter_mut().chain(keys).chain(calls.iter_mut().map(|(column, _)| column)).collect()
+            }
             Plan::Aggregate { keys, aggregates, .. } => {
                 keys.iter_mut().chain(aggregates.iter_mut().map(|(column, _)| column)).collect()
             }

@@ -195,6 +195,8 @@ fn unkept(mut plan: Plan) -> Plan {
         Plan::Keep { input, .. } => unkept(*input),
         Plan::Filter { ref mut input, .. }
         | Plan::Extend { ref mut input, .. }
+        | Plan::Window { ref mut input, .. }
+        | Plan::Series { ref mut input, .. }
         | Plan::Sort { ref mut input, .. }
         | Plan::Limit { ref mut input, .. } => {
             **input = unkept(input.take());

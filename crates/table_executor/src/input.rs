@@ -126,7 +126,8 @@ impl Step for Read {
     }
 }
 
-fn pieces(rows: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+/// The rows in batches of the usual size.
+pub(crate) fn pieces(rows: RecordBatch) -> impl Iterator<Item = RecordBatch> {
     let all = rows.num_rows();
     (0..all).step_by(BATCH_ROWS).map(move |start| rows.slice(start, BATCH_ROWS.min(all - start)))
 }

@@ -103,6 +103,8 @@ impl<'a> Lowering<'a> {
                 let rows = self.lower(input, plan.reads(), None)?;
                 self.aggregate(rows, plan.reads(), keys, aggregates, *additive)
             }
+            Plan::Window { input, window } => self.window(input, window, with_reads()),
+            Plan::Series { input, column, series } => self.series(input, *column, series, with_reads()),
             Plan::Union { inputs, columns } => {
                 let branches = inputs.iter().map(|input| self.root(input)).collect::<Result<Vec<_>>>()?;
                 if branches.is_empty() {
@@ -190,18 +192,46 @@ impl<'a> Lowering<'a> {
     }
 
     fn sort(&mut self, mut rows: Rows, mut columns: Vec<Column>, keys: &[SortKey], first_rows: Option<usize>) -> Rows {
+        let Some(ordering) = self.ordering(&mut rows, &mut columns, keys) else { return rows };
+        let sort = SortExec::new(ordering, one_partition(rows.finish(&columns)));
+        Rows::new(Arc::new(sort.with_fetch(first_rows.filter(|rows| *rows <= TOP_ROWS_MAX))), columns)
+    }
+
+    /// An operator with these columns, each of whose streams is sorted. Rows that agree on `together` are in one stream.
+    pub fn sort_within(
+        &mut self,
+        mut rows: Rows,
+        columns: &[Column],
+        together: &[Column],
+        keys: &[SortKey],
+    ) -> Result<Operator> {
+        let mut with_keys = columns.to_vec();
+        let ordering = self.ordering(&mut rows, &mut with_keys, keys);
+        let mut operator = rows.finish(&with_keys);
+        operator = if together.is_empty() || self.parallelism == 1 {
+            one_partition(operator)
+        } else {
+            let keys = together.iter().map(|key| reference(&with_keys, *key)).collect();
+            repartition(operator, Partitioning::Hash(keys, self.parallelism))?
+        };
+        if let Some(ordering) = ordering {
+            operator = Arc::new(SortExec::new(ordering, operator).with_preserve_partitioning(true));
+        }
+        Ok(Rows::new(operator, with_keys).finish(columns))
+    }
+
+    /// Adds the keys to `columns`, in a form whose bytes sort as their values do. None, if there are no keys.
+    fn ordering(&mut self, rows: &mut Rows, columns: &mut Vec<Column>, keys: &[SortKey]) -> Option<LexOrdering> {
         let mut ordering = vec![];
         for key in keys {
-            let column = self.computed(&mut rows, canonical(key.column.into()));
+            let column = self.computed(rows, canonical(key.column.into()));
             if !columns.contains(&column) {
                 columns.push(column);
             }
             let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-            ordering.push(PhysicalSortExpr::new(reference(&columns, column), options));
+            ordering.push(PhysicalSortExpr::new(reference(columns, column), options));
         }
-        let Some(ordering) = LexOrdering::new(ordering) else { return rows };
-        let sort = SortExec::new(ordering, one_partition(rows.finish(&columns)));
-        Rows::new(Arc::new(sort.with_fetch(first_rows.filter(|rows| *rows <= TOP_ROWS_MAX))), columns)
+        LexOrdering::new(ordering)
     }
 }
 

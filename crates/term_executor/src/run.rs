@@ -21,6 +21,9 @@ const FEW_ROWS: usize = 2048;
 /// A product with more rows than this lists its pairs, since each row takes a frame through the rest of the plan.
 const CONSTANT_ROWS_MAX: usize = 8;
 
+/// A series is handed on in frames of this many rows.
+const SERIES_ROWS_A_FRAME: usize = 1 << 16;
+
 /// A piece of a source.
 #[derive(Clone, Debug)]
 pub enum Part {
@@ -59,6 +62,11 @@ struct Run<'a> {
 /// Those of `columns` that a plan has.
 fn within(columns: &Columns, plan: &Plan) -> Columns {
     plan.columns().into_iter().filter(|column| columns.contains(column)).collect()
+}
+
+fn with_columns(mut table: Table, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
+    table.merge(Table::flat(table.rows, columns));
+    table
 }
 
 fn constant(expr: &Expr) -> Result<Value> {
@@ -111,6 +119,22 @@ impl Run<'_> {
                     Ok((*column, Vector::from_values(&values, column.ty)))
                 };
                 Table::flat(rows.len(), columns.iter().enumerate().map(vector).collect::<Result<Vec<_>>>()?)
+            }
+            Plan::Window { input, window } => {
+                let sorted = sort(&self.table(input, &within(&and_reads(), input))?, &window.sort_keys(), None)?;
+                self.context.claim(sorted.rows, window.calls.len())?;
+                let values = window.evaluate(sorted.rows, &|column| sorted.vector(column))?;
+                with_columns(sorted, plan.defines().into_iter().zip(values))
+            }
+            Plan::Series { input, column, series } => {
+                let rows = self.table(input, &within(&and_reads(), input))?;
+                let mut cursor = series.begin(rows.rows, &|column| rows.vector(column))?;
+                while let Some((owners, values)) = cursor.advance(SERIES_ROWS_A_FRAME)? {
+                    self.context.check_cancel()?;
+                    sink(with_columns(rows.take(&owners), [(*column, values)]).into(), &mut self.context)?;
+                }
+                // There has to be a frame, even if there is no value.
+                with_columns(rows.take(&[]), [(*column, Vector::from_values(&[], column.ty))])
             }
             Plan::Sort { input, keys } => sort(&self.table(input, &and_reads())?, keys, None)?,
             Plan::Limit { input, offset, count } => {

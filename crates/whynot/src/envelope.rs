@@ -1,9 +1,9 @@
 //! A bound on what any of many relaxed queries can return.
 //!
 //! Relaxing more can lose a row, so one relaxed query says nothing of another. But leave out of a plan all that its open
-//! switches can affect: the conditions that they decide, the limits, the aggregates and the conditions on those. What
-//! remains is its *envelope*. For every setting of the switches, each row of the plan has a counterpart there that
-//! agrees with it on the columns that are left. If the envelope has no row, no setting has one.
+//! switches can affect: the conditions that they decide, the limits, the aggregates, the windows and the conditions
+//! on those. What remains is its *envelope*. For every setting of the switches, each row of the plan has a counterpart
+//! there that agrees with it on the columns that are left. If the envelope has no row, no setting has one.
 
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Type, Value};
@@ -14,7 +14,8 @@ pub(crate) fn envelope(plan: Plan) -> Plan {
         return plan;
     }
     match plan {
-        Plan::Sort { input, .. } | Plan::Limit { input, .. } => envelope(*input),
+        Plan::Sort { input, .. } | Plan::Limit { input, .. } | Plan::Window { input, .. } => envelope(*input),
+        Plan::Series { input, .. } => envelope(*input),
         Plan::Filter { input, mut conditions } => {
             let input = envelope(*input);
             let left = input.columns();

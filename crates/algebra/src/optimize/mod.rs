@@ -1,6 +1,6 @@
 //! From a plan that is right to one that is also quick.
 //!
-//! The plan is cut into regions at its aggregates, unions, sorts and limits. Within a region the order of operators
+//! The plan is cut into regions at its aggregates, windows, unions, sorts and limits. Within a region the order of operators
 //! is free: `region` takes it apart into leaves and items, and `order` puts it together again.
 //!
 //! Only errors make the order visible. An item that cannot fail moves anywhere. One that can is put where PostgreSQL
@@ -60,6 +60,17 @@ impl Optimizer<'_> {
                 let (below, above) = conditions::split(conditions, true, |c| conditions::reads_only(c, &keys));
                 let input = Box::new(self.filtered(*input, below)?);
                 Plan::Aggregate { input, keys, aggregates, additive }.filter(above)
+            }
+            // A condition on the partition's keys takes away whole partitions, and leaves the others as they are.
+            Plan::Window { input, window } => {
+                let (below, above) =
+                    conditions::split(conditions, true, |c| conditions::reads_only(c, &window.partition));
+                self.filtered(*input, below)?.window(window).filter(above)
+            }
+            Plan::Series { input, column, series } => {
+                let (below, above) =
+                    conditions::split(conditions, true, |c| !c.can_fail() && !c.columns().contains(&column));
+                self.filtered(*input, below)?.series(column, series).filter(above)
             }
             Plan::Union { inputs, columns } => {
                 let branch = |input: Plan| {

@@ -50,6 +50,14 @@ fn narrow(mut plan: Plan, mut wanted: BTreeSet<Column>) -> Plan {
                 return narrow(input.take(), wanted);
             }
         }
+        Plan::Window { input, window } => {
+            window.calls.retain(|(column, _)| !unwanted(column));
+            if window.calls.is_empty() {
+                return narrow(input.take(), wanted);
+            } else if !window.calls.iter().any(|(_, call)| call.depends_on_order_of_peers()) {
+                window.tie_breakers.clear();
+            }
+        }
         Plan::Aggregate { keys, aggregates, .. } => {
             aggregates.retain(|(column, _)| !unwanted(column));
             if keys.is_empty() && aggregates.is_empty() {

@@ -9,6 +9,7 @@
 mod aggregate;
 mod join;
 mod part;
+mod window;
 
 use std::collections::BTreeSet;
 
@@ -146,6 +147,10 @@ impl Planner<'_> {
                 let input = self.part(input, &plan.reads(), None)?;
                 self.aggregate(input, plan, few_groups)?
             }
+            Plan::Window { input, window } => self.window(input, window, &with_reads())?,
+            Plan::Series { input, column, series } => {
+                self.part(input, &with_reads(), None)?.map(|input| input.series(*column, series.clone()))
+            }
             Plan::Union { inputs, columns } => {
                 let branch = |input: &Plan| {
                     let own = input.columns();
@@ -216,6 +221,7 @@ impl Planner<'_> {
     fn repeatable(&mut self, part: Part, wanted: &Wanted) -> Part {
         let once_only = |plan: &Plan| match plan {
             Plan::Aggregate { additive, .. } => *additive || reads_a_stage(plan),
+            Plan::Window { .. } => reads_a_stage(plan),
             _ => matches!(plan, Plan::Limit { .. }),
         };
         if part.is_whole() && !part.plan.contains(&once_only) {

@@ -48,6 +48,10 @@ impl Lifter {
             let (points, point) = self.scan_points();
             return Some((plan.join(JoinKind::Inner, points, vec![]), point));
         }
+        // A frame's offsets are the same for all rows.
+        if matches!(plan, Plan::Window { .. }) && has_parameter(&plan) {
+            return None;
+        }
         let point = match &mut plan {
             Plan::Union { inputs, columns } => return self.union(std::mem::take(inputs), columns),
             Plan::Join { kind: JoinKind::Full, .. } | Plan::Limit { .. } | Plan::Values { .. } => return None,
@@ -69,6 +73,7 @@ impl Lifter {
             }
             Plan::Aggregate { keys, .. } if keys.is_empty() => return Some(self.ungrouped(plan, point)),
             Plan::Aggregate { keys, .. } => keys.extend(&point),
+            Plan::Window { window, .. } => window.partition.push(point[0]),
             _ => {}
         }
         Some((plan, point))

@@ -19,7 +19,7 @@ use super::expr::bigint;
 fn ordering_input(plan: &Plan) -> Option<&Plan> {
     match plan {
         Plan::Aggregate { .. } | Plan::Join { kind: JoinKind::Full, .. } => None,
-        Plan::Sort { .. } | Plan::Union { .. } => None,
+        Plan::Sort { .. } | Plan::Union { .. } | Plan::Window { .. } | Plan::Series { .. } => None,
         _ => plan.inputs().first().copied(),
     }
 }

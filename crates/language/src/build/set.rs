@@ -1,15 +1,10 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`. The last two count how often each row is on either side.
 
-use algebra::{JoinKind, Plan};
-use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};
+use algebra::Plan;
+use exact::{Aggregate, Expr, Fold, Function, Result, Series, Type};
 
 use super::PlanBuilder;
 use super::expr::{any_value, bigint, boolean_call, canonical, not};
-
-/// The base in which [`PlanBuilder::repeat`] numbers the copies of a row.
-const RADIX: i64 = 16;
-/// More rows than any result can have.
-const MAX_COPIES: i64 = 1 << 40;
 
 /// Which rows of two sides make the result.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +53,9 @@ impl PlanBuilder {
             (_, false) => groups.filter(vec![present(&in_left), not(present(&in_right))]),
             (_, true) => {
                 let copies = if op == SetOperation::Intersect { Function::Least } else { Function::Subtract };
-                self.repeat(groups, Expr::call(copies, vec![in_left, in_right])?, MAX_COPIES)?
+                let series =
+                    Series { start: bigint(1), stop: Expr::call(copies, vec![in_left, in_right])?, step: bigint(1) };
+                groups.series(self.column(Type::Int8), series)
             }
         };
         Ok(plan.keep(columns))
@@ -78,29 +75,5 @@ impl PlanBuilder {
         let columns = plan.columns();
         let (groups, columns) = self.group_by_value(plan, &columns, Vec::new());
         groups.keep(columns)
-    }
-
-    /// Each row as many times as `copies` says, which is `at_most` or fewer.
-    ///
-    /// The algebra has no series, so the copies are numbered digit by digit: each join adds the digits that keep the
-    /// number below `copies`. Zero always matches; the joins are outer ones only so that they stay in this order.
-    pub fn repeat(&mut self, mut plan: Plan, copies: Expr, at_most: i64) -> Result<Plan> {
-        let copies: Column = self.compute(&mut plan, copies);
-        plan = plan.filter(vec![boolean_call(Function::Greater, vec![copies.into(), bigint(0)])]);
-        let weights = std::iter::successors(Some(1), |weight: &i64| weight.checked_mul(RADIX));
-        let weights: Vec<_> = weights.take_while(|weight| *weight < at_most.min(MAX_COPIES)).collect();
-        let mut remaining = copies;
-        for weight in weights.into_iter().rev() {
-            let digit = self.column(Type::Int8);
-            let digits =
-                Plan::Values { columns: vec![digit], rows: (0..RADIX).map(|n| vec![bigint(n * weight)]).collect() };
-            plan = plan.join(
-                JoinKind::Left,
-                digits,
-                vec![boolean_call(Function::Less, vec![digit.into(), remaining.into()])],
-            );
-            remaining = self.compute(&mut plan, Expr::call(Function::Subtract, vec![remaining.into(), digit.into()])?);
-        }
-        Ok(plan)
     }
 }

@@ -168,6 +168,7 @@ fn below(plan: &Plan, column: Column) -> Option<(usize, Column)> {
         Plan::Filter { .. } | Plan::Extend { .. } | Plan::Keep { .. } | Plan::Vary { .. } | Plan::Aggregate { .. } => {
             Some((0, column))
         }
+        Plan::Window { window, .. } if window.partition.contains(&column) => Some((0, column)),
         Plan::Join { kind, left, .. } if left.columns().contains(&column) => {
             (*kind != JoinKind::Full).then_some((0, column))
         }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
 
 use algebra::{JoinKind, Plan, SortKey, Source};
-use exact::{Accumulator, Aggregate, Column, Expr, Result, Value, Vector};
+use exact::{Accumulator, Aggregate, Column, Expr, FrameBound, Result, Value, Vector, WindowCall, WindowFunction};
 
 use crate::Rows;
 
@@ -14,7 +14,8 @@ pub fn interpret(plan: &Plan, tables: &Tables) -> Result<Rows> {
     let inputs = plan.inputs();
     let columns: Vec<_> = inputs.iter().flat_map(|input| input.columns()).collect();
     let mut inputs = inputs.into_iter().map(|input| interpret(input, tables)).collect::<Result<Vec<_>>>()?;
-    let pick = |row: &[Value], chosen: &[Column]| chosen.iter().map(|c| cell(&columns, row, *c).clone()).collect();
+    let pick =
+        |row: &[Value], chosen: &[Column]| Vec::from_iter(chosen.iter().map(|c| cell(&columns, row, *c).clone()));
     let mut rows: Rows = vec![];
     match plan {
         Plan::Scan { source, columns } => {
@@ -47,13 +48,32 @@ pub fn interpret(plan: &Plan, tables: &Tables) -> Result<Rows> {
                 rows.push(row);
             }
         }
+        Plan::Window { window, .. } => {
+            let mut sorted = inputs.remove(0);
+            sorted.sort_by(|a, b| compare(&window.sort_keys(), &columns, a, b));
+            for partition in sorted.chunk_by(|a, b| pick(a, &window.partition) == pick(b, &window.partition)) {
+                for (place, row) in partition.iter().enumerate() {
+                    let values =
+                        window.calls.iter().map(|(_, call)| over(call, &window.order, &columns, partition, place));
+                    rows.push([row.clone(), values.collect::<Result<_>>()?].concat());
+                }
+            }
+        }
+        Plan::Series { series, .. } => {
+            for row in inputs.remove(0) {
+                if let [Value::Int(start), Value::Int(stop), Value::Int(step)] = [
+                    value(&series.start, &columns, &row)?,
+                    value(&series.stop, &columns, &row)?,
+                    value(&series.step, &columns, &row)?,
+                ] {
+                    rows.extend((start..=stop).step_by(step as usize).map(|n| [&row[..], &[Value::Int(n)]].concat()));
+                }
+            }
+        }
         Plan::Union { .. } => rows = inputs.concat(),
         Plan::Sort { keys, .. } => {
             rows = inputs.remove(0);
-            rows.sort_by(|a, b| {
-                let by = |key: &SortKey| order(key, cell(&columns, a, key.column), cell(&columns, b, key.column));
-                keys.iter().map(by).fold(Ordering::Equal, Ordering::then)
-            });
+            rows.sort_by(|a, b| compare(keys, &columns, a, b));
         }
         Plan::Limit { offset, count, .. } => {
             let number = |expr| Ok(if let Value::Int(n) = value(expr, &[], &[])? { Some(n as usize) } else { None });
@@ -114,6 +134,41 @@ fn fold(aggregate: &Aggregate, columns: &[Column], rows: &Rows) -> Result<Value>
     let mut accumulator = Accumulator::new(aggregate);
     accumulator.update(&Vector::from_values(&values, aggregate.argument.ty()), &vec![0; values.len()], 1)?;
     Ok(accumulator.take(1)?.value(0))
+}
+
+/// A call's value for the row at `place` in a sorted partition. A frame is the default one, or some rows on either side.
+fn over(
+    call: &WindowCall,
+    order: &[SortKey],
+    columns: &[Column],
+    partition: &[Vec<Value>],
+    place: usize,
+) -> Result<Value> {
+    let count = |test: fn(Ordering) -> bool| {
+        partition.iter().filter(|other| test(compare(order, columns, other, &partition[place]))).count()
+    };
+    Ok(match call.function {
+        WindowFunction::RowNumber => Value::Int(place as i64 + 1),
+        WindowFunction::Rank => Value::Int(count(Ordering::is_lt) as i64 + 1),
+        WindowFunction::Lag if place == 0 => Value::Null,
+        WindowFunction::Lag => value(&call.arguments[0], columns, &partition[place - 1])?,
+        WindowFunction::Fold(kind) => {
+            let frame = match (&call.frame.start, &call.frame.end) {
+                (
+                    FrameBound::Preceding(Expr::Literal(Value::Int(before), _)),
+                    FrameBound::Following(Expr::Literal(Value::Int(after), _)),
+                ) => place.saturating_sub(*before as usize)..partition.len().min(place + *after as usize + 1),
+                _ => 0..count(Ordering::is_le),
+            };
+            fold(&Aggregate::new(kind, call.arguments[0].clone(), false)?, columns, &partition[frame].to_vec())?
+        }
+        other => unreachable!("no random plan has {other:?}"),
+    })
+}
+
+fn compare(keys: &[SortKey], columns: &[Column], a: &[Value], b: &[Value]) -> Ordering {
+    let by = |key: &SortKey| order(key, cell(columns, a, key.column), cell(columns, b, key.column));
+    keys.iter().map(by).fold(Ordering::Equal, Ordering::then)
 }
 
 fn order(key: &SortKey, a: &Value, b: &Value) -> Ordering {

@@ -1,7 +1,10 @@
 //! Random plans over small random tables. Values are few, so that joins match and groups fill.
 
-use algebra::{ColumnFacts, Distribution, Facts, Fresh, JoinKind, Plan, SortKey, Source, Sources, Vary};
-use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value};
+use algebra::{ColumnFacts, Distribution, Facts, Fresh, JoinKind, Plan, SortKey, Source, Sources, Vary, Window};
+use exact::{
+    Aggregate, Column, Expr, Fold, FrameBound, FrameUnit, Function, Numeric, Series, Type, Value, WindowCall,
+    WindowFunction,
+};
 use rand::prelude::*;
 
 use crate::naive::Tables;
@@ -167,7 +170,9 @@ impl Random {
         }
         let input = self.plan(size - 1);
         let columns = input.columns();
-        match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..15) {
+            12 | 13 => self.window(input),
+            14 => self.series(input),
             0..4 => input.filter(self.conditions(&columns)),
             4 | 5 => {
                 let value = self.number(&columns);
@@ -220,10 +225,51 @@ impl Random {
         input.aggregate(keys, aggregates)
     }
 
+    /// Its ties are broken by all columns, so that there is one right answer.
+    fn window(&mut self, input: Plan) -> Plan {
+        let columns = input.columns();
+        let mut partition = self.some(&columns, 1);
+        partition.extend(columns.first().filter(|first| !partition.contains(first) && self.chance(0.5)));
+        let order = self.some(&columns, 2).into_iter().map(|column| self.sort_key(column)).collect();
+        let calls = (0..self.rng.random_range(1..3)).map(|_| self.window_call(&columns)).collect();
+        let tie_breakers = columns.into_iter().map(SortKey::ascending).collect();
+        input.window(Window { partition, order, tie_breakers, calls })
+    }
+
+    fn window_call(&mut self, columns: &[Column]) -> (Column, WindowCall) {
+        let value = self.number(columns);
+        let mut call = match self.rng.random_range(0..6) {
+            0 => WindowCall::new(WindowFunction::RowNumber, vec![], Type::Int8),
+            1 => WindowCall::new(WindowFunction::Rank, vec![], Type::Int8),
+            2 => WindowCall::new(WindowFunction::Lag, vec![value.clone(), Expr::integer(1)], value.ty()),
+            _ => {
+                let fold = self.pick(&[Fold::Count, Fold::Sum, Fold::Min, Fold::Max]);
+                let ty = Aggregate::new(fold, value.clone(), false).unwrap().ty;
+                WindowCall::new(WindowFunction::Fold(fold), vec![value], ty)
+            }
+        };
+        if call.function.reads_frame() && self.chance(0.5) {
+            call.frame.unit = FrameUnit::Rows;
+            call.frame.start = FrameBound::Preceding(Expr::integer(self.rng.random_range(0..4)));
+            call.frame.end = FrameBound::Following(Expr::integer(self.rng.random_range(0..3)));
+        }
+        (self.fresh.column(call.ty), call)
+    }
+
+    fn series(&mut self, input: Plan) -> Plan {
+        let columns: Vec<_> = input.columns().into_iter().filter(|column| column.ty.is_integer()).collect();
+        let stop = call(Function::Modulo, [self.operand(&columns, Type::Int4), Expr::integer(4)]);
+        let series = Series { start: Expr::integer(0), stop, step: Expr::integer(self.pick(&[1, 2])) };
+        input.series(self.fresh.column(Type::Int4), series)
+    }
+
+    fn sort_key(&mut self, column: Column) -> SortKey {
+        SortKey { column, descending: self.chance(0.5), nulls_first: self.chance(0.5) }
+    }
+
     /// Sorted by all columns, so that there is one right answer.
     fn top(&mut self, input: Plan) -> Plan {
-        let key = |column| SortKey { column, descending: self.chance(0.5), nulls_first: self.chance(0.5) };
-        let keys = input.columns().into_iter().map(key).collect();
+        let keys = input.columns().into_iter().map(|column| self.sort_key(column)).collect();
         let [offset, count] = [[Value::Null, Value::Int(1)], [Value::Int(2), Value::Int(5)]]
             .map(|choices| Expr::Literal(self.pick(&choices), Type::Int8));
         Plan::Limit { input: Box::new(Plan::Sort { input: Box::new(input), keys }), offset, count }

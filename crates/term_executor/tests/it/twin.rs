@@ -56,6 +56,7 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
                 |expr: &Expr, absent| if let Expr::Literal(Value::Int(n), _) = expr { *n as usize } else { absent };
             rows.into_iter().skip(number(offset, 0)).take(number(count, usize::MAX)).collect()
         }
+        Plan::Window { .. } | Plan::Series { .. } => unreachable!("the random plans have none"),
         Plan::Vary { .. } => unreachable!("scenarios are filled in first"),
     })
 }

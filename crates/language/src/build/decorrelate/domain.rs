@@ -4,14 +4,12 @@
 //! them at once: the domain is joined in at its leaves, and its columns travel up beside the others, as further keys
 //! of every aggregate and join. The result is then joined to the outer rows on those columns.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use algebra::{JoinKind, Plan, SortKey};
-use exact::{Aggregate, Column, Error, Expr, Fold, Function, Result, Type, Value};
+use algebra::{JoinKind, Plan, Window};
+use exact::{Column, Expr, Function, Result, Type, WindowCall, WindowFunction};
 
 use super::answer::or_of_no_rows;
 use super::{Decorrelator, depends};
-use crate::build::expr::{any_value, bigint, boolean_call, is_null, not, substitute};
+use crate::build::expr::{bigint, boolean_call, is_null, substitute};
 
 pub(super) struct CorrelationDomain {
     outer: Vec<Column>,
@@ -31,12 +29,12 @@ impl CorrelationDomain {
     }
 }
 
+/// 1.0 and 1.00 are equal, but a subquery may tell them apart, and both may be in the domain.
+fn identity(column: &Column) -> Result<Expr> {
+    Expr::from(*column).cast(if column.ty.has_synonyms() { Type::Text } else { column.ty })
+}
+
 fn identical(left: &[Column], right: &[Column]) -> Result<Vec<Expr>> {
-    // 1.0 and 1.00 are equal, but a subquery may tell them apart, and both may be in the domain.
-    let identity = |column: &Column| match column.ty.has_synonyms() {
-        true => Expr::from(*column).cast(Type::Text),
-        false => Ok(Expr::from(*column)),
-    };
     left.iter()
         .zip(right)
         .map(|(left, right)| Ok(boolean_call(Function::Same, vec![identity(left)?, identity(right)?])))
@@ -69,8 +67,14 @@ impl Decorrelator<'_> {
             return Ok((if plan == Plan::unit() { values } else { plan.join(JoinKind::Inner, values, vec![]) }, keys));
         }
         let keys = match &mut plan {
-            Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Sort { input, .. } => {
-                self.push_in_place(domain, input)?
+            Plan::Filter { input, .. }
+            | Plan::Extend { input, .. }
+            | Plan::Sort { input, .. }
+            | Plan::Series { input, .. } => self.push_in_place(domain, input)?,
+            Plan::Window { input, window } => {
+                let keys = self.push_in_place(domain, input)?;
+                self.partition_by(&keys, input, window)?;
+                keys
             }
             Plan::Aggregate { keys, .. } if keys.is_empty() => return self.push_summary(domain, plan),
             Plan::Keep { input, columns } | Plan::Aggregate { input, keys: columns, .. } => {
@@ -165,7 +169,14 @@ impl Decorrelator<'_> {
         Ok((plan, keys))
     }
 
-    /// A limit for each value of the domain. A row's rank is the number of rows that sort before it.
+    /// Keeps the rows of each value of the domain in partitions of their own.
+    fn partition_by(&mut self, keys: &[Column], input: &mut Plan, window: &mut Window) -> Result<()> {
+        let identities = keys.iter().map(identity).collect::<Result<_>>()?;
+        window.partition.extend(self.builder.materialize(input, identities));
+        Ok(())
+    }
+
+    /// A limit for each value of the domain, by the number of each row among that value's.
     fn push_limit(
         &mut self,
         domain: &CorrelationDomain,
@@ -173,74 +184,22 @@ impl Decorrelator<'_> {
         offset: &Expr,
         count: &Expr,
     ) -> Result<(Plan, Vec<Column>)> {
-        let order = if let Plan::Sort { keys, .. } = &input { keys.clone() } else { Vec::new() };
-        let (input, keys) = self.push(domain, input)?;
-        let (rows, times) = self.counted(input, &keys, &order)?;
-
-        let others = self.builder.copy_plan(&rows)?;
-        let other: BTreeMap<_, _> = rows.columns().into_iter().zip(others.columns()).collect();
-        let mut on = identical(&keys, &keys.iter().map(|key| other[key]).collect::<Vec<_>>())?;
-        on.push(sorts_before(&order, &other));
-        let (columns, before) = (rows.columns(), self.builder.column(Type::Int8));
-        let total = Aggregate { fold: Fold::Sum, argument: other[&times].into(), distinct: false, ty: Type::Int8 };
-        let ranked = rows.join(JoinKind::Left, others, on).aggregate(columns, vec![(before, total)]);
-
-        // The row's copies take the places from `first` up to `end`; those from `offset` up to `last` are wanted.
-        let first = Expr::call(Function::Coalesce, vec![before.into(), bigint(0)])?;
-        let end = Expr::call(Function::Add, vec![first.clone(), times.into()])?;
-        let offset = Expr::call(Function::Coalesce, vec![offset.clone(), bigint(0)])?;
-        let last = Expr::call(Function::Add, vec![offset.clone(), count.clone()])?;
-        let bounds =
-            vec![Expr::call(Function::Least, vec![end, last])?, Expr::call(Function::Greatest, vec![first, offset])?];
-        let at_most = if let Expr::Literal(Value::Int(count), _) = count { *count } else { i64::MAX };
-        Ok((self.builder.repeat(ranked, Expr::call(Function::Subtract, bounds)?, at_most)?, keys))
-    }
-
-    /// One row for each value of the domain and the sort keys, and the column that says how many it stands for.
-    ///
-    /// Every column that is read above a limit is a sort key, or has one as its canonical form.
-    fn counted(&mut self, input: Plan, keys: &[Column], order: &[SortKey]) -> Result<(Plan, Column)> {
-        let Plan::Sort { input, .. } = input else {
-            return Err(Error::unsupported("LIMIT in a correlated subquery without columns"));
+        let (input, order) = match input {
+            Plan::Sort { input, keys } => (*input, keys),
+            unsorted => (unsorted, Vec::new()),
         };
-        let times = self.builder.column(Type::Int8);
-        let mut aggregates = vec![(times, Aggregate::count_rows())];
-        let mut groups = keys.to_vec();
-        groups.extend(order.iter().map(|key| key.column));
-        let mut input = *input;
-        let (visible, mut synonyms) = (input.columns(), BTreeSet::new());
-        input.walk(&mut |node| {
-            if let Plan::Extend { column, value: Expr::Call { function: Function::Canonical, args, .. }, .. } = node
-                && let [Expr::Column(original)] = &args[..]
-                && groups.contains(column)
-                && visible.contains(original)
-                && !groups.contains(original)
-            {
-                synonyms.insert(*original);
-            }
-        });
-        // Each is defined anew by the aggregate, so below it goes by another number.
-        for original in synonyms {
-            let below = self.builder.column(original.ty);
-            input.rename(&[(original, below)].into());
-            aggregates.push((original, any_value(below.into())));
-        }
-        Ok((input.aggregate(groups, aggregates), times))
+        let (mut input, keys) = self.push(domain, input)?;
+        let number = self.builder.column(Type::Int8);
+        let calls = vec![(number, WindowCall::new(WindowFunction::RowNumber, Vec::new(), Type::Int8))];
+        let mut window = Window { order, calls, ..Window::default() };
+        self.partition_by(&keys, &mut input, &mut window)?;
+        let offset = Expr::call(Function::Coalesce, vec![offset.clone(), bigint(0)])?;
+        let after_offset = Expr::call(Function::Subtract, vec![number.into(), offset])?;
+        let is_within = Expr::call(Function::LessOrEqual, vec![after_offset.clone(), count.clone()])?;
+        let conditions = vec![
+            Expr::call(Function::Greater, vec![after_offset, bigint(0)])?,
+            Expr::any([is_null(count.clone()), is_within]),
+        ];
+        Ok((input.window(window).filter(conditions), keys))
     }
-}
-
-/// Whether the row whose columns are `other` comes before this one.
-fn sorts_before(order: &[SortKey], other: &BTreeMap<Column, Column>) -> Expr {
-    let mut branches = Vec::new();
-    for key in order {
-        let (theirs, ours) = (Expr::from(other[&key.column]), Expr::from(key.column));
-        let ahead = boolean_call(
-            if key.descending { Function::Greater } else { Function::Less },
-            vec![theirs.clone(), ours.clone()],
-        );
-        let by_null = is_null(if key.nulls_first { theirs.clone() } else { ours.clone() });
-        branches.extend([not(boolean_call(Function::Same, vec![theirs, ours])), Expr::any([by_null, ahead])]);
-    }
-    branches.push(false.into());
-    boolean_call(Function::Case, branches)
 }

@@ -1,0 +1,110 @@
+//! Aggregates that need their group's values in order. Each group is a partition.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{SortedRows, pick};
+use crate::{Code, Error, Result, Type, Value, Vector};
+
+/// The first argument is the value, by which the rows are sorted unless it is joined as text. NULLs are left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OrderedSet {
+    /// `value, fraction`.
+    PercentileDisc,
+    /// `value, fraction`. The result is an interval or a double.
+    PercentileCont,
+    Mode,
+    /// `value, separator`. If it is `distinct`, the rows are sorted by both.
+    StringAgg {
+        distinct: bool,
+    },
+}
+
+impl OrderedSet {
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            OrderedSet::PercentileDisc => "percentile_disc",
+            OrderedSet::PercentileCont => "percentile_cont",
+            OrderedSet::Mode => "mode",
+            OrderedSet::StringAgg { distinct: false } => "string_agg",
+            OrderedSet::StringAgg { distinct: true } => "string_agg_distinct",
+        }
+    }
+
+    pub(super) fn evaluate(self, rows: &SortedRows, arguments: &[Vector], ty: Type) -> Result<Vector> {
+        let results = rows.partitions().map(|group| self.of_group(group, arguments)).collect::<Result<Vec<_>>>()?;
+        let in_first_row = |(group, number): (Range<u32>, u32)| {
+            std::iter::once(Some(number)).chain(std::iter::repeat_n(None, group.len() - 1))
+        };
+        Ok(pick(&Vector::from_values(&results, ty), rows.partitions().zip(0..).flat_map(in_first_row)))
+    }
+
+    fn of_group(self, group: Range<u32>, arguments: &[Vector]) -> Result<Value> {
+        let values = &arguments[0];
+        let mut rows: Vec<u32> = group.clone().filter(|row| !values.is_null(*row as usize)).collect();
+        let are_equal =
+            |values: &Vector, a: u32, b: u32| values.value(a as usize).compare(&values.value(b as usize)).is_eq();
+        match self {
+            OrderedSet::StringAgg { distinct } => {
+                rows.dedup_by(|a, b| distinct && arguments.iter().all(|argument| are_equal(argument, *a, *b)));
+                Ok(joined(rows.into_iter(), values, &arguments[1]))
+            }
+            OrderedSet::Mode => {
+                // Of the longest runs, the first.
+                let runs = rows.chunk_by(|a, b| are_equal(values, *a, *b));
+                Ok(runs.rev().max_by_key(|run| run.len()).map_or(Value::Null, |run| values.value(run[0] as usize)))
+            }
+            OrderedSet::PercentileDisc | OrderedSet::PercentileCont => {
+                let fraction = fraction(&arguments[1], group.start)?;
+                let Some(fraction) = fraction.filter(|_| !rows.is_empty()) else { return Ok(Value::Null) };
+                let at = |place: f64| values.value(rows[place as usize] as usize);
+                if self == OrderedSet::PercentileDisc {
+                    return Ok(at((fraction * rows.len() as f64).ceil().max(1.0) - 1.0));
+                }
+                let place = fraction * (rows.len() - 1) as f64;
+                interpolated([at(place.floor()), at(place.ceil())], place.fract(), values.ty)
+            }
+        }
+    }
+}
+
+/// PostgreSQL takes it as a double and counts rows in doubles, so 0.07 of 100 rows is a little more than 7.
+fn fraction(fractions: &Vector, row: u32) -> Result<Option<f64>> {
+    let fraction = fractions.value(row as usize).cast(fractions.ty, Type::Float8)?;
+    match double(&fraction) {
+        Some(double) if !(0.0..=1.0).contains(&double) => {
+            let text = fraction.to_text(Type::Float8).unwrap_or_default();
+            Err(Error::new(Code::OUT_OF_RANGE, format!("percentile value {text} is not between 0 and 1")))
+        }
+        double => Ok(double),
+    }
+}
+
+fn double(value: &Value) -> Option<f64> {
+    if let Value::Float(bits) = value { Some(f64::from_bits(*bits)) } else { None }
+}
+
+/// The value that lies a `share` of the way from one to the other, in PostgreSQL's steps.
+fn interpolated([low, high]: [Value; 2], share: f64, ty: Type) -> Result<Value> {
+    if let (&Value::Interval(low), &Value::Interval(high)) = (&low, &high) {
+        return Ok(Value::Interval(high.plus(low, -1)?.scale(|field| field * share)?.plus(low, 1)?));
+    }
+    let (low, high) = (low.cast(ty, Type::Float8)?, high.cast(ty, Type::Float8)?);
+    Ok(match double(&low).zip(double(&high)) {
+        Some((low, high)) if share > 0.0 => Value::Float((low + share * (high - low)).to_bits()),
+        _ => low,
+    })
+}
+
+/// The texts of these rows, each but the first after its own row's separator.
+pub(super) fn joined(rows: impl Iterator<Item = u32>, texts: &Vector, separators: &Vector) -> Value {
+    let mut joined: Option<Vec<u8>> = None;
+    for row in rows.map(|row| row as usize).filter(|row| !texts.is_null(*row)) {
+        if let Some(joined) = &mut joined {
+            separators.write_text(row, joined);
+        }
+        texts.write_text(row, joined.get_or_insert_default());
+    }
+    joined.map_or(Value::Null, |bytes| Value::Text(String::from_utf8_lossy(&bytes).into()))
+}
