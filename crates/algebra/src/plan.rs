@@ -70,7 +70,7 @@ impl SortKey {
 /// Functions of each row's place among the other rows of its partition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Window {
-    /// These group by identity, as an aggregate's keys do.
+    /// No two values of one of these may be equal without being identical: see [`exact::Function::Canonical`].
     pub partition: Vec<Column>,
     /// Rows that are equal in these are peers.
     pub order: Vec<SortKey>,

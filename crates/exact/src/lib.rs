@@ -43,4 +43,4 @@ pub use series::{Series, SeriesCursor};
 pub use types::{Coercion, Type};
 pub use value::Value;
 pub use vector::{Builder, Data, Scaled, Vector};
-pub use window::{Exclusion, Frame, FrameBound, FrameUnit, OrderedSet, SortedRows, WindowCall, WindowFunction};
+pub use window::{Exclusion, FrameBound, FrameUnit, OrderedSet, SortedRows, WindowCall, WindowFrame, WindowFunction};

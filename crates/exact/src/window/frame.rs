@@ -6,13 +6,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Position, SortedRows};
+use super::{PlaceInPartition, SortedRows};
 use crate::kernel::{Digits, Number};
 use crate::{Code, Column, Error, Expr, Function, Interval, Result, Type, Value, Vector};
 
 /// `ROWS BETWEEN 2 PRECEDING AND CURRENT ROW`, and the like.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Frame {
+pub struct WindowFrame {
     pub unit: FrameUnit,
     pub start: FrameBound,
     pub end: FrameBound,
@@ -51,9 +51,9 @@ pub enum Exclusion {
 }
 
 /// SQL's: from the partition's start to the row's last peer.
-impl Default for Frame {
-    fn default() -> Frame {
-        Frame {
+impl Default for WindowFrame {
+    fn default() -> WindowFrame {
+        WindowFrame {
             unit: FrameUnit::Range,
             start: FrameBound::Unbounded,
             end: FrameBound::CurrentRow,
@@ -82,7 +82,7 @@ enum Side {
     End,
 }
 
-impl Frame {
+impl WindowFrame {
     pub(super) fn offsets(&self) -> impl Iterator<Item = &Expr> {
         [&self.start, &self.end].into_iter().filter_map(|bound| match bound {
             FrameBound::Preceding(offset) | FrameBound::Following(offset) => Some(offset),
@@ -105,14 +105,15 @@ impl Frame {
     pub(super) fn of(&self, rows: &SortedRows) -> Result<Frames> {
         let starts = self.edges(&self.start, Side::Start, rows)?;
         let ends = self.edges(&self.end, Side::End, rows)?;
-        let piece = |within: &dyn Fn(&Position) -> Range<u32>| {
+        let piece = |within: &dyn Fn(&PlaceInPartition) -> Range<u32>| {
             rows.map(|at| {
                 let within = within(at);
                 starts[at.row as usize].max(within.start)..ends[at.row as usize].min(within.end)
             })
         };
-        let itself = |at: &Position| at.row..at.row + 1;
-        let excluded = |at: &Position| if self.exclusion == Exclusion::CurrentRow { itself(at) } else { at.peers() };
+        let itself = |at: &PlaceInPartition| at.row..at.row + 1;
+        let excluded =
+            |at: &PlaceInPartition| if self.exclusion == Exclusion::CurrentRow { itself(at) } else { at.peers() };
         let before = || piece(&|at| 0..excluded(at).start);
         let after = || piece(&|at| excluded(at).end..u32::MAX);
         let pieces = match self.exclusion {
@@ -222,7 +223,7 @@ impl Comparer {
     }
 }
 
-impl fmt::Display for Frame {
+impl fmt::Display for WindowFrame {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bound = |bound: &FrameBound, direction: &str| match bound {
             FrameBound::Unbounded => format!("UNBOUNDED {direction}"),

@@ -26,7 +26,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use self::frame::Frames;
-pub use self::frame::{Exclusion, Frame, FrameBound, FrameUnit};
+pub use self::frame::{Exclusion, FrameBound, FrameUnit, WindowFrame};
 pub use self::ordered_set::OrderedSet;
 use crate::{Code, Column, Error, Expr, Fold, Function, Result, Type, Value, Vector};
 
@@ -63,7 +63,7 @@ pub struct WindowCall {
     /// They are computed for every row.
     pub arguments: Vec<Expr>,
     /// The default, for a function that reads no frame.
-    pub frame: Frame,
+    pub frame: WindowFrame,
     /// The result's type.
     pub ty: Type,
 }
@@ -112,7 +112,7 @@ impl SortedRows {
     }
 
     /// A value for each row, made from where it stands.
-    fn map<T>(&self, mut value: impl FnMut(&Position) -> T) -> Vec<T> {
+    fn map<T>(&self, mut value: impl FnMut(&PlaceInPartition) -> T) -> Vec<T> {
         let mut values = Vec::with_capacity(self.len());
         let mut later_peers = &self.peers[..];
         for partition in self.partitions() {
@@ -120,7 +120,8 @@ impl SortedRows {
             let peers = &later_peers[..=groups];
             later_peers = &later_peers[groups..];
             for group in 0..groups {
-                values.extend((peers[group]..peers[group + 1]).map(|row| value(&Position { row, group, peers })));
+                values
+                    .extend((peers[group]..peers[group + 1]).map(|row| value(&PlaceInPartition { row, group, peers })));
             }
         }
         values
@@ -128,7 +129,7 @@ impl SortedRows {
 }
 
 /// Where a row stands in its partition.
-struct Position<'a> {
+struct PlaceInPartition<'a> {
     row: u32,
     /// The number of its group of peers.
     group: usize,
@@ -136,7 +137,7 @@ struct Position<'a> {
     peers: &'a [u32],
 }
 
-impl Position<'_> {
+impl PlaceInPartition<'_> {
     fn partition(&self) -> Range<u32> {
         self.peers[0]..self.peers[self.peers.len() - 1]
     }
@@ -157,7 +158,7 @@ impl WindowFunction {
 impl WindowCall {
     /// A call with the default frame.
     pub fn new(function: WindowFunction, arguments: Vec<Expr>, ty: Type) -> WindowCall {
-        WindowCall { function, arguments, frame: Frame::default(), ty }
+        WindowCall { function, arguments, frame: WindowFrame::default(), ty }
     }
 
     /// Whether its results can change when peers change places.
@@ -189,10 +190,10 @@ impl WindowCall {
         }
         let arguments = self.arguments.iter().map(|argument| argument.evaluate(rows.len(), input));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let count = |count: &dyn Fn(&Position) -> u32| {
+        let count = |count: &dyn Fn(&PlaceInPartition) -> u32| {
             Vector::narrow(rows.map(|at| i64::from(count(at))).into(), Type::Int8, None)
         };
-        let share = |part_and_whole: &dyn Fn(&Position) -> [u32; 2]| {
+        let share = |part_and_whole: &dyn Fn(&PlaceInPartition) -> [u32; 2]| {
             let shares = rows.map(|at| {
                 let [part, whole] = part_and_whole(at);
                 Value::Float((f64::from(part) / f64::from(whole.max(1))).to_bits())
@@ -293,6 +294,6 @@ impl fmt::Display for WindowCall {
             OrderedSet(aggregate) => aggregate.name(),
         };
         write!(f, "{name}({})", self.arguments.iter().format(", "))?;
-        if self.frame == Frame::default() { Ok(()) } else { write!(f, " {}", self.frame) }
+        if self.frame == WindowFrame::default() { Ok(()) } else { write!(f, " {}", self.frame) }
     }
 }

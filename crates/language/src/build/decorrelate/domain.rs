@@ -186,6 +186,7 @@ impl Decorrelator<'_> {
     ) -> Result<(Plan, Vec<Column>)> {
         let (input, order) = match input {
             Plan::Sort { input, keys } => (*input, keys),
+            // It has no columns, so its rows are all alike.
             unsorted => (unsorted, Vec::new()),
         };
         let (mut input, keys) = self.push(domain, input)?;
@@ -193,6 +194,9 @@ impl Decorrelator<'_> {
         let calls = vec![(number, WindowCall::new(WindowFunction::RowNumber, Vec::new(), Type::Int8))];
         let mut window = Window { order, calls, ..Window::default() };
         self.partition_by(&keys, &mut input, &mut window)?;
+        if offset.literal().is_none() || count.literal().is_none() {
+            input = input.join(JoinKind::Inner, unless_negative(offset, count)?, Vec::new());
+        }
         let offset = Expr::call(Function::Coalesce, vec![offset.clone(), bigint(0)])?;
         let after_offset = Expr::call(Function::Subtract, vec![number.into(), offset])?;
         let is_within = Expr::call(Function::LessOrEqual, vec![after_offset.clone(), count.clone()])?;
@@ -202,4 +206,13 @@ impl Decorrelator<'_> {
         ];
         Ok((input.window(window).filter(conditions), keys))
     }
+}
+
+/// One row, or the error that a limit raises if either of its counts is negative.
+fn unless_negative(offset: &Expr, count: &Expr) -> Result<Plan> {
+    let if_negative = |count: &Expr| {
+        let is_negative = boolean_call(Function::Less, vec![count.clone(), bigint(0)]);
+        Expr::call(Function::Case, vec![is_negative, count.clone(), Expr::null(Type::Int8)])
+    };
+    Ok(Plan::Limit { input: Box::new(Plan::unit()), offset: if_negative(offset)?, count: if_negative(count)? })
 }
