@@ -5,6 +5,7 @@
 mod defer;
 mod display;
 mod estimate;
+mod existence;
 mod join_keys;
 mod optimize;
 mod plan;
@@ -14,6 +15,7 @@ mod traverse;
 
 pub use defer::{Lookup, defer};
 pub use estimate::estimate_rows;
+pub use existence::summarise;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};

@@ -53,6 +53,13 @@ pub enum JoinKind {
     Mark(Column),
 }
 
+impl JoinKind {
+    /// Whether the join asks only if a match exists, and gives none of the right side's columns.
+    pub fn is_existence_test(self) -> bool {
+        matches!(self, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SortKey {
     pub column: Column,

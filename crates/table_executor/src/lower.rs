@@ -98,6 +98,10 @@ impl<'a> Lowering<'a> {
                 conditions.into_iter().for_each(|condition| rows.pending.filter(condition, &mut self.fresh));
                 Ok(rows)
             }
+            Plan::Join { kind, left, right, on } if kind.is_existence_test() => {
+                let (right, on) = algebra::summarise(left, right, on, &mut self.fresh)?;
+                self.join(*kind, left, &right, &on, &wanted)
+            }
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, &wanted),
             Plan::Aggregate { input, keys, aggregates, additive } => {
                 let rows = self.lower(input, plan.reads(), None)?;

@@ -77,7 +77,7 @@ impl Index {
     }
 
     /// The next row with the same key, or [`ABSENT`].
-    pub fn after(&self, row: u32) -> u32 {
+    fn after(&self, row: u32) -> u32 {
         self.next.get(row as usize).copied().unwrap_or(ABSENT)
     }
 

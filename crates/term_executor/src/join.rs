@@ -20,8 +20,6 @@ use crate::table::{Classes, Columns, Table, set_rows};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
 const PAIRS_TESTED_MAX: usize = 1 << 13;
-/// How many partners are tried one at a time, where any one will do.
-const SINGLE_TRIES: usize = 2;
 
 pub struct Join<'a> {
     kind: JoinKind,
@@ -148,20 +146,22 @@ impl<'a> Join<'a> {
         Ok(Some(column))
     }
 
-    /// Whether each left row is in some pair. Most that are, are in one of their first, and need try no more.
+    /// Whether each left row is in some pair. Each round tries twice as many partners as the last, so a row tries at
+    /// most twice as many as come before its match.
     fn any_pair(&self, left: &Table, partner: Column, context: &mut Context) -> Result<Vec<bool>> {
         let (mut founds, mut untried) = (vec![false; left.rows], partners(left, partner));
         // Whether there is an error must not depend on the order of the partners.
-        let single_tries = if self.rest.iter().any(Expr::can_fail) { 0 } else { SINGLE_TRIES };
-        for tries in std::iter::repeat_n(1, single_tries).chain([usize::MAX]) {
+        let mut tries = if self.rest.iter().any(Expr::can_fail) { usize::MAX } else { 1 };
+        while untried.iter().any(|row| *row != ABSENT) {
             self.each_pair(left, (&untried, tries), context, |lefts, _, _| {
                 lefts.iter().for_each(|&row| founds[row as usize] = true);
                 Ok(())
             })?;
-            if tries == 1 {
-                let next = |(&row, &found): (&u32, &bool)| self.index.after(if found { ABSENT } else { row });
-                untried = untried.iter().zip(&founds).map(next).collect();
-            }
+            let next = |(&row, &found): (&u32, &bool)| {
+                self.index.rows_from(if found { ABSENT } else { row }).nth(tries).unwrap_or(ABSENT)
+            };
+            untried = untried.iter().zip(&founds).map(next).collect();
+            tries = tries.saturating_mul(2);
         }
         Ok(founds)
     }

@@ -96,6 +96,13 @@ impl Run<'_> {
                 });
             }
             Plan::Filter { input, conditions } => return self.filter(input, conditions, needed, &and_reads(), sink),
+            // With keys alone, a row's first partner settles it.
+            Plan::Join { kind, left, right, on }
+                if kind.is_existence_test() && !join_keys(on, &left.columns()).1.is_empty() =>
+            {
+                let (right, on) = algebra::summarise(left, right, on, &mut self.context.fresh)?;
+                return self.join(*kind, (left, &right), &on, needed, sink);
+            }
             Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, needed, sink),
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {

@@ -38,11 +38,6 @@ impl Join<'_> {
         self.wanted | &self.reads()
     }
 
-    /// Whether it asks only if a match exists.
-    fn is_test(&self) -> bool {
-        matches!(self.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
-    }
-
     /// The columns that it demands to be equal, each pair both ways round, and whether NULLs are.
     fn equalities(&self) -> impl Iterator<Item = (Column, Column, bool)> {
         let pair = |condition: &Expr| {
@@ -162,7 +157,7 @@ impl Planner<'_> {
         let split = merged(&a.split, &b.split);
         let (heavy, light) = heavy_and_light(b.column, &split)?;
         let (heavy_right, light_right) = (right.clone().filter(heavy), right.filter(light));
-        if join.is_test() || (join.kind != JoinKind::Full && !right_is_heavier) {
+        if join.kind.is_existence_test() || (join.kind != JoinKind::Full && !right_is_heavier) {
             // Every shard gets the right side's heavy rows beside its own light ones, and the left is read once.
             let columns = light_right.columns_among(&join.needs());
             let everywhere = Part { keys: Some(vec![]), ..self.broadcast(join, heavy_right) };
@@ -212,7 +207,7 @@ impl Planner<'_> {
 
     /// The right side as a whole part.
     fn broadcast(&mut self, join: Join, right: Part) -> Part {
-        if right.is_whole() || !join.is_test() {
+        if right.is_whole() || !join.kind.is_existence_test() {
             return self.repeatable(right, &join.needs());
         }
         self.gather_distinct(right, &join.reads())
@@ -238,7 +233,7 @@ impl Planner<'_> {
         let matching = join.mirrored(JoinKind::Semi).local(right.clone(), left.clone());
         let right_reads = right.columns_among(&join.reads()).into_iter().collect();
         let matching = self.gather_distinct(matching, &right_reads);
-        if join.is_test() {
+        if join.kind.is_existence_test() {
             return join.local(left, matching);
         }
         let mut unmatched = Join { kind: JoinKind::Anti, ..join }.local(left.clone(), matching);

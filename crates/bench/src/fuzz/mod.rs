@@ -98,7 +98,10 @@ impl Report {
         }
         let first = checks.into_iter().find(|check| match check.verdict {
             Verdict::Difference(_) => true,
-            Verdict::Unsupported(_) | Verdict::EqualButForTrailingZeros | Verdict::PlanDependent(_) => options.picky,
+            Verdict::Unsupported(_)
+            | Verdict::EqualButForTrailingZeros
+            | Verdict::PlanDependent(_)
+            | Verdict::AnotherOfSeveralErrors => options.picky,
             _ => false,
         })?;
         let alike = self.shrunk.entry((first.step, first.verdict.clone())).or_default();

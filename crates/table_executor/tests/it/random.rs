@@ -196,7 +196,14 @@ impl Random {
         let (ours, theirs) = (left.columns(), right.columns());
         let mut on: Vec<_> = (0..self.pick(&[0, 1, 1, 1, 1, 2])).map(|_| self.comparison(&ours, &theirs)).collect();
         if self.chance(0.2) {
-            on.extend(self.conditions(&[ours, theirs].concat()));
+            on.extend(self.conditions(&[&ours[..], &theirs].concat()));
+        }
+        if self.chance(0.2) {
+            let mut branch = || {
+                let comparison = self.comparison(&ours, &theirs);
+                if self.chance(0.4) { call(Function::Not, [comparison]) } else { comparison }
+            };
+            on.push(Expr::any([branch(), Expr::all([branch(), branch()])]));
         }
         left.join(kind, right, on)
     }

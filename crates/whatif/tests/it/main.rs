@@ -6,6 +6,7 @@ mod cluster;
 mod demo;
 mod dialect;
 mod documents;
+mod existence;
 mod explore;
 mod fuzz;
 mod golden;

@@ -1,0 +1,138 @@
+//! Joins that ask only whether a match exists: semi, anti and mark joins.
+//!
+//! A hash join tries every right row that has the left row's key, so keys that repeat on both sides make it quadratic.
+//! But right rows that the conditions cannot tell apart need to be tried only once, and an inequality that holds for any
+//! of them holds for their least or their greatest. So the right side is first *summarised*:
+//!
+//! ```text
+//! a ⋉ b ON a.plan = b.plan AND a.day < b.day
+//! a ⋉ (SELECT plan, min(day), max(day) FROM b GROUP BY plan) b ON a.plan = b.plan AND (a.day < b.min OR a.day < b.max)
+//! ```
+//!
+//! That leaves one row for each key if the other conditions read the right side in one inequality, or in one for each
+//! branch of an `OR`. Whatever else they read of it, such as the second end of a band, is a further grouping key.
+
+use exact::{Aggregate, Column, Expr, Fold, Function, Result};
+
+use crate::{Fresh, JoinKey, Plan, join_keys};
+
+/// A right side with fewer rows, and conditions over it, that give each row of `left` a match exactly if these do.
+pub fn summarise(left: &Plan, right: &Plan, on: &[Expr], fresh: &mut Fresh) -> Result<(Plan, Vec<Expr>)> {
+    let mut summary = Summary { columns: right.columns(), keys: vec![], extremes: vec![], fresh };
+    let (keys, mut rest) = join_keys(on, &left.columns());
+    let mut conditions = vec![];
+    for JoinKey { left, right, nulls_equal } in keys {
+        let equality = if nulls_equal { Function::Same } else { Function::Equal };
+        conditions.push(Expr::call(equality, vec![left, summary.key(right).into()])?);
+    }
+    summary.bound_one(&mut rest)?;
+    for mut condition in rest {
+        condition.replace(&mut |part| summary.decides(part).then(|| summary.key(part.clone()).into()));
+        conditions.push(condition);
+    }
+    Ok((summary.of(right.clone()), conditions))
+}
+
+/// What is kept of a right side.
+struct Summary<'a> {
+    /// The right side's own.
+    columns: Vec<Column>,
+    keys: Vec<(Column, Expr)>,
+    extremes: Vec<(Column, Aggregate)>,
+    fresh: &'a mut Fresh,
+}
+
+impl Summary<'_> {
+    /// Whether the value depends on the right row alone, and may be computed for rows that have no match.
+    fn decides(&self, value: &Expr) -> bool {
+        let read = value.columns();
+        !read.is_empty() && read.iter().all(|column| self.columns.contains(column)) && !value.can_fail()
+    }
+
+    fn is_read_by(&self, value: &Expr) -> bool {
+        value.columns().iter().any(|column| self.columns.contains(column))
+    }
+
+    /// Groups by this value too.
+    fn key(&mut self, value: Expr) -> Column {
+        if let Some((column, _)) = self.keys.iter().find(|(_, other)| *other == value) {
+            return *column;
+        }
+        let column = match value {
+            Expr::Column(column) => column,
+            _ => self.fresh.column(value.ty()),
+        };
+        self.keys.push((column, value));
+        column
+    }
+
+    /// Restates the first of these conjuncts that it can over extremes. No second one may be, since two might hold of
+    /// different rows. Tells whether there was one.
+    fn bound_one(&mut self, conjuncts: &mut [Expr]) -> Result<bool> {
+        for conjunct in conjuncts {
+            if self.bound(conjunct)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn bound(&mut self, condition: &mut Expr) -> Result<bool> {
+        match condition {
+            Expr::Call { function: Function::And, args, .. } => self.bound_one(args),
+            Expr::Call { function: Function::Or, args, .. } => {
+                args.iter_mut().try_fold(false, |any, branch| Ok(self.bound(branch)? || any))
+            }
+            _ => self.bound_inequality(condition),
+        }
+    }
+
+    fn bound_inequality(&mut self, condition: &mut Expr) -> Result<bool> {
+        let Some((comparison, operands)) = inequality(condition) else { return Ok(false) };
+        let operand = match operands {
+            [own, other] | [other, own] if self.decides(own) && !self.is_read_by(other) => own.clone(),
+            _ => return Ok(false),
+        };
+        // The extremes pass over NULLs, which are distinct from any value.
+        if *comparison == Function::Same {
+            self.key(Expr::call(Function::IsNull, vec![operand.clone()])?);
+        }
+        let mut branches = vec![];
+        for fold in [Fold::Min, Fold::Max] {
+            let extreme = self.fresh.column(operand.ty());
+            self.extremes.push((extreme, Aggregate::new(fold, operand.clone(), false)?));
+            let mut branch = condition.clone();
+            branch.replace(&mut |part| (*part == operand).then_some(extreme.into()));
+            branches.push(branch);
+        }
+        *condition = Expr::any(branches);
+        Ok(true)
+    }
+
+    fn of(mut self, mut right: Plan) -> Plan {
+        // An aggregate without keys would make a row of none.
+        if self.keys.is_empty() {
+            self.key(true.into());
+        }
+        let keys = self.keys.iter().map(|(column, _)| *column).collect();
+        for (column, value) in self.keys {
+            if value != Expr::Column(column) {
+                right = right.extend(column, value);
+            }
+        }
+        right.aggregate(keys, self.extremes)
+    }
+}
+
+/// The comparison in a condition that holds for an extreme of some values if it holds for any, and its operands.
+fn inequality(condition: &Expr) -> Option<(&Function, &[Expr])> {
+    use Function::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Not, NotEqual, Same};
+    let Expr::Call { function, args, .. } = condition else { return None };
+    match (function, &args[..]) {
+        (Less | LessOrEqual | Greater | GreaterOrEqual | NotEqual, _) => Some((function, args)),
+        (Not, [Expr::Call { function, args, .. }]) => {
+            matches!(function, Less | LessOrEqual | Greater | GreaterOrEqual | Equal | Same).then_some((function, args))
+        }
+        _ => None,
+    }
+}
