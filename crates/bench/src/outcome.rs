@@ -1,5 +1,6 @@
 //! What a statement comes back with, and when two answers are the same.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use itertools::Itertools;
@@ -48,6 +49,12 @@ impl Answer {
         } else {
             Agreement::Different
         }
+    }
+
+    /// The positions of the columns whose cells, taken as a bag, are not printed just as the other's are.
+    pub fn columns_spelled_otherwise(&self, other: &Answer) -> BTreeSet<usize> {
+        let cells = |answer: &Answer, position: usize| answer.rows.iter().map(|row| row[position].clone()).counts();
+        (0..self.names.len()).filter(|position| cells(self, *position) != cells(other, *position)).collect()
     }
 
     /// whatif has one type for text, and calls a `varchar` by its name. Clients read the two alike.

@@ -16,11 +16,8 @@ pub enum Verdict {
     /// Kept apart from [`Verdict::SameRows`] because it proves less.
     SameEmptyAnswer,
     SameError,
-    /// A statement fails in PostgreSQL, and we report another error of the same scenario.
-    AnotherOfSeveralErrors,
     RightlyOutsideClasses,
-    EqualButForTrailingZeros,
-    /// Not what PostgreSQL gave, but what another of its plans could give.
+    /// Not what PostgreSQL gave, but what another of its plans, or another order of the rows, could give.
     PlanDependent(&'static str),
     /// Refused by name, as SQL that whatif cannot compute exactly.
     Unsupported(String),
@@ -43,11 +40,18 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
         (Err(ours), _) if ours.code == UNSUPPORTED => Verdict::Unsupported(ours.message.clone()),
         (Err(ours), _) if !ours.is_about_data() => difference(&format!("error {}", ours.code)),
         (Ok(_), _) if expected.admission == Admission::Refused => difference("an undeclared scenario was answered"),
-        (Err(ours), Err(theirs)) if ours.class() == theirs.class() => Verdict::SameError,
-        (Err(ours), _) => only_we_failed(reference, case, request, ours, &expected)?,
+        (Err(ours), Err(theirs)) if ours.code == theirs.code => Verdict::SameError,
+        (_, Err(_)) if let Some(failed) = expected.failed_statement => match got {
+            Err(ours) if reference.errors_of_single_rows(request, failed)?.contains(&ours.code) => {
+                Verdict::PlanDependent("the statement fails so on another row")
+            }
+            Err(ours) => difference(&format!("error {}, which is not the first failing statement's", ours.code)),
+            Ok(_) => difference("a statement's error was missed"),
+        },
+        (Err(ours), _) => only_we_failed(reference, case, request, ours)?,
         (Ok(ours), Err(_)) => {
             let reruns = reference.with_stand_ins(case, request)?;
-            if reruns.iter().all(|rerun| gives(rerun, ours, case.is_ordered(request))) {
+            if reruns.iter().all(|rerun| gives(&rerun.outcome, ours, case.is_ordered(request))) {
                 if ours.names == reference.names(case, request)? {
                     Verdict::PlanDependent("PostgreSQL failed on a value that the answer does not need")
                 } else {
@@ -62,7 +66,7 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
         (Ok(ours), Ok(theirs)) => match ours.compare(theirs, case.is_ordered(request)) {
             Agreement::Identical if ours.rows.is_empty() => Verdict::SameEmptyAnswer,
             Agreement::Identical => Verdict::SameRows,
-            Agreement::EqualByValue => Verdict::EqualButForTrailingZeros,
+            Agreement::EqualByValue => other_trailing_zeros(reference, case, request, ours, theirs)?,
             Agreement::Different if ours.names != theirs.names => difference("other column names"),
             Agreement::Different if !ours.has_types_of(theirs) => difference("other column types"),
             Agreement::Different => {
@@ -78,21 +82,35 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
     Ok((verdict, expected))
 }
 
-fn only_we_failed(
+/// Of equal values, `min`, `max`, `GROUP BY` and `DISTINCT` keep whichever they meet first or last. So our digits may
+/// differ only in a column in which PostgreSQL's own change with its plan or with the order of the rows.
+fn other_trailing_zeros(
     reference: &mut Reference,
     case: &Case,
     request: &Request,
-    ours: &Failure,
-    expected: &Expected,
+    ours: &Answer,
+    theirs: &Answer,
 ) -> Result<Verdict> {
+    let mut unexplained = ours.columns_spelled_otherwise(theirs);
+    if unexplained.is_empty() {
+        // Rows that are equal in every column tie in any order.
+        return Ok(Verdict::SameRows);
+    }
+    for rerun in reference.with_other_plans(case, request)? {
+        if let Ok(other) = &rerun {
+            unexplained = &unexplained - &other.columns_spelled_otherwise(theirs);
+        }
+    }
+    Ok(if unexplained.is_empty() {
+        Verdict::PlanDependent("we kept another of several equal numbers")
+    } else {
+        Verdict::Difference("other trailing zeros".into())
+    })
+}
+
+fn only_we_failed(reference: &mut Reference, case: &Case, request: &Request, ours: &Failure) -> Result<Verdict> {
     let reachable = reference.reachable_errors(case, request)?;
-    let bad_value = |failure: &Failure| matches!(failure.class(), "22" | "23");
-    let is_reachable = reachable.iter().any(|code| code.starts_with(ours.class()));
-    // Within one statement, the order of the rows decides between a value out of range and a forbidden NULL.
-    let same_statement = bad_value(ours) && expected.outcome.as_ref().is_err_and(bad_value);
-    Ok(if expected.statement_failed && (is_reachable || same_statement) {
-        Verdict::AnotherOfSeveralErrors
-    } else if is_reachable {
+    Ok(if reachable.contains(&ours.code) {
         Verdict::PlanDependent("we failed where another plan would")
     } else if reachable.contains(TIMED_OUT) {
         Verdict::Unjudged("too slow for PostgreSQL")
@@ -101,8 +119,8 @@ fn only_we_failed(
     })
 }
 
-fn gives(rerun: &Expected, answer: &Answer, ordered: bool) -> bool {
+fn gives(rerun: &Outcome, answer: &Answer, ordered: bool) -> bool {
     // A stand-in changes the name of a column that has no alias, so names are compared apart.
     let renamed = |theirs: &Answer| Answer { names: answer.names.clone(), ..theirs.clone() };
-    rerun.outcome.as_ref().is_ok_and(|theirs| renamed(theirs).equals(answer, ordered))
+    rerun.as_ref().is_ok_and(|theirs| renamed(theirs).equals(answer, ordered))
 }

@@ -26,7 +26,7 @@ use crate::Campaign;
 
 pub struct Options {
     pub campaign: Campaign,
-    /// Whether refusals, trailing zeros and outcomes that depend on the plan are shrunk too.
+    /// Whether refusals, and outcomes that depend on the plan are shrunk too.
     pub picky: bool,
     /// After this many findings with one verdict at one step, more are only counted.
     pub max_alike: usize,
@@ -98,10 +98,7 @@ impl Report {
         }
         let first = checks.into_iter().find(|check| match check.verdict {
             Verdict::Difference(_) => true,
-            Verdict::Unsupported(_)
-            | Verdict::EqualButForTrailingZeros
-            | Verdict::PlanDependent(_)
-            | Verdict::AnotherOfSeveralErrors => options.picky,
+            Verdict::Unsupported(_) | Verdict::PlanDependent(_) => options.picky,
             _ => false,
         })?;
         let alike = self.shrunk.entry((first.step, first.verdict.clone())).or_default();

@@ -10,18 +10,20 @@
 //! - **We failed and PostgreSQL did not.** A plan may test a condition before any other, but computes an output or an
 //!   aggregate's argument only on rows that passed its own `WHERE`. *Probes* evaluate each condition on the unfiltered
 //!   rows of the relations that it reads, and each `SELECT`'s outputs without what comes after them. One of them must
-//!   raise an error of the class that we raised. So `SELECT sum(a / b) … WHERE b <> 0` may never fail.
+//!   raise the error that we raised. So `SELECT sum(a / b) … WHERE b <> 0` may never fail.
 //! - **Both answered**, differently. Which of 1.0 and 1.00 `min` keeps depends on the order of rows, and shows once it
-//!   is divided or printed. One of [`OTHER_PLANS`] must give our answer.
+//!   is divided or printed. One of the [`other_plans`] must give our answer, or, if only trailing zeros differ, change
+//!   PostgreSQL's own in the same columns.
 //!
 //! The first two are necessary conditions, not proofs that such a plan exists, so the report counts them apart. A
-//! scenario's statements read one table and have one plan, so they get none of these excuses.
+//! scenario's statements get none of these excuses. The first that fails in PostgreSQL must fail here, and with another
+//! code only if it raises that on another row: see [`row_by_row`].
 
 use itertools::Itertools;
 
-use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source};
+use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source, Statement, Table};
 
-pub const OTHER_PLANS: &[&str] = &[
+const PLANNER_SETTINGS: &[&str] = &[
     "SET LOCAL enable_hashagg = off",
     "SET LOCAL enable_sort = off",
     "SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off",
@@ -30,6 +32,8 @@ pub const OTHER_PLANS: &[&str] = &[
 ];
 
 const STAND_INS: usize = 4;
+/// Each is tried forwards and backwards.
+const SHUFFLES: usize = 12;
 
 pub const FUNCTIONS: &str = "
 CREATE FUNCTION pg_temp.spelled(anyelement) RETURNS text STABLE LANGUAGE sql
@@ -47,7 +51,35 @@ CREATE FUNCTION pg_temp.attempt(sql text, sample anyelement) RETURNS anyelement 
     RETURN result;
   EXCEPTION WHEN data_exception THEN
     RETURN pg_temp.stand_in(sample);
+  END $$;
+CREATE FUNCTION pg_temp.error_of(sql text) RETURNS text LANGUAGE plpgsql AS $$
+  BEGIN
+    EXECUTE sql;
+    RAISE 'it is undone';
+  EXCEPTION WHEN OTHERS THEN
+    RETURN SQLSTATE;
   END $$";
+
+/// SQL that makes PostgreSQL choose another plan, or meet the rows in another order, for the rest of a transaction.
+pub fn other_plans(tables: &[Table]) -> impl Iterator<Item = String> {
+    let shuffles = (0..SHUFFLES).map(|salt| format!("md5(row_number || '/{salt}')"));
+    let orders = shuffles.chain(["row_number".to_owned()]).cartesian_product(["ASC", "DESC"]);
+    let reorderings = orders.map(move |(key, direction)| {
+        let reordered = |Table { name, .. }: &Table| {
+            format!("WITH old AS (DELETE FROM {name} RETURNING *) INSERT INTO {name} SELECT * FROM old ORDER BY {key} {direction}")
+        };
+        tables.iter().map(reordered).join("; ")
+    });
+    PLANNER_SETTINGS.iter().map(|settings| settings.to_string()).chain(reorderings)
+}
+
+/// A query for the codes of the errors that an `UPDATE` or a `DELETE` raises when it is confined to each row in turn.
+pub fn row_by_row(statement: &Statement) -> Option<String> {
+    let mut confined = statement.clone();
+    confined.filter_mut()?.push(Expr::call(Kind::Boolean, "ctid = ", []));
+    let sql = confined.to_string().replace('\'', "''");
+    Some(format!("SELECT DISTINCT pg_temp.error_of('{sql}' || quote_literal(ctid)) FROM {}", statement.table()?))
+}
 
 /// The setting that chooses each stand-in.
 pub fn stand_in_settings() -> impl Iterator<Item = String> {

@@ -30,8 +30,8 @@ pub enum Admission {
 pub struct Expected {
     pub admission: Admission,
     pub outcome: Outcome,
-    /// Whether the outcome is the error of a statement, before the query ran.
-    pub statement_failed: bool,
+    /// The place of the statement whose error is the outcome, if the query never ran.
+    pub failed_statement: Option<usize>,
 }
 
 pub struct Reference {
@@ -78,27 +78,46 @@ impl Reference {
         plans::stand_in_settings().map(|settings| self.rerun(case, statements, query.clone(), &settings)).collect()
     }
 
-    /// What the request gives when the planner is made to choose otherwise.
-    pub fn with_other_plans(&mut self, case: &Case, request: &Request) -> Result<Vec<Expected>> {
-        let rerun = |settings: &&str| self.rerun(case, request.statements(), case.rerun(request), settings);
-        plans::OTHER_PLANS.iter().map(rerun).collect()
+    /// What the request gives when the planner is made to choose otherwise, or the rows lie in another order.
+    pub fn with_other_plans(&mut self, case: &Case, request: &Request) -> Result<Vec<Outcome>> {
+        let mut query = case.rerun(request);
+        case.capture.fill_parameters(&mut query, request.statements());
+        let mut reruns = vec![];
+        for preparation in plans::other_plans(&case.tables) {
+            self.begin_after(request.statements())?;
+            self.connection.execute(&preparation)?;
+            reruns.push(self.connection.run(&query.to_string())?);
+            self.connection.execute("ROLLBACK")?;
+        }
+        Ok(reruns)
     }
 
-    /// The codes of the errors that statements meet, each going on from those that did not fail, and that some plan
-    /// of the query meets after them.
+    /// The codes of the errors that the statement at this place raises on any one row, after those before it.
+    pub fn errors_of_single_rows(&mut self, request: &Request, place: usize) -> Result<BTreeSet<String>> {
+        let Some(probe) = plans::row_by_row(&request.statements()[place]) else { return Ok(BTreeSet::new()) };
+        self.begin_after(&request.statements()[..place])?;
+        let codes = self.connection.execute(&probe)?;
+        self.connection.execute("ROLLBACK")?;
+        Ok(codes.golden_rows().into_iter().flatten().collect())
+    }
+
+    /// The codes of the errors that some plan of the query meets. None of the statements may fail.
     pub fn reachable_errors(&mut self, case: &Case, request: &Request) -> Result<BTreeSet<String>> {
         let mut codes = BTreeSet::new();
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
-        self.connection.execute("BEGIN")?;
-        for statement in request.statements().iter().filter(|statement| statement.table().is_some()) {
-            codes.extend(self.try_out(&statement.to_string())?);
-        }
+        self.begin_after(request.statements())?;
         for probe in plans::query_probes(&query) {
             codes.extend(self.try_out(&probe)?);
         }
         self.connection.execute("ROLLBACK")?;
         Ok(codes)
+    }
+
+    /// Begins a transaction, and runs statements that are known not to fail.
+    fn begin_after(&mut self, statements: &[Statement]) -> Result<()> {
+        let changes = statements.iter().filter(|statement| statement.table().is_some());
+        self.connection.execute(&format!("BEGIN; {}", changes.format("; "))).map(drop)
     }
 
     /// Runs `sql` within a transaction, which goes on as if it had not if it fails. Returns the error's code.
@@ -112,22 +131,22 @@ impl Reference {
     fn rerun(&mut self, case: &Case, statements: &[Statement], mut query: Query, settings: &str) -> Result<Expected> {
         self.connection.execute(&format!("BEGIN; {settings}"))?;
         let (mut admission, mut failed) = (Admission::Admitted, None);
-        for statement in statements {
+        for (place, statement) in statements.iter().enumerate() {
             let applied = if failed.is_none() { Some(self.apply(case, statement)?) } else { None };
             admission = admission.max(match applied {
                 Some(Ok(admission)) => admission,
                 _ => admission_of_unfinished(case, statement),
             });
-            failed = failed.or(applied.and_then(Result::err));
+            failed = failed.or(applied.and_then(Result::err).map(|failure| (place, failure)));
         }
         case.capture.fill_parameters(&mut query, statements);
-        let statement_failed = failed.is_some();
+        let failed_statement = failed.as_ref().map(|(place, _)| *place);
         let outcome = match failed {
-            Some(failure) => Err(failure),
+            Some((_, failure)) => Err(failure),
             None => self.connection.run(&query.to_string())?,
         };
         self.connection.execute("ROLLBACK")?;
-        Ok(Expected { admission, outcome, statement_failed })
+        Ok(Expected { admission, outcome, failed_statement })
     }
 
     /// Runs one statement. Each class that its text fits gives a column of the reply, with its verdict.

@@ -5,7 +5,9 @@ use oracle::Oracle;
 use super::judge::judge;
 use super::reference::{Admission, Reference};
 use super::{Case, Request, Verdict};
-use crate::sql::{Capture, Column, Expr, Item, Kind, Query, Relation, Select, Source, Table, Type};
+use crate::sql::{
+    Action, Capture, Class, Column, Expr, Item, Kind, Query, Relation, Select, Source, Statement, Table, Type,
+};
 use crate::{Answer, Failure, Outcome};
 
 fn small_cases(count: usize) -> impl Iterator<Item = Case> {
@@ -78,6 +80,47 @@ fn only_outcomes_that_some_plan_gives_are_excused() {
     assert!(excused(n(), vec![positive(n()), positive(quotient())], &failed), "conjuncts run in any order");
     assert!(excused(n(), vec![positive(quotient()), nonzero()], &three), "the guard could have run first");
     assert!(!excused(n(), vec![positive(quotient())], &three), "nothing else decides the row");
+}
+
+#[test]
+fn other_trailing_zeros_are_excused_only_where_the_order_of_rows_decides_them() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let mut verdict = |template: &str| {
+        let case =
+            over_zero_and_three(Expr::call(Kind::Number, template, [Expr::column(Kind::Integer, "r1", "n")]), vec![]);
+        reference.load(&case).unwrap().unwrap();
+        let got = Answer { names: vec!["c".into()], type_oids: vec![1700], rows: vec![vec![Some("1.0".into())]] };
+        judge(&mut reference, &case, &Request::Plain, &Ok(got)).unwrap().0
+    };
+    assert!(matches!(verdict("max(CASE WHEN {i} = 0 THEN 1.0 ELSE 1.00 END)"), Verdict::PlanDependent(_)));
+    assert!(matches!(verdict("sum(CASE WHEN {i} = 0 THEN 1.0 ELSE 0.00 END)"), Verdict::Difference(_)));
+}
+
+#[test]
+fn an_error_must_be_one_that_the_first_failing_statement_raises_on_some_row() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let mut case = over_zero_and_three(Expr::column(Kind::Integer, "r1", "n"), vec![]);
+    case.capture.classes.push(Class {
+        table: "t".into(),
+        action: Action::Update(vec![("n".into(), None)]),
+        by: None,
+        scope: None,
+    });
+    reference.load(&case).unwrap().unwrap();
+    let mut verdict = |values: &[&str], code: &str| {
+        let update = |value: &&str| {
+            let set = vec![("n".into(), Expr::call(Kind::Integer, *value, []))];
+            Statement::Update { table: "t".into(), set, filter: vec![] }
+        };
+        let request = Request::Scenario { statements: values.iter().map(update).collect(), outer: None };
+        judge(&mut reference, &case, &request, &Err(Failure { code: code.into(), ..Failure::default() })).unwrap().0
+    };
+    assert_eq!(verdict(&["1 / n"], "22012"), Verdict::SameError);
+    assert!(matches!(verdict(&["1 / n"], "22003"), Verdict::Difference(_)), "its class is not enough");
+    assert!(matches!(verdict(&["1 / n", "n * 2000000000"], "22003"), Verdict::Difference(_)));
+    assert!(matches!(verdict(&["1 / n + n * 2000000000"], "22003"), Verdict::PlanDependent(_)));
 }
 
 fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
