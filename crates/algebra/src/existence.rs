@@ -2,11 +2,11 @@
 //!
 //! A hash join tries every right row that has the left row's key, so keys that repeat on both sides make it quadratic.
 //! But right rows that the conditions cannot tell apart need to be tried only once, and an inequality that holds for any
-//! of them holds for their least or their greatest. So the right side is first *summarised*:
+//! of them holds for their least or their greatest. So the right side is first *condensed*:
 //!
 //! ```text
 //! a ⋉ b ON a.plan = b.plan AND a.day < b.day
-//! a ⋉ (SELECT plan, min(day), max(day) FROM b GROUP BY plan) b ON a.plan = b.plan AND (a.day < b.min OR a.day < b.max)
+//! a ⋉ (SELECT plan, max(day) FROM b GROUP BY plan) b ON a.plan = b.plan AND a.day < b.max
 //! ```
 //!
 //! That leaves one row for each key if the other conditions read the right side in one inequality, or in one for each
@@ -17,24 +17,24 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result};
 use crate::{Fresh, JoinKey, Plan, join_keys};
 
 /// A right side with fewer rows, and conditions over it, that give each row of `left` a match exactly if these do.
-pub fn summarise(left: &Plan, right: &Plan, on: &[Expr], fresh: &mut Fresh) -> Result<(Plan, Vec<Expr>)> {
-    let mut summary = Summary { columns: right.columns(), keys: vec![], extremes: vec![], fresh };
+pub fn condense(left: &Plan, right: &Plan, on: &[Expr], fresh: &mut Fresh) -> Result<(Plan, Vec<Expr>)> {
+    let mut condensed = Condensed { columns: right.columns(), keys: vec![], extremes: vec![], fresh };
     let (keys, mut rest) = join_keys(on, &left.columns());
     let mut conditions = vec![];
     for JoinKey { left, right, nulls_equal } in keys {
         let equality = if nulls_equal { Function::Same } else { Function::Equal };
-        conditions.push(Expr::call(equality, vec![left, summary.key(right).into()])?);
+        conditions.push(Expr::call(equality, vec![left, condensed.key(right).into()])?);
     }
-    summary.bound_one(&mut rest)?;
+    condensed.restate_one(&mut rest)?;
     for mut condition in rest {
-        condition.replace(&mut |part| summary.decides(part).then(|| summary.key(part.clone()).into()));
+        condition.replace(&mut |part| condensed.decides(part).then(|| condensed.key(part.clone()).into()));
         conditions.push(condition);
     }
-    Ok((summary.of(right.clone()), conditions))
+    Ok((condensed.of(right.clone()), conditions))
 }
 
 /// What is kept of a right side.
-struct Summary<'a> {
+struct Condensed<'a> {
     /// The right side's own.
     columns: Vec<Column>,
     keys: Vec<(Column, Expr)>,
@@ -42,7 +42,7 @@ struct Summary<'a> {
     fresh: &'a mut Fresh,
 }
 
-impl Summary<'_> {
+impl Condensed<'_> {
     /// Whether the value depends on the right row alone, and may be computed for rows that have no match.
     fn decides(&self, value: &Expr) -> bool {
         let read = value.columns();
@@ -68,37 +68,45 @@ impl Summary<'_> {
 
     /// Restates the first of these conjuncts that it can over extremes. No second one may be, since two might hold of
     /// different rows. Tells whether there was one.
-    fn bound_one(&mut self, conjuncts: &mut [Expr]) -> Result<bool> {
+    fn restate_one(&mut self, conjuncts: &mut [Expr]) -> Result<bool> {
         for conjunct in conjuncts {
-            if self.bound(conjunct)? {
+            if self.restate(conjunct)? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn bound(&mut self, condition: &mut Expr) -> Result<bool> {
+    fn restate(&mut self, condition: &mut Expr) -> Result<bool> {
         match condition {
-            Expr::Call { function: Function::And, args, .. } => self.bound_one(args),
+            Expr::Call { function: Function::And, args, .. } => self.restate_one(args),
             Expr::Call { function: Function::Or, args, .. } => {
-                args.iter_mut().try_fold(false, |any, branch| Ok(self.bound(branch)? || any))
+                args.iter_mut().try_fold(false, |any, branch| Ok(self.restate(branch)? || any))
             }
-            _ => self.bound_inequality(condition),
+            _ => self.restate_inequality(condition),
         }
     }
 
-    fn bound_inequality(&mut self, condition: &mut Expr) -> Result<bool> {
-        let Some((comparison, operands)) = inequality(condition) else { return Ok(false) };
-        let operand = match operands {
-            [own, other] | [other, own] if self.decides(own) && !self.is_read_by(other) => own.clone(),
+    fn restate_inequality(&mut self, condition: &mut Expr) -> Result<bool> {
+        let Some((comparison, [first, second])) = inequality(condition) else { return Ok(false) };
+        let is_left = |other: &Expr| !other.columns().is_empty() && !self.is_read_by(other);
+        let (operand, is_first) = match () {
+            _ if self.decides(first) && is_left(second) => (first.clone(), true),
+            _ if self.decides(second) && is_left(first) => (second.clone(), false),
             _ => return Ok(false),
         };
+        let folds: &[Fold] = match comparison {
+            Inequality::Less if is_first => &[Fold::Min],
+            Inequality::Greater if !is_first => &[Fold::Min],
+            Inequality::Less | Inequality::Greater => &[Fold::Max],
+            Inequality::Unequal | Inequality::Distinct => &[Fold::Min, Fold::Max],
+        };
         // The extremes pass over NULLs, which are distinct from any value.
-        if *comparison == Function::Same {
+        if comparison == Inequality::Distinct {
             self.key(Expr::call(Function::IsNull, vec![operand.clone()])?);
         }
         let mut branches = vec![];
-        for fold in [Fold::Min, Fold::Max] {
+        for &fold in folds {
             let extreme = self.fresh.column(operand.ty());
             self.extremes.push((extreme, Aggregate::new(fold, operand.clone(), false)?));
             let mut branch = condition.clone();
@@ -124,15 +132,32 @@ impl Summary<'_> {
     }
 }
 
-/// The comparison in a condition that holds for an extreme of some values if it holds for any, and its operands.
-fn inequality(condition: &Expr) -> Option<(&Function, &[Expr])> {
+/// A comparison that holds for an extreme of some values if it holds for any of them.
+#[derive(Clone, Copy, PartialEq)]
+enum Inequality {
+    /// `<` or `<=`.
+    Less,
+    /// `>` or `>=`.
+    Greater,
+    Unequal,
+    /// `IS DISTINCT FROM`.
+    Distinct,
+}
+
+/// The inequality that the condition is, and its operands.
+fn inequality(condition: &Expr) -> Option<(Inequality, &[Expr])> {
     use Function::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Not, NotEqual, Same};
-    let Expr::Call { function, args, .. } = condition else { return None };
-    match (function, &args[..]) {
-        (Less | LessOrEqual | Greater | GreaterOrEqual | NotEqual, _) => Some((function, args)),
-        (Not, [Expr::Call { function, args, .. }]) => {
-            matches!(function, Less | LessOrEqual | Greater | GreaterOrEqual | Equal | Same).then_some((function, args))
-        }
-        _ => None,
-    }
+    let (comparison, is_negated) = match condition {
+        Expr::Call { function: Not, args, .. } => (&args[0], true),
+        _ => (condition, false),
+    };
+    let Expr::Call { function, args, .. } = comparison else { return None };
+    let inequality = match (function, is_negated) {
+        (Less | LessOrEqual, false) | (Greater | GreaterOrEqual, true) => Inequality::Less,
+        (Greater | GreaterOrEqual, false) | (Less | LessOrEqual, true) => Inequality::Greater,
+        (NotEqual, false) | (Equal, true) => Inequality::Unequal,
+        (Same, true) => Inequality::Distinct,
+        _ => return None,
+    };
+    Some((inequality, args))
 }

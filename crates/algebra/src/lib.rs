@@ -15,7 +15,7 @@ mod traverse;
 
 pub use defer::{Lookup, defer};
 pub use estimate::estimate_rows;
-pub use existence::summarise;
+pub use existence::condense;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};

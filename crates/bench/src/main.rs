@@ -74,7 +74,7 @@ impl CampaignFlags {
 struct FuzzFlags {
     #[command(flatten)]
     campaign: CampaignFlags,
-    /// Also shrink refusals, and outcomes that depend on the plan.
+    /// Also shrink refusals and outcomes that depend on the plan.
     #[arg(long)]
     picky: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.

@@ -51,9 +51,12 @@ impl Answer {
         }
     }
 
-    /// The positions of the columns whose cells, taken as a bag, are not printed just as the other's are.
+    /// The positions of the columns in which rows of the same values are printed otherwise than in the other answer.
     pub fn columns_spelled_otherwise(&self, other: &Answer) -> BTreeSet<usize> {
-        let cells = |answer: &Answer, position: usize| answer.rows.iter().map(|row| row[position].clone()).counts();
+        let cells = |answer: &Answer, position: usize| {
+            let rows = answer.comparable(true, true).into_iter().zip(&answer.rows);
+            rows.map(|(values, row)| format!("{values:?} {:?}", row[position])).counts()
+        };
         (0..self.names.len()).filter(|position| cells(self, *position) != cells(other, *position)).collect()
     }
 

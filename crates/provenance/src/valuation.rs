@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use algebra::{Fresh, Plan, Source, Vary};
-use exact::{Column, Expr, Result, Value};
+use exact::{Column, Expr, Function, Result, Value};
 use language::{Declaration, Edit, Table};
 
 use crate::build::{choose, is_true, name, not, renamed};
@@ -129,13 +129,25 @@ impl Edited {
             picked = name(&mut self.plan, picked, fresh).into();
         }
         let old = self.row.clone();
+        let mut assign = |position: usize, value: Expr| {
+            let value =
+                if picked == true.into() { value } else { choose(picked.clone(), value, old[&position].into()) };
+            let column = name(&mut self.plan, value, fresh);
+            self.row.insert(position, column);
+            column
+        };
+        // PostgreSQL computes all of a row's values before it checks any for NULL, which decides the error that it gives.
+        let mut checks = vec![];
         for (position, value) in set {
-            let value = match over(value, &old) {
-                value if picked == true.into() => value,
-                value => choose(picked.clone(), value, old[position].into()),
-            };
-            self.row.insert(*position, name(&mut self.plan, value, fresh));
+            match over(value, &old) {
+                Expr::Call { function: function @ Function::NotNull(_), mut args, ty } if set.len() > 1 => {
+                    let args = vec![assign(*position, args.remove(0)).into()];
+                    checks.push((*position, Expr::Call { function, args, ty }));
+                }
+                value => _ = assign(*position, value),
+            }
         }
+        checks.into_iter().for_each(|(position, check)| _ = assign(position, check));
     }
 
     fn edit(&mut self, edit: &Edit, within: Option<Column>, fresh: &mut Fresh) {

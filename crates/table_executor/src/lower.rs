@@ -99,7 +99,7 @@ impl<'a> Lowering<'a> {
                 Ok(rows)
             }
             Plan::Join { kind, left, right, on } if kind.is_existence_test() => {
-                let (right, on) = algebra::summarise(left, right, on, &mut self.fresh)?;
+                let (right, on) = algebra::condense(left, right, on, &mut self.fresh)?;
                 self.join(*kind, left, &right, &on, &wanted)
             }
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, &wanted),

@@ -100,7 +100,7 @@ impl Run<'_> {
             Plan::Join { kind, left, right, on }
                 if kind.is_existence_test() && !join_keys(on, &left.columns()).1.is_empty() =>
             {
-                let (right, on) = algebra::summarise(left, right, on, &mut self.context.fresh)?;
+                let (right, on) = algebra::condense(left, right, on, &mut self.context.fresh)?;
                 return self.join(*kind, (left, &right), &on, needed, sink);
             }
             Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, needed, sink),

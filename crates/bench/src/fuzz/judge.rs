@@ -72,7 +72,7 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
             Agreement::Different => {
                 let reruns = reference.with_other_plans(case, request)?;
                 if reruns.iter().any(|rerun| gives(rerun, ours, case.is_ordered(request))) {
-                    Verdict::PlanDependent("another plan gives our rows")
+                    Verdict::PlanDependent("another plan, or another order of the rows, gives our rows")
                 } else {
                     difference("other rows")
                 }
@@ -91,11 +91,11 @@ fn other_trailing_zeros(
     ours: &Answer,
     theirs: &Answer,
 ) -> Result<Verdict> {
-    let mut unexplained = ours.columns_spelled_otherwise(theirs);
-    if unexplained.is_empty() {
+    if ours.compare(theirs, false) == Agreement::Identical {
         // Rows that are equal in every column tie in any order.
         return Ok(Verdict::SameRows);
     }
+    let mut unexplained = ours.columns_spelled_otherwise(theirs);
     for rerun in reference.with_other_plans(case, request)? {
         if let Ok(other) = &rerun {
             unexplained = &unexplained - &other.columns_spelled_otherwise(theirs);

@@ -26,7 +26,7 @@ use crate::Campaign;
 
 pub struct Options {
     pub campaign: Campaign,
-    /// Whether refusals, and outcomes that depend on the plan are shrunk too.
+    /// Whether refusals and outcomes that depend on the plan are shrunk too.
     pub picky: bool,
     /// After this many findings with one verdict at one step, more are only counted.
     pub max_alike: usize,

@@ -83,6 +83,8 @@ impl Binder<'_> {
                     }
                     set.push((position, self.updated(value.as_ref(), &table.columns[position])?));
                 }
+                // PostgreSQL computes the values in the order of the table's columns.
+                set.sort_by_key(|(position, _)| *position);
                 Edit::Update { set, condition: self.edit_condition(condition.as_ref())? }
             }
             Verb::Delete { condition } => Edit::Delete { condition: self.edit_condition(condition.as_ref())? },
@@ -140,15 +142,18 @@ impl Binder<'_> {
                     row[*position] = self.assigned_constant(value, &table.columns[*position])?;
                 }
             }
+            rows.push(row);
+        }
+        // PostgreSQL computes all constants before it stores the first row.
+        for row in &rows {
             let missing =
-                table.columns.iter().zip(&row).find(|(column, value)| column.not_null && **value == Value::Null);
+                table.columns.iter().zip(row).find(|(column, value)| column.not_null && **value == Value::Null);
             if let (Some((column, _)), false) = (missing, self.typing.describing) {
                 let (column, table) = (&column.name, &table.name);
                 let message =
                     format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
                 return Err(Error::new(Code::NOT_NULL, message));
             }
-            rows.push(row);
         }
         Ok(rows)
     }
