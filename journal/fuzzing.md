@@ -64,7 +64,30 @@ Two differences were the judge's own. It held `varchar` and `text` to be differe
 and values and whatif has one type for text; they now count as one. And a stand-in renamed a column without an alias,
 so there the names are now held to PostgreSQL's description of the query.
 
-Still unlike PostgreSQL: of several errors in one scenario we do not always report the first statement's.
+## The excuses, read again
+
+The judge above excused 170 outcomes, and it compared errors only by their class, so that `22012` passed for `22003`. Two
+of its excuses asked PostgreSQL nothing: any trailing zeros passed, and so did any error of any statement. Now:
+
+- An error must have PostgreSQL's own code, or one that a probe raises.
+- If a statement fails in PostgreSQL, we must raise an error that this same statement raises on some single row.
+- Trailing zeros may differ only in a column in which PostgreSQL's own change when the planner's settings do, when the
+  tables are rewritten in one of 26 other orders, or when unions are read backwards. The same reruns may now excuse other
+  rows, where five settings did before. That is looser, so it has its own line in the report. It was never needed.
+
+The same 5,100 seeds (the generator has changed a little since) gave 101,780 scenarios, and:
+
+| Scenarios | Verdict | Why it stays |
+|---|---|---|
+| 3 | **a difference**: `SET k = NULL, id = id * 2000000000` gave `23502` for `22003` | Fixed: PostgreSQL computes a row's values, in the order of the columns, before it checks any (`values_before_constraints`). |
+| 27 | the failing statement raises our error on another row | Rows have no order in a cluster. |
+| 5 | we kept another of several equal numbers | Likewise. In one of them it was the other branch of a `UNION`. |
+| 118 | we failed where another plan would | They come from about a dozen queries, each asked twenty times. |
+| 8 | PostgreSQL failed on a value that the answer does not need | To fail too, we would have to compute what nobody reads. |
+
+I had guessed that most trailing zeros were bugs in the scales of sums. None was. Of the 118, those that were read had a
+failing row that a `LIMIT`, a later condition or an empty join drops. One kind is really ours: a subquery that no row asks
+for is computed all the same, where PostgreSQL waits for the first row. The README says so beside the promise.
 
 ## Planted bugs
 

@@ -73,6 +73,26 @@ pub fn other_plans(tables: &[Table]) -> impl Iterator<Item = String> {
     PLANNER_SETTINGS.iter().map(|settings| settings.to_string()).chain(reorderings)
 }
 
+/// The query with the branches of its unions the other way round, as a parallel plan may read them.
+pub fn with_unions_reversed(mut query: Query) -> Query {
+    for (_, definition) in &mut query.with {
+        *definition = with_unions_reversed(std::mem::take(definition));
+    }
+    for relation in query.selects.iter_mut().flat_map(|select| &mut select.from) {
+        if let Source::Query(inner) = &mut relation.source {
+            *inner = with_unions_reversed(std::mem::take(inner));
+        }
+    }
+    if query.set_operator.is_none_or(|operator| operator.contains("UNION"))
+        && let [first, .., last] = &mut query.selects[..]
+    {
+        // The first branch names the columns.
+        first.items.iter_mut().zip(&mut last.items).for_each(|(a, b)| std::mem::swap(&mut a.alias, &mut b.alias));
+        query.selects.reverse();
+    }
+    query
+}
+
 /// A query for the codes of the errors that an `UPDATE` or a `DELETE` raises when it is confined to each row in turn.
 pub fn row_by_row(statement: &Statement) -> Option<String> {
     let mut confined = statement.clone();

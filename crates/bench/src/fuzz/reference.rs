@@ -82,8 +82,9 @@ impl Reference {
     pub fn with_other_plans(&mut self, case: &Case, request: &Request) -> Result<Vec<Outcome>> {
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
+        let reversed = (String::new(), plans::with_unions_reversed(query.clone()));
         let mut reruns = vec![];
-        for preparation in plans::other_plans(&case.tables) {
+        for (preparation, query) in plans::other_plans(&case.tables).map(|sql| (sql, query.clone())).chain([reversed]) {
             self.begin_after(request.statements())?;
             self.connection.execute(&preparation)?;
             reruns.push(self.connection.run(&query.to_string())?);
