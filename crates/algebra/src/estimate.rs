@@ -35,12 +35,12 @@ impl Estimate {
         let of = |plan| Estimate::of(plan, sources);
         match plan {
             Plan::Scan { source, columns } => {
-                let Some(facts) = sources.get(source) else { return Estimate::new(UNKNOWN_ROWS) };
-                let mut estimate = Estimate::new(facts.rows as f64);
+                let Some(statistics) = sources.get(source) else { return Estimate::new(UNKNOWN_ROWS) };
+                let mut estimate = Estimate::new(statistics.rows as f64);
                 for (position, column) in columns {
-                    let Some(known) = facts.columns.get(*position) else { continue };
-                    let range = known.range.as_ref().and_then(|(low, high)| magnitude(low).zip(magnitude(high)));
-                    estimate.columns.insert(*column, Spread { distinct: known.distinct.max(1) as f64, range });
+                    let Some(statistics) = statistics.columns.get(*position) else { continue };
+                    let range = statistics.range.as_ref().and_then(|(low, high)| magnitude(low).zip(magnitude(high)));
+                    estimate.columns.insert(*column, Spread { distinct: statistics.distinct.max(1) as f64, range });
                 }
                 estimate
             }

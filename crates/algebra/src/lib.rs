@@ -19,5 +19,5 @@ pub use existence::condense;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
-pub use source::{ColumnFacts, Distribution, Facts, Source, Sources};
+pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
 pub use stage::{Goal, Runs, Stage, Staged, stage};

@@ -15,29 +15,29 @@ pub enum Source {
     Inserted(String),
     /// The result of an earlier stage of the same statement.
     Stage(u32),
-    /// No columns, and one row in the first shard only. Joined to whole rows, it makes them count once among shards.
+    /// No columns, and one row in the first shard only. Joined to replicated rows, it makes them count once among shards.
     FirstShard,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Distribution {
     /// Any node can read all of it.
-    Whole,
+    Replicated,
     /// Each row is in one shard. With a `key`, rows that agree on the column at that position are in the shard that
     /// its value hashes to, in every source alike, except for the `split` values, which may be in any shard.
     Sharded { key: Option<usize>, split: Vec<Value> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Facts {
+pub struct Statistics {
     pub rows: u64,
     pub distribution: Distribution,
     /// By position.
-    pub columns: Vec<ColumnFacts>,
+    pub columns: Vec<ColumnStatistics>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ColumnFacts {
+pub struct ColumnStatistics {
     /// An estimate.
     pub distinct: u64,
     /// False only if it is certain that no row is NULL.
@@ -46,5 +46,5 @@ pub struct ColumnFacts {
     pub range: Option<(Value, Value)>,
 }
 
-/// The facts about each source that a plan reads. One that is missing is small and whole.
-pub type Sources = BTreeMap<Source, Facts>;
+/// The statistics of each source that a plan reads. One that is missing is small and replicated.
+pub type Sources = BTreeMap<Source, Statistics>;

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use term_executor::{Batch, Dictionary};
 
 use crate::budget::Held;
-use crate::input::{Input, facts};
+use crate::input::{Input, statistics};
 use crate::lanes::Turn;
 use crate::step::{Executor, Step};
 
@@ -34,7 +34,7 @@ impl Step {
             return Ok((self.clone(), vec![]));
         }
         let (plan, lookups) = {
-            let sources = facts(&self.inputs);
+            let sources = statistics(&self.inputs);
             let fits = |side: &Plan| {
                 algebra::estimate_rows(side, &sources) / self.runs_over(side, shards) <= LOOKUP_ROWS_MAX as f64
             };
@@ -68,8 +68,9 @@ impl Step {
 
     /// Over how many runs like this one a plan's rows are spread.
     fn runs_over(&self, plan: &Plan, shards: &[Shard]) -> f64 {
-        let is_sharded =
-            |source| self.inputs.get(source).and_then(Input::relation).is_some_and(|relation| !relation.is_whole());
+        let is_sharded = |source| {
+            self.inputs.get(source).and_then(Input::relation).is_some_and(|relation| !relation.is_replicated())
+        };
         match !shards.is_empty() && plan.sources().iter().any(is_sharded) {
             true => f64::from(self.dataflow.cluster.shard_count()) / shards.len() as f64,
             false => 1.0,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use algebra::{ColumnFacts, Distribution, Facts, Source, Sources};
+use algebra::{ColumnStatistics, Distribution, Source, Sources, Statistics};
 use exact::{Type, Value, Vector};
 use tables::{Found, Relation};
 use term_executor::Batch;
@@ -50,30 +50,30 @@ impl Input {
         match self {
             Input::Rows(held) => held.rows(),
             Input::Waves(task) => task.estimate_rows(),
-            _ => self.relation().map_or(0, |relation| relation.facts.rows),
+            _ => self.relation().map_or(0, |relation| relation.statistics.rows),
         }
     }
 
-    fn facts(&self) -> Facts {
+    fn statistics(&self) -> Statistics {
         let width = match self {
             Input::Rows(held) => held.batches.first().map_or(0, |batch| batch.columns.len()),
             Input::Waves(task) => task.types().len(),
-            _ => return self.relation().expect("it is stored").facts.clone(),
+            _ => return self.relation().expect("it is stored").statistics.clone(),
         };
-        gathered_facts(self.rows(), width)
+        gathered_statistics(self.rows(), width)
     }
 }
 
 /// Of rows that are only counted.
-pub(crate) fn gathered_facts(rows: u64, width: usize) -> Facts {
-    let columns = vec![ColumnFacts { distinct: rows, nullable: true, range: None }; width];
-    Facts { rows, distribution: Distribution::Whole, columns }
+pub(crate) fn gathered_statistics(rows: u64, width: usize) -> Statistics {
+    let columns = vec![ColumnStatistics { distinct: rows, nullable: true, range: None }; width];
+    Statistics { rows, distribution: Distribution::Replicated, columns }
 }
 
 /// What the optimiser should know of these inputs.
-pub fn facts(inputs: &Inputs) -> Sources {
-    let known = inputs.iter().filter(|(_, input)| input.relation().is_some() || input.rows() > 0);
-    known.map(|(source, input)| (source.clone(), input.facts())).collect()
+pub fn statistics(inputs: &Inputs) -> Sources {
+    let counted = inputs.iter().filter(|(_, input)| input.relation().is_some() || input.rows() > 0);
+    counted.map(|(source, input)| (source.clone(), input.statistics())).collect()
 }
 
 pub fn batch_of(types: &[Type], rows: &[Vec<Value>]) -> Batch {

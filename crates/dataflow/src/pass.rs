@@ -27,7 +27,7 @@ impl Step {
     /// The largest of its sharded tables, if a pass could feed it that one.
     pub(crate) fn largest_table(&self) -> Option<&Source> {
         let tables = self.inputs.iter().filter(|(_, input)| {
-            input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_whole())
+            input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_replicated())
         });
         let (largest, _) = tables.max_by_key(|(_, input)| input.rows())?;
         (self.executor == Executor::Tables && scans(&self.plan, largest) == 1).then_some(largest)

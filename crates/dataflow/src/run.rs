@@ -7,7 +7,7 @@ use exact::Result;
 use futures::FutureExt;
 use term_executor::Trace;
 
-use crate::input::{Input, Inputs, facts};
+use crate::input::{Input, Inputs, statistics};
 use crate::merge::MergeTask;
 use crate::node::{Batches, Dataflow};
 use crate::shards::ShardTask;
@@ -67,7 +67,7 @@ impl Dataflow {
     }
 
     pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Staged> {
-        algebra::stage(plan, &facts(inputs), goal, self.gather_limit_rows)
+        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows)
     }
 
     /// Runs all stages but the last, which it returns ready to run.

@@ -13,7 +13,7 @@ use tables::{decode, encode, from_cluster, to_cluster};
 use term_executor::{Part, Trace};
 
 use crate::budget::Held;
-use crate::input::{Input, Inputs, facts};
+use crate::input::{Input, Inputs, statistics};
 use crate::lanes::{Priority, spawn_on};
 use crate::node::Dataflow;
 use crate::step::{Executor, Step, StepRequest, scan_part};
@@ -52,7 +52,7 @@ impl ShardTask {
     }
 
     pub fn estimate_rows(&self) -> u64 {
-        algebra::estimate_rows(&self.step.plan, &facts(&self.step.inputs)) as u64
+        algebra::estimate_rows(&self.step.plan, &statistics(&self.step.inputs)) as u64
     }
 
     fn waves(&self) -> usize {

@@ -15,7 +15,7 @@ use tables::Format;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::input::{Input, Inputs, facts, gathered_facts};
+use crate::input::{Input, Inputs, gathered_statistics, statistics};
 use crate::node::Dataflow;
 use crate::run::Flow;
 use crate::shards::VALUE_BYTES;
@@ -41,7 +41,10 @@ impl StandIns {
 }
 
 pub(crate) fn reads_sharded_terms(inputs: &Inputs) -> bool {
-    inputs.values().filter_map(Input::relation).any(|relation| relation.format == Format::Terms && !relation.is_whole())
+    inputs
+        .values()
+        .filter_map(Input::relation)
+        .any(|relation| relation.format == Format::Terms && !relation.is_replicated())
 }
 
 impl Dataflow {
@@ -53,7 +56,7 @@ impl Dataflow {
         inputs: Inputs,
         executor: Executor,
     ) -> Result<Flow> {
-        let gathering = algebra::stage(plan, &facts(&inputs), Goal::Answer, u64::MAX)?.stages;
+        let gathering = algebra::stage(plan, &statistics(&inputs), Goal::Answer, u64::MAX)?.stages;
         let (rows, bytes) = estimate_gathered(&gathering, &inputs);
         let (stand_ins, mib) = (&self.node.stand_ins, (bytes >> 20) as usize);
         if mib > stand_ins.limit_mib {
@@ -97,10 +100,10 @@ impl Dataflow {
 
 /// How many rows and bytes these stages would bring to one node.
 fn estimate_gathered(stages: &[Stage], inputs: &Inputs) -> (u64, u64) {
-    let (mut sources, mut all_rows, mut all_bytes) = (facts(inputs), 0.0, 0.0);
+    let (mut sources, mut all_rows, mut all_bytes) = (statistics(inputs), 0.0, 0.0);
     for (Stage { plan, runs }, number) in stages.iter().zip(0..) {
         let (rows, width) = (algebra::estimate_rows(plan, &sources), plan.columns().len());
-        sources.insert(Source::Stage(number), gathered_facts(rows as u64, width));
+        sources.insert(Source::Stage(number), gathered_statistics(rows as u64, width));
         if *runs != Runs::Once {
             all_rows += rows;
             all_bytes += rows * (width.max(1) * VALUE_BYTES) as f64;

@@ -14,7 +14,7 @@ use term_executor::{Answer, Batch, Limits, Part, Terms, Trace};
 
 use crate::budget::Held;
 use crate::deferred::LOOKUP_ROWS_MAX;
-use crate::input::{Input, Inputs, facts};
+use crate::input::{Input, Inputs, statistics};
 use crate::lanes::{Lane, Priority, Turn};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::read_terms;
@@ -157,7 +157,8 @@ impl Step {
     fn reads_terms_anew(&self, shards: usize) -> bool {
         let Dataflow { cluster, node, .. } = &self.dataflow;
         self.inputs.values().any(|input| {
-            let terms = input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_whole());
+            let terms =
+                input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
             terms.is_some_and(|terms| {
                 let bytes_here = terms.bytes() / u64::from(cluster.shard_count()) * shards as u64;
                 !matches!(input, Input::Committed(..)) || !node.open_terms.could_hold(bytes_here)
@@ -183,7 +184,7 @@ impl Step {
     /// Whether running several shards together would make tables of all their rows, which a shard at a time stay in the
     /// cache, and whether that outweighs preparing the other inputs anew for each.
     fn is_better_by_shard(&self, shards: usize) -> bool {
-        let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_whole());
+        let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
         let reads_shards =
             |plan: &Plan| plan.sources().iter().filter_map(|source| self.inputs.get(source)).any(is_sharded);
         let gathers = |plan: &Plan| match plan {
@@ -314,7 +315,7 @@ pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
 }
 
 fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> Priority {
-    let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_whole());
+    let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
     let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
     let mut rows: u64 = inputs.values().map(share).sum();
     if executor == Executor::Terms {
@@ -322,7 +323,7 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> P
     }
     if rows <= INTERACTIVE_TABLE_ROWS {
         // Small tables can have a large product.
-        let sources = facts(inputs);
+        let sources = statistics(inputs);
         plan.walk(&mut |plan| {
             if matches!(plan, Plan::Join { .. }) {
                 rows = rows.max(algebra::estimate_rows(plan, &sources) as u64);

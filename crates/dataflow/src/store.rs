@@ -32,7 +32,7 @@ pub struct Storing {
     pub layout: Layout,
     /// With this, the last column is a choice. The rows for which it is false get segments of their own, laid out so.
     pub rest: Option<Layout>,
-    /// Whether to merge all shards' rows into a whole relation. If not, they stay where the plan leaves them.
+    /// Whether to merge all shards' rows into a replicated relation. If not, they stay where the plan leaves them.
     pub whole: bool,
     /// Past this many bytes, of one copy, it stops with `WI003`.
     pub budget_bytes: u64,
@@ -101,13 +101,13 @@ impl Dataflow {
         let goal = if storing.whole { Goal::Merge } else { Goal::Store };
         let staged = self.stage(plan, &inputs, goal)?;
         let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
-        let table = step.largest_table().filter(|_| staged.distribution != Distribution::Whole);
+        let table = step.largest_table().filter(|_| staged.distribution != Distribution::Replicated);
         let (mut boarded, mut rider_steps) = (vec![], vec![]);
         for (plan, layout) in riders.iter().filter(|_| table.is_some()) {
             let algebra::Staged { stages, distribution } = self.stage(plan.clone(), &inputs, Goal::Store)?;
             let Ok([only]) = <[_; 1]>::try_from(stages) else { continue };
             let rider = Step::new(self.clone(), only.plan, &inputs, executor).in_background();
-            if distribution != Distribution::Whole && rider.largest_table() == table {
+            if distribution != Distribution::Replicated && rider.largest_table() == table {
                 rider_steps.push((rider.clone(), layout.clone()));
                 boarded.push((plan, rider, distribution));
             }
@@ -116,7 +116,7 @@ impl Dataflow {
         let budget_bytes = storing.budget_bytes;
         let job = Store::new(step.clone(), rider_steps, storing);
         let mut written = match staged.distribution {
-            Distribution::Whole => job.write(None).await?,
+            Distribution::Replicated => job.write(None).await?,
             Distribution::Sharded { .. } => {
                 Store::merge(JobTask::new(self.clone(), job).spread(&self.cluster, &self.shards()).await?)
                     .remove(0)

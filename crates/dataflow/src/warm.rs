@@ -1,7 +1,7 @@
 //! Making captures ready before anyone asks.
 //!
 //! In a large cluster most scenarios are the first that their node sees for a capture, so the first must be as quick as
-//! any. Whenever names change, each node therefore opens what it would need of each capture: the whole relations, and
+//! any. Whenever names change, each node therefore opens what it would need of each capture: the replicated relations, and
 //! the terms of the shards for which it is asked first, or second when the first lags. (Its other copies are verified
 //! by the cluster's repair.) It also lets go of what no capture lists any more, since an open segment keeps its memory.
 
@@ -69,7 +69,7 @@ impl Warmer {
         }
         dataflow.node.open_terms.close_others(&listed);
 
-        // Every capture's whole relations come before any one's shards: they serve the everyday scenarios.
+        // Every capture's replicated relations come before any one's shards: they serve the everyday scenarios.
         for (shards, capture) in iproduct!([&[][..], &first], &captures) {
             // A failure shows again below.
             _ = open(dataflow, segments(capture, shards)?).await;
@@ -84,10 +84,10 @@ impl Warmer {
     }
 }
 
-/// Those of the whole relations, and those of these shards.
+/// Those of the replicated relations, and those of these shards.
 fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
     let entry = Entry::of(capture)?;
-    let wanted = entry.relations.iter().filter(|relation| relation.is_whole() || !shards.is_empty());
+    let wanted = entry.relations.iter().filter(|relation| relation.is_replicated() || !shards.is_empty());
     Ok(wanted.flat_map(|relation| relation.segments_for(shards)).collect())
 }
 

@@ -56,8 +56,12 @@ impl Load {
         };
         let write = call.begin(Kind::Table, &table.name).await?;
         let target = Arc::new(Target { table: table.clone(), positions });
-        let load =
-            Load { write: write.id(), table: *created, target, distribution: relations[0].facts.distribution.clone() };
+        let load = Load {
+            write: write.id(),
+            table: *created,
+            target,
+            distribution: relations[0].statistics.distribution.clone(),
+        };
         Ok((write, load))
     }
 
@@ -65,7 +69,7 @@ impl Load {
     pub async fn absorb(self, loader: Loader, mut batches: Batches, part: Option<(u32, u32)>) -> Result<Loaded> {
         let shards = loader.dataflow.cluster.shard_count();
         let mut router = match self.distribution.clone() {
-            Distribution::Whole => Router::new(None, vec![], 1, vec![0]),
+            Distribution::Replicated => Router::new(None, vec![], 1, vec![0]),
             Distribution::Sharded { key, split } => Router::new(key, split, shards, dealt_to(part, shards)),
         };
         let share = Share::new(&loader.loads);
@@ -84,7 +88,7 @@ impl Load {
                 && let Some((shard, batches)) = router.take_fullest()
             {
                 let place =
-                    if self.distribution == Distribution::Whole { Place::Replicated } else { Place::Shard(shard) };
+                    if self.distribution == Distribution::Replicated { Place::Replicated } else { Place::Shard(shard) };
                 let rows = batches.iter().map(|batch| batch.rows as u64).sum();
                 staging.push(place, &segment::encode(batches)?, rows).await?;
             }
@@ -101,7 +105,7 @@ impl Load {
             let (entry, mut summary) = same_table(current, self.table, name)?;
             let old = &entry.relations[0];
             summary.merge(&loaded.written.summary);
-            let mut distribution = old.facts.distribution.clone();
+            let mut distribution = old.statistics.distribution.clone();
             if let Distribution::Sharded { split, .. } = &mut distribution {
                 add_missing(split, &loaded.split);
             }

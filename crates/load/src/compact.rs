@@ -81,7 +81,7 @@ async fn compact(loader: &Loader, name: &str) -> Result<()> {
         let kept: HashSet<_> = pieces.iter().map(|piece| piece.segment).collect();
         let without = runs.iter().flatten().map(|piece| piece.segment).filter(|old| !kept.contains(old)).collect();
         let relation =
-            Relation::new(old.types.clone(), Format::Parquet, old.facts.distribution.clone(), pieces, &summary);
+            Relation::new(old.types.clone(), Format::Parquet, old.statistics.distribution.clone(), pieces, &summary);
         let body = Entry::of_table(entry.owner.clone(), entry.table.clone(), created, relation, summary).encode();
         Ok(Change::Compact { body, without })
     };

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{ColumnFacts, Fresh, Plan};
+use algebra::{ColumnStatistics, Fresh, Plan};
 use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
 use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
@@ -102,8 +102,8 @@ impl<'a> Admission<'a> {
                 edit => !assigned(edit).contains(&position),
             })
         };
-        let bounds = |column: Column| match variables.facts(table, column.id as usize) {
-            Some(facts) if is_as_captured(column.id as usize) => bounds_of(facts),
+        let bounds = |column: Column| match variables.statistics(table, column.id as usize) {
+            Some(statistics) if is_as_captured(column.id as usize) => bounds_of(statistics),
             _ => Bounds::ANY,
         };
         let can_fail = |expr: &Expr| expr.can_fail() && expr.bounds(&bounds).can_fail;
@@ -119,8 +119,8 @@ impl<'a> Admission<'a> {
         if !edits.is_empty() {
             let scanned =
                 variables.scan(table, &edits.iter().flat_map(|index| self.needs(*index)).collect(), &mut fresh);
-            let (facts, places) = scanned.facts;
-            let bounds = places.into_iter().map(|(column, place)| (column, bounds_of(&facts.columns[place])));
+            let (statistics, places) = scanned.statistics;
+            let bounds = places.into_iter().map(|(column, place)| (column, bounds_of(&statistics.columns[place])));
             let rows = Edited { plan: scanned.plan, row: scanned.row };
             self.plan_trial(rows, &edits, &scanned.scopes, bounds.collect(), &mut fresh)?;
         }
@@ -203,8 +203,8 @@ impl<'a> Admission<'a> {
     }
 }
 
-fn bounds_of(facts: &ColumnFacts) -> Bounds {
-    Bounds { range: facts.range.clone(), nullable: facts.nullable, can_fail: false }
+fn bounds_of(statistics: &ColumnStatistics) -> Bounds {
+    Bounds { range: statistics.range.clone(), nullable: statistics.nullable, can_fail: false }
 }
 
 /// Finds the columns whose computation might fail, going by the `bounds` of those that they are computed from.

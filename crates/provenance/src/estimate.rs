@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use algebra::{ColumnFacts, JoinKind, Plan, Source};
+use algebra::{ColumnStatistics, JoinKind, Plan, Source};
 use exact::{Bounds, Column, Expr, Fold, Function, Type, Value};
 use serde::{Deserialize, Serialize};
 
@@ -40,14 +40,14 @@ pub struct Known {
 impl Known {
     const NOTHING: Known = Known { distinct: f64::INFINITY, span_days: None, nullable: true, origin: None, end: None };
 
-    fn scanned(facts: &ColumnFacts, origin: Origin) -> Known {
-        let span_days = match facts.range {
+    fn scanned(statistics: &ColumnStatistics, origin: Origin) -> Known {
+        let span_days = match statistics.range {
             Some((Value::Date(low), Value::Date(high))) => Some(f64::from(high) - f64::from(low)),
             Some((Value::Timestamp(low), Value::Timestamp(high))) => Some((high as f64 - low as f64) / MICROS_A_DAY),
             _ => None,
         };
-        let distinct = facts.distinct.max(1) as f64;
-        Known { distinct, span_days, nullable: facts.nullable, origin: Some(origin), end: None }
+        let distinct = statistics.distinct.max(1) as f64;
+        Known { distinct, span_days, nullable: statistics.nullable, origin: Some(origin), end: None }
     }
 }
 
@@ -73,11 +73,11 @@ impl Knowledge {
                 columns.iter().map(|(position, column)| (*column, shelf.get(*id).known[*position].clone())).collect()
             }
             Plan::Scan { source, columns } => {
-                let facts = shelf.sources.get(source);
+                let statistics = shelf.sources.get(source);
                 let scan = columns.first().map_or(0, |(_, column)| column.id);
-                let origin = Origin { rows: facts.map_or(UNKNOWN_ROWS, |facts| facts.rows), scan };
-                let known = |position: usize| match facts {
-                    Some(facts) => Known::scanned(&facts.columns[position], origin),
+                let origin = Origin { rows: statistics.map_or(UNKNOWN_ROWS, |statistics| statistics.rows), scan };
+                let known = |position: usize| match statistics {
+                    Some(statistics) => Known::scanned(&statistics.columns[position], origin),
                     None => Known { distinct: 1.0, ..Known::NOTHING },
                 };
                 columns.iter().map(|(position, column)| (*column, known(*position))).collect()

@@ -73,7 +73,7 @@ impl Subject<'_> {
         // The optimiser drops tests for NULL that the data rules out, but a scenario may bring NULLs.
         let mut tables = self.tables.clone();
         for class in &self.declaration.classes {
-            let columns = tables.get_mut(&Source::Named(class.table.clone())).map(|facts| &mut facts.columns);
+            let columns = tables.get_mut(&Source::Named(class.table.clone())).map(|statistics| &mut statistics.columns);
             for (position, column) in columns.into_iter().flatten().enumerate() {
                 column.nullable |= class.action == Action::Insert || settable(class).contains(&position);
             }
@@ -93,8 +93,8 @@ impl Subject<'_> {
         })?;
         for plan in questions {
             let plan = optimize(plan, self.tables)?;
-            let facts = keeper.keep(Order { id: 0, plan, grouping: Grouping::default(), whole: false }).await?;
-            answers.push(facts.rows == 0);
+            let statistics = keeper.keep(Order { id: 0, plan, grouping: Grouping::default(), whole: false }).await?;
+            answers.push(statistics.rows == 0);
         }
         let mut answers = answers.into_iter();
         self.whole(&mut |_| answers.next().expect("the questions are the same"))
@@ -118,7 +118,7 @@ impl Subject<'_> {
             let level = whole.cut(Cut::new(self.declaration, &live), &mut shelf)?;
             let terms = shelf.terms_read(&level.residual);
             let values = terms_in(&level.residual)
-                .map(|id| shelf.facts(id).rows.saturating_mul(shelf.get(id).known.len() as u64))
+                .map(|id| shelf.statistics(id).rows.saturating_mul(shelf.get(id).known.len() as u64))
                 .fold(0, u64::saturating_add);
             Ok(Size { line, terms, values })
         };
@@ -129,7 +129,8 @@ impl Subject<'_> {
     /// that it is computed with.
     fn by_table(&self, whole: &Level) -> Vec<Classes> {
         let knowledge = Knowledge::of(&whole.residual, &Shelf::new(self.tables));
-        let rows_of = |table: &String| self.tables.get(&Source::Named(table.clone())).map_or(0, |facts| facts.rows);
+        let rows_of =
+            |table: &String| self.tables.get(&Source::Named(table.clone())).map_or(0, |statistics| statistics.rows);
         let mut groups = BTreeMap::<u64, Classes>::new();
         for line in whole.live.difference(self.always) {
             let mut rows = 0;

@@ -97,9 +97,9 @@ impl Polynomials {
 
     /// The terms that one shard has of a level. Of a merged level, it may have every one.
     fn terms_a_shard(&self, level: usize, shards: u64) -> u64 {
-        let share = |id| match self.shelf.facts(id) {
-            facts if facts.distribution == Distribution::Whole => facts.rows,
-            facts => facts.rows / shards,
+        let share = |id| match self.shelf.statistics(id) {
+            statistics if statistics.distribution == Distribution::Replicated => statistics.rows,
+            statistics => statistics.rows / shards,
         };
         terms_in(&self.levels[level].residual).map(share).sum()
     }

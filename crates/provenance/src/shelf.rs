@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use algebra::{ColumnFacts, Distribution, Facts, Fresh, Plan, Source, Sources, estimate_rows, optimize};
+use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
 use exact::{Column, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ const NEAR_UNIQUE: f64 = 0.9;
 /// Runs term queries and keeps their rows: all that the idea needs from the machines in order to capture.
 pub trait Keeper {
     /// Stores the rows as `Source::Terms(order.id)`, in place of any that were there, and tells what they are like.
-    fn keep(&mut self, order: Order) -> impl Future<Output = Result<Facts>> + Send;
+    fn keep(&mut self, order: Order) -> impl Future<Output = Result<Statistics>> + Send;
 
     /// The most terms that are worth merging across shards, so that one node can read them all.
     fn merge_limit_terms(&self) -> u64;
@@ -53,7 +53,7 @@ pub struct Stored {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shelf {
     stored: Vec<Stored>,
-    /// Facts about the tables and the terms; estimates, until the terms are kept. Since terms may be recomputed under
+    /// Statistics about the tables and the terms; estimates, until the terms are kept. Since terms may be recomputed under
     /// a scenario, these hold nothing that is true only of the baseline.
     pub sources: Sources,
 }
@@ -71,7 +71,7 @@ impl Shelf {
         &self.stored[id as usize]
     }
 
-    pub fn facts(&self, id: u32) -> &Facts {
+    pub fn statistics(&self, id: u32) -> &Statistics {
         &self.sources[&Source::Terms(id)]
     }
 
@@ -83,13 +83,14 @@ impl Shelf {
 
     /// How many terms the plan reads.
     pub fn terms_read(&self, plan: &Plan) -> u64 {
-        terms_in(plan).map(|id| self.facts(id).rows).fold(0, u64::saturating_add)
+        terms_in(plan).map(|id| self.statistics(id).rows).fold(0, u64::saturating_add)
     }
 
     /// Whether grouping the plan's rows by these keys is likely to leave fewer.
     pub fn folds(&self, plan: &Plan, keys: &BTreeSet<Column>) -> bool {
         let knowledge = Knowledge::of(plan, self);
-        let rows = plan.sources().iter().filter_map(|source| self.sources.get(source)).map(|facts| facts.rows).max();
+        let rows =
+            plan.sources().iter().filter_map(|source| self.sources.get(source)).map(|statistics| statistics.rows).max();
         keys.iter().all(|key| knowledge.column(*key).distinct < NEAR_UNIQUE * rows.unwrap_or(0) as f64)
     }
 
@@ -116,12 +117,13 @@ impl Shelf {
         let known: Vec<Known> = definition.columns().iter().map(|column| knowledge.column(*column).clone()).collect();
         let rows = self.expected_rows(&definition, &knowledge).ceil() as u64;
         let column =
-            |known: &Known| ColumnFacts { distinct: rows.min(known.distinct as u64), nullable: true, range: None };
-        let facts = Facts { rows, distribution: Distribution::Whole, columns: known.iter().map(column).collect() };
+            |known: &Known| ColumnStatistics { distinct: rows.min(known.distinct as u64), nullable: true, range: None };
+        let statistics =
+            Statistics { rows, distribution: Distribution::Replicated, columns: known.iter().map(column).collect() };
 
         let mut depends = acting_in(&definition, declaration);
         depends.extend(terms_in(&definition).flat_map(|id| self.get(id).depends.clone()));
-        self.sources.insert(Source::Terms(id), facts);
+        self.sources.insert(Source::Terms(id), statistics);
         Ok(Stored { definition, depends, known })
     }
 
@@ -152,7 +154,7 @@ impl Shelf {
             let plan = self.merging(id);
             let is_small = self.expected_rows(&plan, &Knowledge::of(&plan, self)) <= keeper.merge_limit_terms() as f64;
             // Terms that were made along with a larger table's are still in their shards.
-            if (whole || is_small) && self.facts(id).distribution != Distribution::Whole {
+            if (whole || is_small) && self.statistics(id).distribution != Distribution::Replicated {
                 self.record(id, keeper.keep(Order { id, plan, grouping, whole: true }).await?);
             }
         }
@@ -169,12 +171,12 @@ impl Shelf {
         let plan = optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
         let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
         let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
-        Ok(Order { id, plan, grouping, whole: self.facts(id).rows <= merge_limit_terms })
+        Ok(Order { id, plan, grouping, whole: self.statistics(id).rows <= merge_limit_terms })
     }
 
-    fn record(&mut self, id: u32, mut facts: Facts) {
+    fn record(&mut self, id: u32, mut statistics: Statistics) {
         let stored = &mut self.stored[id as usize];
-        for (known, column) in stored.known.iter_mut().zip(&mut facts.columns) {
+        for (known, column) in stored.known.iter_mut().zip(&mut statistics.columns) {
             known.distinct = column.distinct.max(1) as f64;
             if stored.depends.is_empty() {
                 known.nullable = column.nullable;
@@ -182,7 +184,7 @@ impl Shelf {
                 (column.nullable, column.range) = (known.nullable, None);
             }
         }
-        self.sources.insert(Source::Terms(id), facts);
+        self.sources.insert(Source::Terms(id), statistics);
     }
 
     /// Stored terms, with like terms of different shards added up.
@@ -237,7 +239,7 @@ impl Shelf {
     pub fn terms_expanded(&self, plan: &Plan, touched: &Classes) -> u64 {
         match plan {
             Plan::Scan { source: Source::Terms(id), .. } if self.get(*id).depends.is_disjoint(touched) => {
-                self.facts(*id).rows
+                self.statistics(*id).rows
             }
             Plan::Scan { source: Source::Terms(id), .. } => self.terms_expanded(&self.get(*id).definition, touched),
             _ => plan.inputs().into_iter().map(|input| self.terms_expanded(input, touched)).sum(),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{ColumnFacts, Facts, Fresh, Plan, Source, Sources};
+use algebra::{ColumnStatistics, Fresh, Plan, Source, Sources, Statistics};
 use exact::{Column, Result, Type};
 use language::{Action, Class, Declaration};
 use serde::{Deserialize, Serialize};
@@ -41,8 +41,8 @@ pub(crate) struct Scanned<'a> {
     pub plan: Plan,
     pub row: Row,
     pub scopes: BTreeMap<usize, Column>,
-    /// For each column, its place in the facts.
-    pub facts: (&'a Facts, BTreeMap<Column, usize>),
+    /// For each column, its place in the statistics.
+    pub statistics: (&'a Statistics, BTreeMap<Column, usize>),
 }
 
 pub(crate) fn held_for(index: usize, class: &Class) -> BTreeSet<Holds> {
@@ -118,7 +118,7 @@ impl Variables {
                 let next = variables.shelf.len();
                 let own = own.into_iter().map(|holds| (holds, columns[&holds])).collect();
                 variables.add(&table.name, stored.clone(), &own, declaration)?;
-                if variables.shelf.facts(next).rows * NARROW_GAIN <= variables.shelf.facts(id).rows {
+                if variables.shelf.statistics(next).rows * NARROW_GAIN <= variables.shelf.statistics(id).rows {
                     variables.shelf.keep(next, None, declaration, keeper).await?;
                 } else {
                     variables.shelf.truncate(next);
@@ -156,8 +156,9 @@ impl Variables {
             *name == table.name && needed.iter().all(|need| holds.contains(need))
         };
         let serving = (0..self.shelf.len()).filter(|id| serves(&self.tables[*id as usize]));
-        let id =
-            serving.min_by_key(|id| self.shelf.facts(*id).rows).expect("one table holds the variables of all classes");
+        let id = serving
+            .min_by_key(|id| self.shelf.statistics(*id).rows)
+            .expect("one table holds the variables of all classes");
         let (mut row, mut scopes, mut columns) = (Row::new(), BTreeMap::new(), vec![]);
         for (place, holds) in self.tables[id as usize].1.iter().enumerate().filter(|(_, holds)| needed.contains(holds))
         {
@@ -172,24 +173,24 @@ impl Variables {
             plan: Plan::Scan { source: Source::Terms(id), columns },
             row,
             scopes,
-            facts: (self.shelf.facts(id), places),
+            statistics: (self.shelf.statistics(id), places),
         }
     }
 
     /// What is known of a column's captured values, if some class reads it.
-    pub(crate) fn facts(&self, table: &str, position: usize) -> Option<&ColumnFacts> {
+    pub(crate) fn statistics(&self, table: &str, position: usize) -> Option<&ColumnStatistics> {
         let mut own = self.tables.iter().zip(0..).filter(|((name, _), _)| name == table);
         own.find_map(|((_, holds), id)| {
             let place = holds.iter().position(|holds| *holds == Holds::Value(position))?;
-            Some(&self.shelf.facts(id).columns[place])
+            Some(&self.shelf.statistics(id).columns[place])
         })
     }
 
-    /// For a column that some class reads: a plan for its distinct values, how many rows that reads, and its facts.
-    pub fn values(&self, table: &language::Table, position: usize) -> (Plan, u64, &ColumnFacts) {
+    /// For a column that some class reads: a plan for its distinct values, how many rows that reads, and its statistics.
+    pub fn values(&self, table: &language::Table, position: usize) -> (Plan, u64, &ColumnStatistics) {
         let scanned = self.scan(table, &BTreeSet::from([Holds::Value(position)]), &mut Fresh::default());
-        let (column, (facts, places)) = (scanned.row[&position], scanned.facts);
-        (scanned.plan.aggregate(vec![column], vec![]), facts.rows, &facts.columns[places[&column]])
+        let (column, (statistics, places)) = (scanned.row[&position], scanned.statistics);
+        (scanned.plan.aggregate(vec![column], vec![]), statistics.rows, &statistics.columns[places[&column]])
     }
 
     /// How many tables of variables it has. The keeper may forget any others that it was given.

@@ -33,7 +33,7 @@ pub(crate) async fn create(call: &Call, create: &CreateTable) -> Result<Outcome>
 fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
     let can_be_key = |position: &usize| table.columns.get(*position).is_some_and(|column| !column.ty.is_float());
     let key = match layout {
-        Some(Layout::Replicated) => return Ok(Distribution::Whole),
+        Some(Layout::Replicated) => return Ok(Distribution::Replicated),
         Some(Layout::Randomly) => None,
         Some(Layout::By(position)) if can_be_key(&position) => Some(position),
         Some(Layout::By(_)) => return Err(Error::unsupported("distributing by a float column")),

@@ -1,7 +1,7 @@
 //! Plain queries, and results as `COPY` sends them.
 
 use bytes::Bytes;
-use dataflow::{Executor, facts};
+use dataflow::{Executor, statistics};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{CopyOptions, Select};
@@ -15,7 +15,7 @@ use crate::outcome::CopyOut;
 pub(crate) async fn select(call: &Call, scope: &Scope, select: &Select, explain: bool) -> Result<Rows> {
     let query = call.binder(scope).query(select)?;
     let inputs = scope.inputs();
-    let plan = algebra::optimize(query.plan, &facts(&inputs))?;
+    let plan = algebra::optimize(query.plan, &statistics(&inputs))?;
     if explain {
         return Ok(Rows::explanation(call.dataflow.explain(plan, &inputs)?));
     }

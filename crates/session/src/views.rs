@@ -77,7 +77,7 @@ impl Views<'_> {
         let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
         for entry in tables::entries(self.cluster).await?.iter().filter(|entry| entry.kind() == Kind::Capture) {
-            let terms = entry.relations.iter().map(|relation| relation.facts.rows).sum();
+            let terms = entry.relations.iter().map(|relation| relation.statistics.rows).sum();
             let bytes = Relation::bytes_of(&entry.relations);
             let (name, owner) = (text(&entry.table.name), text(&entry.owner));
             rows.push(vec![name, text("committed"), owner, Value::Null, fraction(1.0), count(terms), count(bytes)]);
@@ -101,8 +101,8 @@ impl Views<'_> {
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
         let row = |Entry { table, relations, .. }: &Entry| {
             let relation = &relations[0];
-            let (distribution, split_keys) = match &relation.facts.distribution {
-                Distribution::Whole => ("replicated".to_owned(), 0),
+            let (distribution, split_keys) = match &relation.statistics.distribution {
+                Distribution::Replicated => ("replicated".to_owned(), 0),
                 Distribution::Sharded { key: None, .. } => ("randomly".to_owned(), 0),
                 Distribution::Sharded { key: Some(key), split } => {
                     (format!("by ({})", language::quote(&table.columns[*key].name)), split.len() as u64)
@@ -110,7 +110,8 @@ impl Views<'_> {
             };
             let shards = relation.pieces().chunk_by(|a, b| a.shard() == b.shard());
             let largest = shards.map(|pieces| pieces.iter().map(|piece| piece.rows).sum()).max().unwrap_or(0);
-            let counts = [split_keys, relation.facts.rows, relation.bytes(), relation.pieces().len() as u64, largest];
+            let counts =
+                [split_keys, relation.statistics.rows, relation.bytes(), relation.pieces().len() as u64, largest];
             [text(&table.name), text(&distribution)].into_iter().chain(counts.map(count)).collect()
         };
         Ok(tables::entries(self.cluster)

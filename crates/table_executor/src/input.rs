@@ -112,8 +112,8 @@ impl fmt::Debug for Read {
 impl Step for Read {
     fn start(self: Arc<Self>, _: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
         let batches = self.input.scan(self.positions.clone())?;
-        let pieces = batches.map_ok(|rows| stream::iter(pieces(rows).map(Ok))).try_flatten();
-        Ok(pieces
+        let slices = batches.map_ok(|rows| stream::iter(slices(rows).map(Ok))).try_flatten();
+        Ok(slices
             .and_then(move |rows| {
                 let rows = batch(&self.schema, rows.columns().to_vec(), rows.num_rows());
                 async move {
@@ -127,7 +127,7 @@ impl Step for Read {
 }
 
 /// The rows in batches of the usual size.
-pub(crate) fn pieces(rows: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+pub(crate) fn slices(rows: RecordBatch) -> impl Iterator<Item = RecordBatch> {
     let all = rows.num_rows();
     (0..all).step_by(BATCH_ROWS).map(move |start| rows.slice(start, BATCH_ROWS.min(all - start)))
 }

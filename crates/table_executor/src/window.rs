@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::failure::ours;
 use crate::frame::Frame;
-use crate::input::pieces;
+use crate::input::slices;
 use crate::lower::{Lowering, Rows, Wanted, among};
 use crate::step::{Step, StepExec};
 use crate::{BATCH_ROWS, Batches, batch, schema};
@@ -101,7 +101,7 @@ impl Step for WindowStep {
         let partitions = Partitions { sorted: inputs.remove(0).fuse(), unfinished: Vec::new(), memory };
         let results = stream::try_unfold((self, partitions), |(step, mut partitions)| async move {
             let rows = step.next(&mut partitions).await?;
-            Result::<_>::Ok(rows.map(|rows| (stream::iter(pieces(rows).map(Ok)), (step, partitions))))
+            Result::<_>::Ok(rows.map(|rows| (stream::iter(slices(rows).map(Ok)), (step, partitions))))
         });
         Ok(results.try_flatten().boxed())
     }

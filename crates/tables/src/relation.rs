@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use algebra::{ColumnFacts, Distribution, Facts};
+use algebra::{ColumnStatistics, Distribution, Statistics};
 use cluster::{Place, Segment, Shard};
 use exact::{Type, Value};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use term_executor::Summary;
 pub struct Relation {
     pub types: Vec<Type>,
     pub format: Format,
-    pub facts: Facts,
+    pub statistics: Statistics,
     /// Where the segments have its columns, if they have others too, which they share with another relation.
     pub positions: Option<Arc<[usize]>>,
     /// By shard, and within a shard in the order written.
@@ -56,13 +56,13 @@ impl Relation {
         assert_eq!(rows, summary.rows, "every row is in one piece");
         pieces.sort_by_key(Piece::shard);
         let mut columns = summary.columns();
-        columns.resize(types.len(), ColumnFacts { distinct: 0, nullable: true, range: None });
-        Relation { types, format, facts: Facts { rows, distribution, columns }, positions: None, pieces }
+        columns.resize(types.len(), ColumnStatistics { distinct: 0, nullable: true, range: None });
+        Relation { types, format, statistics: Statistics { rows, distribution, columns }, positions: None, pieces }
     }
 
     /// Only the columns at these positions.
     pub fn select(self, positions: &[usize]) -> Relation {
-        let Facts { rows, mut distribution, columns } = self.facts;
+        let Statistics { rows, mut distribution, columns } = self.statistics;
         if let Distribution::Sharded { key, split } = &mut distribution {
             // An outer join puts NULLs in any shard, but these rows may be those that had a partner.
             split.retain(|value| *value != Value::Null || key.is_some_and(|key| columns[key].nullable));
@@ -71,11 +71,16 @@ impl Relation {
         }
         let columns = positions.iter().map(|position| columns[*position].clone()).collect();
         let types = positions.iter().map(|position| self.types[*position]).collect();
-        Relation { types, facts: Facts { rows, distribution, columns }, positions: Some(positions.into()), ..self }
+        Relation {
+            types,
+            statistics: Statistics { rows, distribution, columns },
+            positions: Some(positions.into()),
+            ..self
+        }
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.facts.distribution == Distribution::Whole
+    pub fn is_replicated(&self) -> bool {
+        self.statistics.distribution == Distribution::Replicated
     }
 
     pub fn pieces(&self) -> &[Piece] {
@@ -84,7 +89,7 @@ impl Relation {
 
     /// What a run for these shards reads: of a whole relation, everything.
     pub fn segments_for(&self, shards: &[Shard]) -> Vec<Segment> {
-        if self.is_whole() {
+        if self.is_replicated() {
             return self.pieces.iter().map(|piece| piece.segment).collect();
         }
         assert!(!shards.is_empty(), "a stage that runs once reads only whole relations");

@@ -1,6 +1,6 @@
 //! Statistics that can be gathered in pieces and merged.
 
-use algebra::ColumnFacts;
+use algebra::ColumnStatistics;
 use exact::{Value, Vector, lanes};
 use serde::{Deserialize, Serialize};
 
@@ -70,8 +70,8 @@ impl Summary {
     }
 
     /// By position.
-    pub fn columns(&self) -> Vec<ColumnFacts> {
-        let facts = |column: &ColumnSummary| ColumnFacts {
+    pub fn columns(&self) -> Vec<ColumnStatistics> {
+        let statistics = |column: &ColumnSummary| ColumnStatistics {
             distinct: column.sketch.estimate().min(self.rows),
             nullable: column.nullable,
             range: match &column.range {
@@ -79,7 +79,7 @@ impl Summary {
                 Range::Empty | Range::Unknown => None,
             },
         };
-        self.columns.iter().map(facts).collect()
+        self.columns.iter().map(statistics).collect()
     }
 }
 

@@ -208,8 +208,9 @@ impl<'a> Gathering<'a> {
             _ => {}
         });
         let (source, table, columns) = scan?;
-        let distinct =
-            |at: usize| self.tables.get(source).and_then(|facts| facts.columns.get(at)).map_or(0, |c| c.distinct);
+        let distinct = |at: usize| {
+            self.tables.get(source).and_then(|statistics| statistics.columns.get(at)).map_or(0, |c| c.distinct)
+        };
         let most = columns.iter().map(|(at, _)| distinct(*at)).max()?;
         let (at, key) = columns.iter().find(|(at, _)| distinct(*at) as f64 >= KEY_SHARE * most as f64)?;
         let column = self.declaration.tables[table].columns[*at].name.clone();

@@ -138,8 +138,8 @@ fn is_never_null(plan: &Plan, column: Column, sources: &Sources) -> bool {
     match plan {
         Plan::Scan { source: source @ Source::Named(_), columns } => {
             let position = columns.iter().find(|(_, other)| *other == column).map(|(position, _)| *position);
-            let facts = position.and_then(|position| sources.get(source)?.columns.get(position));
-            facts.is_some_and(|facts| !facts.nullable)
+            let statistics = position.and_then(|position| sources.get(source)?.columns.get(position));
+            statistics.is_some_and(|statistics| !statistics.nullable)
         }
         Plan::Extend { input, column: copy, value: Expr::Column(original) } if *copy == column => {
             is_never_null(input, *original, sources)

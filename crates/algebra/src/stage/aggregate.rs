@@ -20,7 +20,7 @@ impl Planner<'_> {
         };
         let key = keys.iter().filter_map(|key| input.key(&(*key).into())).min_by_key(|key| key.split.len()).cloned();
         match key {
-            _ if input.is_whole() || *additive => Ok(local(input)),
+            _ if input.is_replicated() || *additive => Ok(local(input)),
             Some(key) if key.split.is_empty() => Ok(local(input)),
             // Only the groups of heavy values lie in several shards, so only they are merged.
             Some(key) if input.may_be_copied() && estimate_rows(original, self.sources) > FEW_ROWS => {

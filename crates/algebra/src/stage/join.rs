@@ -1,7 +1,7 @@
 //! Joins over shards.
 //!
 //! A join works shard by shard if every left row finds all its matches in its own shard: because the right side is
-//! whole, or because both are spread by the join's key. The other cases are brought to these two.
+//! replicated, or because both are spread by the join's key. The other cases are brought to these two.
 
 use std::cmp::Reverse;
 
@@ -53,7 +53,7 @@ impl Join<'_> {
     /// The join of each shard's own rows.
     fn local(&self, left: Part, right: Part) -> Part {
         let padded = |part: &Part| part.keys().iter().map(Key::padded).collect::<Vec<_>>();
-        let keys = (!left.is_whole() || !right.is_whole()).then(|| match self.kind {
+        let keys = (!left.is_replicated() || !right.is_replicated()).then(|| match self.kind {
             JoinKind::Inner => {
                 let mut keys = [left.keys(), right.keys()].concat();
                 for (known, equal, _) in self.equalities() {
@@ -123,7 +123,7 @@ impl Planner<'_> {
 
     /// If both sides are too large to gather: the key that moves the fewest rows, and then spreads them best.
     fn key_to_shuffle_by(&self, join: Join, left: &Part, right: &Part) -> Option<JoinKey> {
-        if left.is_whole() || right.is_whole() {
+        if left.is_replicated() || right.is_replicated() {
             return None;
         }
         let (ours, theirs) = (Estimate::of(join.left, self.sources), Estimate::of(join.right, self.sources));
@@ -175,7 +175,7 @@ impl Planner<'_> {
         let light = join.local(light_left, light_right);
         if join.kind == JoinKind::Left {
             // Wherever these rows are, they have split values.
-            heavy = if heavy.is_whole() { heavy.in_first_shard(vec![]) } else { heavy };
+            heavy = if heavy.is_replicated() { heavy.in_first_shard(vec![]) } else { heavy };
             heavy.keys = Some(vec![Key { column: a.column, split }]);
         }
         let columns = light.columns_among(join.wanted);
@@ -186,28 +186,30 @@ impl Planner<'_> {
     fn apart(&mut self, join: Join, mut left: Part, mut right: Part) -> Part {
         // Rows that were gathered are not sent out again to meet fewer.
         let outweighs = |part: &Part, own, other| {
-            part.is_whole() && reads_a_stage(&part.plan) && self.rows(own) > self.rows(other).max(FEW_ROWS)
+            part.is_replicated() && reads_a_stage(&part.plan) && self.rows(own) > self.rows(other).max(FEW_ROWS)
         };
         if outweighs(&left, join.left, join.right) || outweighs(&right, join.right, join.left) {
             (left, right) = (self.gather(left, &join.needs()), self.gather(right, &join.needs()));
         }
-        if left.is_whole() && right.is_whole() {
+        if left.is_replicated() && right.is_replicated() {
             return join.local(left, right);
         }
-        if right.is_whole() || (!left.is_whole() && self.rows(join.right) <= self.rows(join.left).max(FEW_ROWS)) {
+        if right.is_replicated()
+            || (!left.is_replicated() && self.rows(join.right) <= self.rows(join.left).max(FEW_ROWS))
+        {
             right = self.broadcast(join, right);
             if join.kind != JoinKind::Full {
                 return join.local(left, right);
             }
-            return self.whole_left(join.mirrored(JoinKind::Full), right, left);
+            return self.replicated_left(join.mirrored(JoinKind::Full), right, left);
         }
         left = self.repeatable(left, &join.needs());
-        if join.kind == JoinKind::Inner { join.local(left, right) } else { self.whole_left(join, left, right) }
+        if join.kind == JoinKind::Inner { join.local(left, right) } else { self.replicated_left(join, left, right) }
     }
 
-    /// The right side as a whole part.
+    /// The right side as a replicated part.
     fn broadcast(&mut self, join: Join, right: Part) -> Part {
-        if right.is_whole() || !join.kind.is_existence_test() {
+        if right.is_replicated() || !join.kind.is_existence_test() {
             return self.repeatable(right, &join.needs());
         }
         self.gather_distinct(right, &join.reads())
@@ -223,9 +225,9 @@ impl Planner<'_> {
         self.cut(part.map(distinct), |parts| Some(distinct(parts.clone())))
     }
 
-    /// A join other than an inner one of a whole left side with a sharded right side. No shard can tell alone that a
+    /// A join other than an inner one of a replicated left side with a sharded right side. No shard can tell alone that a
     /// left row has no match, so the values that do match are gathered.
-    fn whole_left(&mut self, join: Join, left: Part, right: Part) -> Part {
+    fn replicated_left(&mut self, join: Join, left: Part, right: Part) -> Part {
         if self.rows(join.right) <= FEW_ROWS || !left.may_be_copied() || !right.may_be_copied() {
             let right = self.broadcast(join, right);
             return join.local(left, right);

@@ -1,8 +1,8 @@
 //! Cutting a plan over sharded sources into stages.
 //!
-//! The plan is walked from its leaves, and each subtree becomes a [`Part`]: a plan that is either *whole*, or is to
+//! The plan is walked from its leaves, and each subtree becomes a [`Part`]: a plan that is either *replicated*, or is to
 //! be run on every shard, where its rows are then spread by some *keys*. Most operators work on each shard alone.
-//! For one that needs rows of several shards, an input is *gathered*: it becomes a stage, whose result is whole.
+//! For one that needs rows of several shards, an input is *gathered*: it becomes a stage, whose result is replicated.
 //! All the art is in gathering little: partial aggregates, the smaller side of a join, the rows of one heavy key.
 //! Where even that is too much, the input is *shuffled*: it becomes a stage whose result is sharded by another key.
 
@@ -41,7 +41,7 @@ pub struct Stage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Runs {
-    /// Anywhere. It reads only whole sources and earlier stages.
+    /// Anywhere. It reads only replicated sources and earlier stages.
     Once,
     /// Once for each shard, reading that shard of each sharded source, and all of the others. Its result is the
     /// rows of all these runs. One run may also stand for several shards.
@@ -60,7 +60,7 @@ pub enum Runs {
 pub struct Staged {
     /// The last gives the plan's rows.
     pub stages: Vec<Stage>,
-    /// Where those rows are: whole if the last stage runs once.
+    /// Where those rows are: replicated if the last stage runs once.
     pub distribution: Distribution,
 }
 
@@ -72,7 +72,7 @@ pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64
     }
     let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
     if !plan.contains(&sharded) {
-        return Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Whole });
+        return Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Replicated });
     }
     let columns = plan.columns();
     let wanted = columns.iter().copied().collect();
@@ -83,7 +83,7 @@ pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64
         part = planner.gather(part, &wanted);
     }
     let distribution = part.distribution(&columns);
-    let runs = if part.is_whole() { Runs::Once } else { Runs::PerShard { combine: None } };
+    let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
     planner.stages.push(Stage { plan: part.plan.keep(columns), runs });
     Ok(Staged { stages: planner.stages, distribution })
 }
@@ -102,7 +102,7 @@ fn merge_topmost(plan: &mut Plan) {
 /// A sharded source's key and split values.
 fn distribution<'a>(source: &Source, sources: &'a Sources) -> Option<(Option<usize>, &'a [Value])> {
     match &sources.get(source)?.distribution {
-        Distribution::Whole => None,
+        Distribution::Replicated => None,
         Distribution::Sharded { key, split } => Some((*key, split)),
     }
 }
@@ -130,7 +130,7 @@ impl Planner<'_> {
                 });
                 Part { plan: plan.clone(), keys }
             }
-            Plan::Values { .. } => Part::whole(plan.clone()),
+            Plan::Values { .. } => Part::replicated(plan.clone()),
             Plan::Keep { input, .. } => self.part(input, wanted, first_rows)?,
             Plan::Extend { input, column, value } => {
                 self.part(input, &with_reads(), first_rows)?.extend(*column, value)
@@ -172,9 +172,9 @@ impl Planner<'_> {
         })
     }
 
-    /// The part as a whole one.
+    /// The part as a replicated one.
     fn gather(&mut self, part: Part, wanted: &Wanted) -> Part {
-        if part.is_whole() { part } else { self.cut(part.narrowed(wanted), |_| None) }
+        if part.is_replicated() { part } else { self.cut(part.narrowed(wanted), |_| None) }
     }
 
     /// As [`Planner::gather`], but each shard sends only its `first_rows` in the `order`.
@@ -185,7 +185,7 @@ impl Planner<'_> {
         first_rows: Option<i64>,
         order: impl Fn(Plan) -> Plan,
     ) -> Part {
-        let Some(count) = first_rows.filter(|_| !part.is_whole()) else { return self.gather(part, wanted) };
+        let Some(count) = first_rows.filter(|_| !part.is_replicated()) else { return self.gather(part, wanted) };
         let first = |input| Plan::Limit {
             input: Box::new(order(input)),
             offset: Expr::null(Type::Int8),
@@ -197,9 +197,9 @@ impl Planner<'_> {
     /// Makes the part a stage, and gives a scan of its result. `combine` gets that scan too.
     fn cut(&mut self, part: Part, combine: impl FnOnce(&Plan) -> Option<Plan>) -> Part {
         let result = self.next_result(&part.plan);
-        let runs = if part.is_whole() { Runs::Once } else { Runs::PerShard { combine: combine(&result) } };
+        let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: combine(&result) } };
         self.stages.push(Stage { plan: part.plan, runs });
-        Part::whole(result)
+        Part::replicated(result)
     }
 
     /// The part, spread by one of its columns.
@@ -216,7 +216,7 @@ impl Planner<'_> {
         Plan::Scan { source: Source::Stage(self.stages.len() as u32), columns }
     }
 
-    /// A whole part that every shard may compute for itself. A limit might choose other rows each time, and what
+    /// A replicated part that every shard may compute for itself. A limit might choose other rows each time, and what
     /// merges gathered rows should do so once, before they are sent out again.
     fn repeatable(&mut self, part: Part, wanted: &Wanted) -> Part {
         let once_only = |plan: &Plan| match plan {
@@ -224,7 +224,7 @@ impl Planner<'_> {
             Plan::Window { .. } => reads_a_stage(plan),
             _ => matches!(plan, Plan::Limit { .. }),
         };
-        if part.is_whole() && !part.plan.contains(&once_only) {
+        if part.is_replicated() && !part.plan.contains(&once_only) {
             part
         } else {
             self.cut(part.narrowed(wanted), |_| None)

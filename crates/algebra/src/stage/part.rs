@@ -26,16 +26,16 @@ impl Key {
 #[derive(Clone, Debug)]
 pub(super) struct Part {
     pub plan: Plan,
-    /// None if it is whole.
+    /// None if it is replicated.
     pub keys: Option<Vec<Key>>,
 }
 
 impl Part {
-    pub fn whole(plan: Plan) -> Part {
+    pub fn replicated(plan: Plan) -> Part {
         Part { plan, keys: None }
     }
 
-    pub fn is_whole(&self) -> bool {
+    pub fn is_replicated(&self) -> bool {
         self.keys.is_none()
     }
 
@@ -89,30 +89,30 @@ impl Part {
         (Part { plan, keys }, own)
     }
 
-    /// The union of parts, each with its own names for the `columns`. Whole parts among sharded ones go to the first
+    /// The union of parts, each with its own names for the `columns`. Replicated parts among sharded ones go to the first
     /// shard, or each shard would have their rows.
     pub fn union(parts: Vec<(Part, Vec<Column>)>, columns: Vec<Column>) -> Part {
         let key = |(place, column): (usize, &Column)| {
             let mut splits = parts.iter().map(|(part, own)| part.key(&own[place].into()).map(|key| &key.split));
             Some(Key { column: *column, split: splits.try_fold(vec![], |all, split| Some(merged(&all, split?)))? })
         };
-        let sharded = parts.iter().any(|(part, _)| !part.is_whole());
+        let sharded = parts.iter().any(|(part, _)| !part.is_replicated());
         let keys = sharded.then(|| columns.iter().enumerate().filter_map(key).collect());
         let branch = |(part, own): (Part, Vec<Column>)| {
-            let part = if sharded && part.is_whole() { part.in_first_shard(vec![]) } else { part };
+            let part = if sharded && part.is_replicated() { part.in_first_shard(vec![]) } else { part };
             part.plan.keep(own)
         };
         Part { plan: Plan::Union { inputs: parts.into_iter().map(branch).collect(), columns }, keys }
     }
 
-    /// A whole part as a sharded one. The caller knows which `keys` that makes true.
+    /// A replicated part as a sharded one. The caller knows which `keys` that makes true.
     pub fn in_first_shard(self, keys: Vec<Key>) -> Part {
         let first = Plan::Scan { source: Source::FirstShard, columns: vec![] };
         Part { plan: self.plan.join(JoinKind::Semi, first, vec![]), keys: Some(keys) }
     }
 
     pub fn distribution(&self, columns: &[Column]) -> Distribution {
-        let Some(keys) = &self.keys else { return Distribution::Whole };
+        let Some(keys) = &self.keys else { return Distribution::Replicated };
         let placed = keys.iter().filter_map(|key| Some((columns.iter().position(|c| *c == key.column)?, &key.split)));
         match placed.min_by_key(|(_, split)| split.len()) {
             Some((position, split)) => Distribution::Sharded { key: Some(position), split: split.clone() },

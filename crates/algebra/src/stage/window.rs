@@ -14,7 +14,7 @@ impl Planner<'_> {
         let local = |part: Part| part.map(|input| input.window(window.clone()));
         let keys = window.partition.iter().filter_map(|key| input.key(&(*key).into()));
         match keys.min_by_key(|key| key.split.len()).cloned() {
-            _ if input.is_whole() => Ok(local(input)),
+            _ if input.is_replicated() => Ok(local(input)),
             Some(key) if key.split.is_empty() => Ok(local(input)),
             // Only the partitions of heavy values lie in several shards, so only they are gathered.
             Some(key) if input.may_be_copied() => {

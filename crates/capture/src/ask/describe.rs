@@ -89,9 +89,9 @@ impl Known {
 /// What the column held when it was captured.
 async fn captured(call: &Call, found: &Found, capture: &Capture, class: &Class, position: usize) -> Result<Known> {
     let table = &capture.declaration.tables[&class.table];
-    let (plan, rows, facts) = capture.variables.reader.values(table, position);
-    let mut known = Known { range: facts.range.clone(), values: None };
-    if facts.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
+    let (plan, rows, statistics) = capture.variables.reader.values(table, position);
+    let mut known = Known { range: statistics.range.clone(), values: None };
+    if statistics.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
         let batches = read(call, found, &capture.variables, plan, Executor::Terms).await?.batches;
         let batches: Vec<_> = batches.try_collect().await?;
         let values = batches.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.columns[0].value(row)));

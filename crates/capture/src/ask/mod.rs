@@ -9,7 +9,7 @@ mod explain;
 mod fault;
 
 use algebra::{Plan, Source};
-use dataflow::{Executor, Flow, facts};
+use dataflow::{Executor, Flow, statistics};
 use exact::{Code, Error, Result, Type, Value};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
@@ -53,7 +53,7 @@ pub async fn select(
         Capture::all(scope)?.into_iter().zip(&scenarios).map(|((.., capture), scenario)| capture.admission(scenario));
     let admissions = admissions.collect::<Result<Vec<_>>>()?;
     let tables = scope.inputs();
-    let plan = if is_bare(&query.plan) { query.plan } else { algebra::optimize(query.plan, &facts(&tables))? };
+    let plan = if is_bare(&query.plan) { query.plan } else { algebra::optimize(query.plan, &statistics(&tables))? };
     let captures = Capture::all(scope)?;
     let question_of = |valuations: Vec<_>| {
         let asked = captures.iter().copied().zip(valuations).map(|((name, found, capture), valuation)| Asked {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use algebra::{Facts, Plan, Source};
+use algebra::{Plan, Source, Statistics};
 use cluster::Write;
-use dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget, facts};
+use dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget, statistics};
 use exact::{Code, Error, Result};
 use parking_lot::Mutex;
 use provenance::{Grouping, Keeper, Order, Widened, Wider};
@@ -118,7 +118,7 @@ impl Shelves<'_> {
     /// is no such order, or if the two turn out to be better run apart.
     async fn store_with_wider(&mut self, order: &Order) -> Result<Option<Stored>> {
         let Some((expected, _)) = &mut self.expected else { return Ok(None) };
-        let tables = facts(&self.provision.tables);
+        let tables = statistics(&self.provision.tables);
         let widened = |(at, wider): (usize, &Wider)| Some((at, wider.widen(&order.plan, &tables)?));
         let Some((at, widened)) = expected.iter().enumerate().find_map(widened) else { return Ok(None) };
         let (wider, Widened { plan, positions, finer_keys }) = (expected.remove(at).order, widened);
@@ -130,7 +130,7 @@ impl Shelves<'_> {
         };
         self.ahead.push((wider.plan, both.all().select(&positions)));
         let chosen = both.chosen();
-        let has_folded = finer_keys.iter().all(|key| chosen.relation.facts.columns[*key].distinct <= 1);
+        let has_folded = finer_keys.iter().all(|key| chosen.relation.statistics.columns[*key].distinct <= 1);
         Ok(has_folded.then(|| chosen.select(&own)))
     }
 
@@ -193,7 +193,7 @@ fn reads_tables(plan: &Plan) -> bool {
 }
 
 impl Keeper for Shelves<'_> {
-    async fn keep(&mut self, order: Order) -> Result<Facts> {
+    async fn keep(&mut self, order: Order) -> Result<Statistics> {
         let (id, started) = (order.id as usize, Instant::now());
         let is_coarser_level = id == self.kept.len() && !reads_tables(&order.plan);
         if is_coarser_level {
@@ -208,12 +208,12 @@ impl Keeper for Shelves<'_> {
             let layouts = (own_layout(&order), None);
             self.store(order.id, order.plan, layouts, order.whole).await?.all()
         };
-        let facts = stored.relation.facts.clone();
-        let (terms, bytes, took_ms) = (facts.rows, stored.relation.bytes(), started.elapsed().as_millis() as u64);
+        let statistics = stored.relation.statistics.clone();
+        let (terms, bytes, took_ms) = (statistics.rows, stored.relation.bytes(), started.elapsed().as_millis() as u64);
         tracing::debug!(doing = self.doing, id, whole = order.whole, terms, bytes, took_ms, "stored terms");
         self.kept.truncate(id);
         self.kept.push(stored);
-        Ok(facts)
+        Ok(statistics)
     }
 
     fn merge_limit_terms(&self) -> u64 {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use algebra::Sources;
 use cluster::{Change, Write};
-use dataflow::{Stored, facts};
+use dataflow::{Stored, statistics};
 use exact::{Error, Result};
 use futures::FutureExt;
 use futures::future::{join, try_join};
@@ -34,7 +34,7 @@ pub async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Resul
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
     let definition = call.binder(scope).capture(create)?;
-    let tables = facts(&scope.inputs());
+    let tables = statistics(&scope.inputs());
     if create.explain {
         return explain::sizes(call, &definition, &tables).map(Some);
     }

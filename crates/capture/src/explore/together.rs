@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use algebra::{Fresh, Plan, Source};
-use dataflow::{Executor, Input, Inputs, facts};
+use dataflow::{Executor, Input, Inputs, statistics};
 use exact::{Code, Expr, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Coordinate, Declaration, Domain, Field, Parameter};
@@ -152,7 +152,7 @@ impl Together<'_> {
             return Ok(None);
         }
         let dataflow = &self.subject.call.dataflow;
-        let plan = algebra::optimize(plan, &facts(&inputs))?;
+        let plan = algebra::optimize(plan, &statistics(&inputs))?;
         let (mut batches, mut held) =
             (dataflow.run(plan, inputs, Executor::Terms).await?.batches, dataflow.node.transit.hold());
         while let Some(batch) = batches.try_next().await? {

@@ -39,7 +39,7 @@ proptest! {
         let goal = if store { Goal::Store } else { Goal::Answer };
         let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX })?;
         staged.stages.iter().for_each(|stage| is_well_formed(&stage.plan));
-        prop_assert!(store || staged.distribution == Distribution::Whole);
+        prop_assert!(store || staged.distribution == Distribution::Replicated);
 
         let shards = run_stages(&staged, &case)?;
         if let Distribution::Sharded { key: Some(key), split } = &staged.distribution {
@@ -83,7 +83,7 @@ fn home(value: &Value, split: &[Value]) -> Option<usize> {
 
 fn deal(rows: &Rows, distribution: &Distribution, shard: usize) -> Rows {
     let held = |(number, row): &(usize, &Vec<Value>)| match distribution {
-        Distribution::Whole => true,
+        Distribution::Replicated => true,
         Distribution::Sharded { key, split } => {
             key.and_then(|key| home(&row[key], split)).unwrap_or(number % SHARDS) == shard
         }
@@ -94,7 +94,7 @@ fn deal(rows: &Rows, distribution: &Distribution, shard: usize) -> Rows {
 /// The rows of each run of the last stage.
 fn run_stages(staged: &Staged, case: &Case) -> Result<Vec<Rows>> {
     let mut whole = case.tables.clone();
-    whole.retain(|source, _| case.sources[source].distribution == Distribution::Whole);
+    whole.retain(|source, _| case.sources[source].distribution == Distribution::Replicated);
     let shard = |shard: usize| {
         let own =
             case.tables.iter().map(|(name, rows)| (name.clone(), deal(rows, &case.sources[name].distribution, shard)));
@@ -114,12 +114,12 @@ fn run_stages(staged: &Staged, case: &Case) -> Result<Vec<Rows>> {
         }
         let distribution = match stage.runs {
             Runs::Shuffled { key } => Distribution::Sharded { key: Some(key), split: vec![] },
-            _ => Distribution::Whole,
+            _ => Distribution::Replicated,
         };
         for (shard, tables) in shards.iter_mut().enumerate() {
             tables.insert(result.clone(), deal(&runs.concat(), &distribution, shard));
         }
-        whole.extend((distribution == Distribution::Whole).then(|| (result, runs.concat())));
+        whole.extend((distribution == Distribution::Replicated).then(|| (result, runs.concat())));
     }
     Ok(runs)
 }

@@ -1,6 +1,8 @@
 //! Random plans over small random tables. Values are few, so that joins match and groups fill.
 
-use algebra::{ColumnFacts, Distribution, Facts, Fresh, JoinKind, Plan, SortKey, Source, Sources, Vary, Window};
+use algebra::{
+    ColumnStatistics, Distribution, Fresh, JoinKind, Plan, SortKey, Source, Sources, Statistics, Vary, Window,
+};
 use exact::{
     Aggregate, Column, Expr, Fold, FrameBound, FrameUnit, Function, Numeric, Series, Type, Value, WindowCall,
     WindowFunction,
@@ -33,7 +35,7 @@ pub fn case(seed: u64) -> Case {
     let sources: Vec<_> = (0..TABLE_COUNT).map(source).collect();
     let mut random = Random { rng: StdRng::seed_from_u64(seed), fresh: Fresh::default(), sources: sources.clone() };
     let tables: Tables = sources.into_iter().map(|source| (source, random.table())).collect();
-    let sources = tables.iter().map(|(source, rows)| (source.clone(), random.facts(rows))).collect();
+    let sources = tables.iter().map(|(source, rows)| (source.clone(), random.statistics(rows))).collect();
     let size = random.rng.random_range(1..=10);
     Case { plan: random.plan(size), tables, sources }
 }
@@ -86,19 +88,19 @@ impl Random {
         (0..rows).map(|_| TYPES.iter().map(|ty| self.value(*ty, null_chance)).collect()).collect()
     }
 
-    fn facts(&mut self, table: &[Vec<Value>]) -> Facts {
+    fn statistics(&mut self, table: &[Vec<Value>]) -> Statistics {
         let key = self.pick(&[0, 0, 0, 1, 1, 3, 4]);
         let split = (0..self.pick(&[0, 0, 1, 2])).map(|_| self.value(TYPES[key], 0.2)).collect();
         let keyed = Distribution::Sharded { key: Some(key), split };
         let keyless = Distribution::Sharded { key: None, split: vec![] };
         let rows = self.pick(&[5, 100_000, 1_000_000_000]);
-        let column = |at: usize| ColumnFacts {
+        let column = |at: usize| ColumnStatistics {
             distinct: rows,
             nullable: table.iter().any(|row| row[at] == Value::Null),
             range: None,
         };
-        let distribution = self.pick(&[Distribution::Whole, keyless, keyed.clone(), keyed.clone(), keyed]);
-        Facts { rows, distribution, columns: (0..TYPES.len()).map(column).collect() }
+        let distribution = self.pick(&[Distribution::Replicated, keyless, keyed.clone(), keyed.clone(), keyed]);
+        Statistics { rows, distribution, columns: (0..TYPES.len()).map(column).collect() }
     }
 
     /// One of the columns that can be compared with `ty`, mostly the first, which is often a distribution key.

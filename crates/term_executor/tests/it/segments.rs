@@ -95,8 +95,8 @@ fn a_long_stream_is_cut_into_small_segments() {
     // Four bits for the id's differences, twelve for the owner, and none for the loose column that follows from it.
     assert!(segments.iter().map(|bytes| bytes.len()).sum::<usize>() * 8 < ROWS * 17);
     assert_eq!(summary.rows, ROWS as u64);
-    for (facts, distinct) in summary.columns().iter().zip([ROWS, 4000, 200, 4000]) {
-        assert!((0.9..1.1).contains(&(facts.distinct as f64 / distinct as f64)), "{facts:?}");
+    for (statistics, distinct) in summary.columns().iter().zip([ROWS, 4000, 200, 4000]) {
+        assert!((0.9..1.1).contains(&(statistics.distinct as f64 / distinct as f64)), "{statistics:?}");
     }
 }
 
@@ -200,7 +200,7 @@ fn summaries_merge() {
     [summary(&[]), summary(&[Value::Null]), summary(&[Value::Int(7), Value::Int(-2)])]
         .iter()
         .for_each(|part| all.merge(part));
-    let facts = &all.columns()[0];
-    assert_eq!((all.rows, facts.distinct, facts.nullable), (6, 4, true));
-    assert_eq!(facts.range, Some((Value::Int(-2), Value::Int(7))));
+    let statistics = &all.columns()[0];
+    assert_eq!((all.rows, statistics.distinct, statistics.nullable), (6, 4, true));
+    assert_eq!(statistics.range, Some((Value::Int(-2), Value::Int(7))));
 }
