@@ -10,7 +10,7 @@ use hashbrown::HashMap;
 
 use crate::integers::Integers;
 use crate::ranks::Ranks;
-use crate::summary::Sketch;
+use crate::sketch::Sketch;
 
 /// An array beats a hash table while it has no more than this many slots a row, and this many in all.
 const ARRAY_SLOTS_PER_ROW: usize = 16;
@@ -218,6 +218,12 @@ impl Interner {
         self.short.len() + self.long.len() + self.other.len()
     }
 
+    /// Whether it has numbered no value.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// About how much memory it holds.
     pub fn size_bytes(&self) -> usize {
         self.len() * size_of::<(Value, u32)>() + self.long_bytes
     }
