@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::errno::Errno;
-use nix::sys::signal::{Signal, killpg};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -152,6 +152,18 @@ impl Service {
     /// [`Service::restart`] with more flags, which it keeps from then on.
     pub fn restart_with_flags(&mut self, node: usize, flags: &[&str]) -> Result<()> {
         self.nodes[node].command.extend(flags.iter().map(|&flag| flag.to_owned()));
+        self.restart(node)
+    }
+
+    /// Stops the node cleanly, and starts it again as another program.
+    pub fn upgrade(&mut self, node: usize, program: &str) -> Result<()> {
+        let pid = self.nodes[node].pid.context("the node is not running")?;
+        // The node alone, so that its voter outlives its last statements.
+        kill(Pid::from_raw(pid), Signal::SIGTERM)?;
+        let lock = File::open(self.data(node).join("lock"))?;
+        lock.lock_shared()?;
+        drop(lock);
+        self.nodes[node].command[0] = program.into();
         self.restart(node)
     }
 

@@ -5,11 +5,12 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use futures::future::join_all;
 use nix::time::ClockId;
 use parking_lot::Mutex;
 use store::Store;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
@@ -17,7 +18,7 @@ use crate::catalog::embedded::Embedded;
 use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
-use crate::disk::folder::{claim_folder, lock_folder, was_claimed};
+use crate::disk::folder::{check_format, claim_folder, lock_folder, was_claimed};
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
 use crate::etcd::voter::Voter;
@@ -27,10 +28,12 @@ use crate::transport::address::Address;
 use crate::transport::credentials::Tls;
 use crate::transport::grpc;
 use crate::transport::grpc::Connections;
+use crate::transport::message::{Network, Request};
 use crate::{Error, Result};
 
 const SHARDS_A_NODE: u32 = 4;
 const SHARDS_MIN: u32 = 8;
+const SEEDS_ASKED_EVERY: Duration = Duration::from_secs(2);
 const ADDRESS_ALONE: &str = "local";
 /// How long a node waits for its first look at its own disk. Until that is done, others take its work.
 const FIRST_PASS_WAIT: Duration = Duration::from_secs(1);
@@ -57,6 +60,7 @@ impl Machine {
         let connections = Connections::new(config.peering.as_ref().map(tls).transpose()?.flatten());
         std::fs::create_dir_all(data)?;
         let lock = Mutex::new(Some(lock_folder(data).await?));
+        check_format(data)?;
         let other_kind = if config.peering.is_some() { embedded::FILE } else { voter::FOLDER };
         if data.join(other_kind).exists() {
             let problem = "a node cannot change between running alone and in a cluster";
@@ -90,7 +94,12 @@ impl Machine {
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
         }
-        node.join(|cluster| claim_folder(data, cluster)).await?;
+        let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
+        let others = Vec::from_iter(seeds.filter(|seed| **seed != node.context.settings.address));
+        tokio::select! {
+            joined = node.join(|cluster| claim_folder(data, cluster)) => joined?,
+            refusal = refusal_by_seeds(&machine.connections, &others) => return Err(refusal),
+        }
         let _ = timeout(FIRST_PASS_WAIT, node.repair.begun.cancelled()).await;
         match node.catalog.view().map.node_count() {
             1 => tracing::info!("this node runs alone and keeps one copy: the loss of its disk is not survived"),
@@ -138,6 +147,22 @@ impl Machine {
 impl Drop for Machine {
     fn drop(&mut self) {
         self.stop.cancel();
+    }
+}
+
+/// Returns if the seeds that answer all have another format, since this node would then wait for them for ever.
+async fn refusal_by_seeds(connections: &Connections, seeds: &[&String]) -> Error {
+    loop {
+        let pings = seeds.iter().map(|seed| timeout(SEEDS_ASKED_EVERY, connections.call(seed, Request::Ping)));
+        let replies = Vec::from_iter(join_all(pings).await.into_iter().flatten());
+        if replies.iter().any(Result::is_ok) {
+            return std::future::pending().await;
+        }
+        if let Some(Err(refusal)) = replies.iter().find(|reply| matches!(reply, Err(Error::Invalid(_)))) {
+            let format = format::VERSION;
+            return Error::Invalid(format!("this node has format {format}, and its seeds have another: {refusal}"));
+        }
+        sleep(SEEDS_ASKED_EVERY).await;
     }
 }
 

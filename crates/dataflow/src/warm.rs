@@ -54,7 +54,7 @@ impl Warmer {
         }
         let mut captures = vec![];
         for (_, snapshot) in dataflow.cluster.list().await.map_err(from_cluster)? {
-            captures.extend((Entry::of(&snapshot)?.kind() == Kind::Capture).then_some(snapshot));
+            captures.extend(Entry::of(&snapshot).is_ok_and(|entry| entry.kind() == Kind::Capture).then_some(snapshot));
         }
         self.warm.retain(|id, _| captures.iter().any(|capture| capture.id() == *id));
         captures.retain(|capture| !self.warm.contains_key(&capture.id()));

@@ -32,15 +32,16 @@ pub fn administrator() -> User {
 
 pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
-    stored.map(|bytes| postcard::from_bytes(&bytes).map_err(Error::internal)).transpose()
+    stored.map(|bytes| format::decode(&bytes).map_err(Error::internal)).transpose()
 }
 
 pub async fn list(cluster: &Cluster) -> Result<Vec<User>> {
     let mut users = vec![administrator()];
     for (key, bytes) in cluster.values(KEY_PREFIX).await.map_err(from_cluster)? {
         let name = key.strip_prefix(KEY_PREFIX).unwrap_or(&key);
-        if name != ADMINISTRATOR {
-            users.push(postcard::from_bytes::<Account>(&bytes).map_err(Error::internal)?.user(name));
+        match format::decode::<Account>(&bytes) {
+            Ok(account) => users.extend((name != ADMINISTRATOR).then(|| account.user(name))),
+            Err(error) => tracing::warn!(user = name, %error, "an account cannot be read"),
         }
     }
     Ok(users)
@@ -67,8 +68,8 @@ pub async fn change(cluster: &Cluster, by: &User, change: &UserChange) -> Result
         (UserAction::Drop { if_exists: true }, false) => return Ok(()),
         (_, false) => return Err(Error::new(Code::UNKNOWN_OBJECT, format!("user \"{name}\" does not exist"))),
     };
-    let bytes = account.map(|account| postcard::to_stdvec(&account)).transpose().map_err(Error::internal)?;
-    cluster.set_value(&format!("{KEY_PREFIX}{name}"), bytes.map(Into::into)).await.map_err(from_cluster)
+    let bytes = account.map(|account| format::encode(&account));
+    cluster.set_value(&format!("{KEY_PREFIX}{name}"), bytes).await.map_err(from_cluster)
 }
 
 fn permit(by: &User, change: &UserChange) -> Result<()> {

@@ -44,15 +44,20 @@ fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
 
 /// Each name is dropped by a commit of its own, so all are checked before any is dropped.
 pub(crate) async fn drop(call: &Call, kind: Kind, names: &[Name], if_exists: bool) -> Result<Outcome> {
+    let allow = |snapshot: &Snapshot| match Entry::of(snapshot) {
+        Ok(entry) => call.user.check_may_remove(&entry, kind),
+        // Nobody can tell what it is, or whose.
+        Err(_) if call.user.role == statement::Role::Administrator => Ok(()),
+        Err(unreadable) => Err(unreadable),
+    };
     for name in names {
-        match tables::find(&call.dataflow.cluster, &name.text).await? {
-            Some(found) => call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?,
+        match call.dataflow.cluster.lookup(&name.text).await.map_err(from_cluster)? {
+            Some(snapshot) => allow(&snapshot).map_err(|error| error.at(name.position))?,
             None if if_exists => {}
             None => return Err(unknown(kind, name)),
         }
     }
     call.interrupt.pass_point_of_no_return()?;
-    let allow = |snapshot: &Snapshot| call.user.check_may_remove(&*Entry::of(snapshot)?, kind);
     let mut dropped_any = false;
     for name in names {
         match call.dataflow.cluster.remove(&name.text, |snapshot| allow(snapshot).map_err(to_cluster)).await {

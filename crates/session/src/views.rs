@@ -21,6 +21,7 @@ const CAPTURES: Columns = &[
     ("bytes", Type::Int8),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
+const UNREADABLE: Columns = &[("name", Type::Text), ("reason", Type::Text)];
 const TABLES: Columns = &[
     ("name", Type::Text),
     ("distribution", Type::Text),
@@ -63,6 +64,7 @@ impl Views<'_> {
             "whatif.captures" => (CAPTURES, self.captures().await?),
             "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
+            "whatif.unreadable" => (UNREADABLE, self.unreadable().await?),
             "whatif.nodes" => (NODES, self.nodes().await?),
             "whatif.health" => (HEALTH, vec![self.health().await?]),
             _ => return Ok(None),
@@ -83,7 +85,7 @@ impl Views<'_> {
             rows.push(vec![name, text("committed"), owner, Value::Null, fraction(1.0), count(terms), count(bytes)]);
         }
         for write in writes {
-            if let Note { kind: Kind::Capture, owner } = decode(&write.note)? {
+            if let Ok(Note { kind: Kind::Capture, owner }) = decode(&write.note) {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });
                 let reason = write.failure.as_deref().map_or(Value::Null, text);
                 let progress = fraction(write.progress);
@@ -120,6 +122,11 @@ impl Views<'_> {
             .filter(|entry| entry.kind() == Kind::Table)
             .map(|entry| row(entry))
             .collect())
+    }
+
+    async fn unreadable(&self) -> Result<Vec<Vec<Value>>> {
+        let unreadable = tables::unreadable(self.cluster).await?;
+        Ok(unreadable.iter().map(|(name, error)| vec![text(name), text(&error.message)]).collect())
     }
 
     async fn nodes(&self) -> Result<Vec<Vec<Value>>> {

@@ -10,13 +10,18 @@ use serde::{Deserialize, Serialize};
 /// without asking whether another owner is about to write the same bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
+    /// Who wrote it.
     pub owner: u64,
+    /// Where it belongs.
     pub tag: u32,
+    /// Its length.
     pub bytes: u64,
+    #[serde(with = "serde_bytes")]
     pub(crate) hash: [u8; 32],
 }
 
 impl SegmentId {
+    /// The name that this content has under these labels.
     pub fn of(owner: u64, tag: u32, content: &[u8]) -> SegmentId {
         SegmentId { owner, tag, bytes: content.len() as u64, hash: blake3::hash(content).into() }
     }

@@ -14,9 +14,6 @@ use crate::encoded::Encoded;
 use crate::errors::{decode, encode, from_cluster};
 use crate::relation::Relation;
 
-/// Starts every manifest's body, and changes whenever the encoding of [`Entry`] or of a capture does.
-const FORMAT_VERSION: u8 = 2;
-
 /// The body of a manifest.
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -67,10 +64,9 @@ impl fmt::Display for Kind {
 impl Entry {
     /// Decoded once for each manifest.
     pub fn of(snapshot: &Snapshot) -> Result<Arc<Entry>> {
-        snapshot.parsed(|snapshot| match snapshot.body().split_first() {
-            Some((&FORMAT_VERSION, body)) => decode(body),
-            _ => Err(Error::unsupported("a table or capture that another version of whatif wrote")),
-        })
+        let hint =
+            "whatif.unreadable lists it. Use the version of whatif that wrote it, or have an administrator drop it.";
+        snapshot.parsed(|snapshot| decode(snapshot.body()).map_err(|error| error.with_hint(hint)))
     }
 
     pub fn of_table(owner: String, table: Table, created: WriteId, relation: Relation, summary: Summary) -> Entry {
@@ -78,7 +74,7 @@ impl Entry {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode(&(FORMAT_VERSION, self))
+        encode(self)
     }
 
     pub fn kind(&self) -> Kind {
@@ -132,9 +128,16 @@ pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Found>> {
     cluster.lookup(name).await.map_err(from_cluster)?.map(Found::new).transpose()
 }
 
-/// Everything that is committed, by name.
+/// Everything that is committed, by name, but for what is [`unreadable`].
 pub async fn entries(cluster: &Cluster) -> Result<Vec<Arc<Entry>>> {
-    cluster.list().await.map_err(from_cluster)?.iter().map(|(_, snapshot)| Entry::of(snapshot)).collect()
+    let snapshots = cluster.list().await.map_err(from_cluster)?;
+    Ok(snapshots.iter().filter_map(|(_, snapshot)| Entry::of(snapshot).ok()).collect())
+}
+
+/// The names whose entries this program does not understand, and why.
+pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
+    let snapshots = cluster.list().await.map_err(from_cluster)?;
+    Ok(snapshots.into_iter().filter_map(|(name, snapshot)| Some((name, Entry::of(&snapshot).err()?))).collect())
 }
 
 /// Whether a table or a capture may be given this name.

@@ -1,10 +1,11 @@
 //! The cluster knows no SQL, so errors are translated where they cross into it and back.
 
-use bytes::Bytes;
 use exact::{Code, Error, Result};
-use serde::Serialize;
+pub use format::encode;
 use serde::de::DeserializeOwned;
 
+/// PostgreSQL's `data_corrupted`.
+const UNREADABLE: Code = Code::new(b"XX001");
 const GAVE_WAY: Code = Code::new(b"40001");
 
 pub fn from_cluster(error: cluster::Error) -> Error {
@@ -36,10 +37,7 @@ pub fn from_io(error: std::io::Error) -> Error {
     from_cluster(error.into())
 }
 
-pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("our types can all be serialised").into()
-}
-
+/// The record in these bytes.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|cause| Error::internal(format!("cannot read what a node wrote: {cause}")))
+    format::decode(bytes).map_err(|cause| Error::new(UNREADABLE, format!("a record cannot be read: {cause}")))
 }

@@ -107,7 +107,8 @@ impl Controller<'_> {
                 .get(address)
                 .is_some_and(|it| it.heartbeat.joining && (it.has_asked_before || unchanged.is_none()));
             let fresh = unchanged.is_none() && !before.is_empty();
-            let heartbeat: Heartbeat = decode(&stored.value)?;
+            // It is from a node of another format, which is never let in.
+            let Ok(heartbeat) = decode::<Heartbeat>(&stored.value) else { continue };
             let was_busy_for =
                 before.get(address).map_or(heartbeat.busy_for, |heard| heard.was_busy_for.min(heartbeat.busy_for));
             let heard = Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for };

@@ -1,4 +1,4 @@
-//! A node's folder belongs to one process at a time, and to one cluster for good.
+//! A node's folder belongs to one process at a time, and to one cluster and one format for good.
 
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -46,28 +46,39 @@ pub(crate) async fn lock_folder(folder: &Path) -> Result<File> {
     }
 }
 
+/// Refuses a folder that a program of another format has claimed, before anything in it is touched.
+pub(crate) fn check_format(folder: &Path) -> Result<()> {
+    let Some(claim) = read_claim(folder)? else { return Ok(()) };
+    let version = claim.strip_prefix("format ").and_then(|rest| rest.split(' ').next()?.parse().ok()).unwrap_or(0);
+    if version == format::VERSION {
+        return Ok(());
+    }
+    let remedy = "run the version that wrote it, or load the data again into an empty folder";
+    let problem = format::Error::OtherFormat(version);
+    Err(Error::Invalid(format!("{} cannot be used: {problem}; {remedy}", folder.display())))
+}
+
 /// Ties a folder to its cluster. To any other catalog, all its segments would look like garbage.
 pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
-    let path = folder.join(CLAIM_FILE);
-    match std::fs::read(&path) {
-        Ok(claimed) if is_other(&claimed, cluster) => Err(Error::Invalid(format!(
+    let claim = format!("format {} cluster {cluster:016x}\n", format::VERSION);
+    match read_claim(folder)? {
+        Some(claimed) if claimed == claim => Ok(()),
+        Some(_) => Err(Error::Invalid(format!(
             "{} holds the data of another cluster, or of one whose catalog is lost; use an empty folder",
             folder.display()
         ))),
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        Ok(claimed) if claimed == claim(cluster).as_bytes() => Ok(()),
-        _ => Ok(replace_file(&path, claim(cluster).as_bytes())?),
+        None => Ok(replace_file(&folder.join(CLAIM_FILE), claim.repeat(2).as_bytes())?),
     }
 }
 
-/// The number is written twice, so that damage is not taken for another cluster.
-fn claim(cluster: u64) -> String {
-    format!("{cluster:016x}\n").repeat(2)
-}
-
-fn is_other(claimed: &[u8], cluster: u64) -> bool {
-    let (first, second) = claimed.split_at(claimed.len() / 2);
-    claimed.len() == claim(cluster).len() && first == second && claimed != claim(cluster).as_bytes()
+/// None if it is missing or damaged. It is written twice, so that damage is not taken for another cluster or format.
+fn read_claim(folder: &Path) -> Result<Option<String>> {
+    let twice = match std::fs::read(folder.join(CLAIM_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        twice => twice?,
+    };
+    let (first, second) = twice.split_at(twice.len() / 2);
+    Ok((first == second && first.ends_with(b"\n")).then(|| String::from_utf8_lossy(first).into_owned()))
 }
 
 pub(crate) fn sync_folder(folder: &Path) -> std::io::Result<()> {

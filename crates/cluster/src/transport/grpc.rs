@@ -1,4 +1,4 @@
-//! The real network: unary gRPC over one HTTP/2 connection for each peer, with postcard for protobuf.
+//! The real network: unary gRPC over one HTTP/2 connection for each peer, with our own `format` for protobuf.
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
@@ -26,6 +26,8 @@ use super::message::{Network, Reply, Request, Responder};
 use crate::{Error, Result};
 
 const NODE_METHOD: &str = "/whatif.Peer/Node";
+/// The status of a message that could not be decoded, in every version.
+const NOT_UNDERSTOOD: tonic::Code = tonic::Code::InvalidArgument;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
@@ -104,10 +106,13 @@ impl Connections {
         let mut client = tonic::client::Grpc::new(self.channel(address)?).max_decoding_message_size(MESSAGE_BYTES_MAX);
         client.ready().await.map_err(|error| failed(&error.to_string()))?;
         let method = http::uri::PathAndQuery::from_static(method);
-        match client.unary(tonic::Request::new(question), method, Postcard(PhantomData)).await {
+        match client.unary(tonic::Request::new(question), method, Records(PhantomData)).await {
             Ok(answer) => Ok(answer.into_inner()),
             Err(status) if status.code() == tonic::Code::OutOfRange => {
                 Err(Error::Io(format!("a message between nodes is over {MESSAGE_BYTES_MAX} bytes")))
+            }
+            Err(status) if status.code() == NOT_UNDERSTOOD => {
+                Err(Error::Invalid(format!("a message to or from node {address} was refused: {}", status.message())))
             }
             Err(status) => Err(failed(status.message())),
         }
@@ -170,7 +175,7 @@ pub(crate) fn method<Q: Message, A: Message, F: Future<Output = Option<A>> + Sen
             let answer = answer(question.into_inner());
             async { answer.await.map(tonic::Response::new).ok_or_else(|| Status::unavailable("it is not running")) }
         });
-        let mut server = tonic::server::Grpc::new(Postcard(PhantomData)).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        let mut server = tonic::server::Grpc::new(Records(PhantomData)).max_decoding_message_size(MESSAGE_BYTES_MAX);
         server.unary(service, request).await
     })
 }
@@ -179,38 +184,39 @@ pub(crate) trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Message for T {}
 
-struct Postcard<Out, In>(PhantomData<(Out, In)>);
+struct Records<Out, In>(PhantomData<(Out, In)>);
 
-impl<Out: Message, In: Message> Codec for Postcard<Out, In> {
+impl<Out: Message, In: Message> Codec for Records<Out, In> {
     type Encode = Out;
     type Decode = In;
     type Encoder = Self;
     type Decoder = Self;
 
     fn encoder(&mut self) -> Self {
-        Postcard(PhantomData)
+        Records(PhantomData)
     }
 
     fn decoder(&mut self) -> Self {
-        Postcard(PhantomData)
+        Records(PhantomData)
     }
 }
 
-impl<Out: Message, In> Encoder for Postcard<Out, In> {
+impl<Out: Message, In> Encoder for Records<Out, In> {
     type Item = Out;
     type Error = Status;
 
     fn encode(&mut self, item: Out, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        postcard::to_io(&item, buffer.writer()).map(drop).map_err(|error| Status::internal(error.to_string()))
+        buffer.put(format::encode(&item));
+        Ok(())
     }
 }
 
-impl<Out, In: Message> Decoder for Postcard<Out, In> {
+impl<Out, In: Message> Decoder for Records<Out, In> {
     type Item = In;
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
-        postcard::from_bytes(&bytes).map(Some).map_err(|error| Status::invalid_argument(error.to_string()))
+        format::decode(&bytes).map(Some).map_err(|error| Status::new(NOT_UNDERSTOOD, error.to_string()))
     }
 }

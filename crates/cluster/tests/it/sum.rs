@@ -35,7 +35,7 @@ pub struct Sums(pub Cluster);
 #[async_trait]
 impl Handler for Sums {
     async fn decode(&self, task: Bytes) -> Result<Arc<dyn AnyTask>> {
-        let snapshot = self.0.snapshot(postcard::from_bytes(&task).unwrap()).await?;
+        let snapshot = self.0.snapshot(format::decode(&task).unwrap()).await?;
         Ok(Arc::new(Sum { cluster: self.0.clone(), snapshot }))
     }
 }
@@ -50,7 +50,7 @@ impl Task for Sum {
     type Output = u64;
 
     fn encode(&self) -> Result<Bytes> {
-        Ok(postcard::to_stdvec(&self.snapshot.id()).unwrap().into())
+        Ok(format::encode(&self.snapshot.id()))
     }
 
     async fn run(&self, shard: Shard) -> Result<u64> {

@@ -94,3 +94,21 @@ async fn explain_shows_the_stages() {
     assert_eq!(client.run("SELECT under_replicated FROM whatif.health").await, "0");
     assert_eq!(client.run("SELECT state FROM whatif.nodes").await, "up");
 }
+
+#[tokio::test]
+async fn an_unreadable_entry_spoils_no_listing_and_can_be_dropped() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE sound (n integer)").await;
+    let write = node.engine.cluster().begin("strange", ::tables::encode(&"a later note")).await.unwrap();
+    assert_eq!(client.run("SELECT count(*) FROM whatif.captures").await, "0");
+    write.commit(vec![], |_| Ok(cluster::Change::Replace(::tables::encode(&"a later entry")))).await.unwrap();
+
+    assert_eq!(client.run("SELECT name FROM whatif.tables").await, "sound");
+    assert_eq!(node.engine.listing().await.unwrap().len(), 1);
+    assert_eq!(client.run("SELECT name FROM whatif.unreadable").await, "strange");
+    assert_eq!(client.code("SELECT * FROM strange").await, "XX001");
+    assert_eq!(node.client_as("ada", session::Role::Analyst).code("DROP CAPTURE strange").await, "XX001");
+    client.run("DROP TABLE strange").await;
+    assert_eq!(client.run("SELECT count(*) FROM whatif.unreadable").await, "0");
+}

@@ -93,13 +93,14 @@ impl PhysicalExtensionCodec for Shuffler {
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Operator> {
-        Ok(postcard::from_bytes::<End>(bytes).map_err(external)?.operator(self.ends.clone(), inputs.to_vec()))
+        Ok(format::decode::<End>(bytes).map_err(external)?.operator(self.ends.clone(), inputs.to_vec()))
     }
 
     fn try_encode(&self, node: Operator, bytes: &mut Vec<u8>, _: &dyn PhysicalProtoConverterExtension) -> Result<()> {
         let step = node.downcast_ref::<StepExec>().and_then(StepExec::step::<EndStep>);
         let step = step.ok_or_else(|| internal_datafusion_err!("{} is no end of a shuffle", node.name()))?;
-        postcard::to_io(&step.end, bytes).map(|_| ()).map_err(external)
+        bytes.extend(format::encode(&step.end));
+        Ok(())
     }
 }
 

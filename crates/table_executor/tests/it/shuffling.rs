@@ -43,7 +43,7 @@ impl Ends for Numbers {
         let numbers = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec());
         let numbers: Vec<i64> = numbers.collect();
         assert!(fault != "panic" || !numbers.contains(&FAULTY_SHARD.into()), "a receiver crashes");
-        Ok(postcard::to_stdvec(&numbers).unwrap().into())
+        Ok(format::encode(&numbers))
     }
 
     fn channel(&self, address: &str) -> Result<Channel> {
@@ -69,7 +69,7 @@ async fn shuffle(nodes: usize, dead: usize, produce: &'static str, consume: &'st
     }
     let holders = addresses.iter().cycle().take(SHARDS as usize).cloned().collect();
     let shuffle = Shuffle { types: vec![Type::Int8], holders, produce: produce.into(), consume: consume.into() };
-    Ok(shuffler.run(shuffle).await?.iter().map(|report| postcard::from_bytes(report).unwrap()).collect())
+    Ok(shuffler.run(shuffle).await?.iter().map(|report| format::decode(report).unwrap()).collect())
 }
 
 #[tokio::test]

@@ -17,8 +17,8 @@ const ROWS: i64 = 2000;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
 
 /// A cluster with a table of the numbers up to `ROWS`, and a capture of their sum whose terms stay in their shards.
-fn start(nodes: usize) -> Result<Service> {
-    let service = Service::start(WHATIF, nodes)?;
+pub fn start(program: &str, nodes: usize) -> Result<Service> {
+    let service = Service::start(program, nodes)?;
     let mut client = service.connect(0)?;
     client.execute("CREATE TABLE numbers (id bigint, amount bigint) DISTRIBUTED BY (id)")?;
     let rows: String = (1..=ROWS).map(|number| format!("{number},{number}\n")).collect();
@@ -28,7 +28,7 @@ fn start(nodes: usize) -> Result<Service> {
     Ok(service)
 }
 
-fn capture(name: &str, factor: i64) -> String {
+pub fn capture(name: &str, factor: i64) -> String {
     let query = format!("SELECT sum(amount * {factor}) FROM numbers");
     format!("CREATE OR REPLACE CAPTURE {name} AS {query} ALLOW (UPDATE numbers SET amount)")
 }
@@ -48,14 +48,14 @@ fn factor(client: &mut Connection, name: &str, raise: i64) -> Result<Option<i64>
     Ok(Some(sum / once))
 }
 
-fn factors(service: &Service, nodes: impl IntoIterator<Item = usize>, name: &str) -> Result<Vec<Option<i64>>> {
+pub fn factors(service: &Service, nodes: impl IntoIterator<Item = usize>, name: &str) -> Result<Vec<Option<i64>>> {
     let factors = nodes.into_iter().map(|node| factor(&mut service.connect(node)?, name, node as i64));
     let mut factors = factors.collect::<Result<Vec<_>>>()?;
     factors.dedup();
     Ok(factors)
 }
 
-fn await_answer(service: &Service, node: usize, query: &str, expected: &str) -> Result<()> {
+pub fn await_answer(service: &Service, node: usize, query: &str, expected: &str) -> Result<()> {
     let (mut client, began) = (service.connect(node)?, Instant::now());
     loop {
         let outcome = client.run(query)?;
@@ -67,7 +67,7 @@ fn await_answer(service: &Service, node: usize, query: &str, expected: &str) -> 
     }
 }
 
-fn await_health(service: &Service, node: usize) -> Result<()> {
+pub fn await_health(service: &Service, node: usize) -> Result<()> {
     await_answer(service, node, "SELECT under_replicated FROM whatif.health", "0")
 }
 
@@ -91,7 +91,7 @@ fn retire(service: &Service, arguments: &[&str]) -> Result<()> {
 }
 
 /// Does something while clients of these nodes ask scenarios, none of which may be refused or wrong.
-fn under_load(service: &mut Service, nodes: &[usize], act: impl FnOnce(&mut Service) -> Result<()>) -> Result<()> {
+pub fn under_load(service: &mut Service, nodes: &[usize], act: impl FnOnce(&mut Service) -> Result<()>) -> Result<()> {
     let clients = nodes.iter().map(|&node| service.connect(node)).collect::<Result<Vec<_>>>()?;
     let is_done = &AtomicBool::new(false);
     std::thread::scope(|scope| {
@@ -122,7 +122,7 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
 
 #[test]
 fn any_two_nodes_may_pause() -> Result<()> {
-    let service = start(NODES)?;
+    let service = start(WHATIF, NODES)?;
     for (first, second) in (0..NODES).flat_map(|first| (0..first).map(move |second| (first, second))) {
         let asked = (1..NODES).map(|step| (first + step) % NODES).find(|&node| node != second).unwrap();
         let mut client = service.connect(asked)?;
@@ -135,7 +135,7 @@ fn any_two_nodes_may_pause() -> Result<()> {
 
 #[test]
 fn two_voters_at_a_time_are_lost_for_good_and_replaced() -> Result<()> {
-    let mut service = start(NODES)?;
+    let mut service = start(WHATIF, NODES)?;
     under_load(&mut service, &[10, 11], |service| {
         for round in 0..3 {
             // The founder leads at first. The second pair is paused for good, which looks different from dead.
@@ -152,7 +152,7 @@ fn two_voters_at_a_time_are_lost_for_good_and_replaced() -> Result<()> {
 
 #[test]
 fn every_node_is_wiped_in_turn_two_at_a_time() -> Result<()> {
-    let mut service = start(NODES)?;
+    let mut service = start(WHATIF, NODES)?;
     for pair in (0..NODES).step_by(2).map(|node| [node, node + 1]) {
         let other = (pair[1] + 1) % NODES;
         under_load(&mut service, &[other], |service| {
@@ -167,7 +167,7 @@ fn every_node_is_wiped_in_turn_two_at_a_time() -> Result<()> {
 
 #[test]
 fn a_paused_node_never_answers_from_a_capture_that_was_replaced_or_dropped() -> Result<()> {
-    let service = start(5)?;
+    let service = start(WHATIF, 5)?;
     let (mut writer, mut sleeper) = (service.connect(0)?, service.connect(4)?);
     for (statement, expected) in [(capture("total", 2), Some(2)), ("DROP CAPTURE total".into(), None)] {
         await_health(&service, 0)?;
@@ -182,7 +182,7 @@ fn a_paused_node_never_answers_from_a_capture_that_was_replaced_or_dropped() -> 
 
 #[test]
 fn a_scenario_is_refused_while_all_copies_of_a_shard_are_away() -> Result<()> {
-    let mut service = start(NODES)?;
+    let mut service = start(WHATIF, NODES)?;
     let away: Vec<_> = (0..NODES).filter(|node| !voters(&service, 0).unwrap().contains(node)).collect();
     away.iter().try_for_each(|&node| service.kill(node))?;
     let refusal = service.connect(0)?.run(&scenario("total", 1))?.unwrap_err();
@@ -194,7 +194,7 @@ fn a_scenario_is_refused_while_all_copies_of_a_shard_are_away() -> Result<()> {
 
 #[test]
 fn a_crash_at_any_step_of_a_commit_leaves_the_capture_whole_everywhere_or_nowhere() -> Result<()> {
-    let mut service = start(6)?;
+    let mut service = start(WHATIF, 6)?;
     let steps = [("staged", false), ("secured", false), ("manifest", false), ("swapped", true), ("announced", true)];
     for (step, is_committed) in steps {
         service.restart_with(5, &[("FAILPOINTS", &format!("commit::{step}=return"))])?;
@@ -213,7 +213,7 @@ fn a_crash_at_any_step_of_a_commit_leaves_the_capture_whole_everywhere_or_nowher
 /// Two voters come back with old disks, and the other three with logs that end at different places.
 #[test]
 fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<()> {
-    let mut service = start(7)?;
+    let mut service = start(WHATIF, 7)?;
     for (round, is_wiped) in [[false, false], [false, true], [true, true]].into_iter().enumerate() {
         let (voters, factor) = (voters(&service, 6)?, round as i64 + 2);
         let backups = [0, 1].map(|voter| service.folder().join(format!("backup-{round}-{voter}")));
@@ -248,7 +248,7 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
 
 #[test]
 fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
-    let service = start(5)?;
+    let service = start(WHATIF, 5)?;
     for (node, is_cut) in [(1, false), (2, true)] {
         let mut damaged = 0;
         for file in fs::read_dir(service.data(node).join("store/segments"))? {
@@ -358,7 +358,7 @@ fn damage_to_a_wide_table_while_its_node_is_down_is_never_read() -> Result<()> {
 
 #[test]
 fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
-    let mut service = start(5)?;
+    let mut service = start(WHATIF, 5)?;
     service.restart_with(4, &[("FAILPOINTS", "store::write=return")])?;
     service.connect(4)?;
     let mut client = service.connect(0)?;
@@ -371,7 +371,7 @@ fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
 
 #[test]
 fn five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired() -> Result<()> {
-    let mut service = start(5)?;
+    let mut service = start(WHATIF, 5)?;
     let mut client = service.connect(0)?;
     let (via, lost) = (peer_address(&service, 0)?, peer_address(&service, 4)?);
     under_load(&mut service, &[1], |service| {
@@ -393,7 +393,7 @@ fn five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired() -> Res
 
 #[test]
 fn a_node_that_has_retired_can_join_again_the_moment_that_it_exits() -> Result<()> {
-    let mut service = start(4)?;
+    let mut service = start(WHATIF, 4)?;
     service.restart(3)?;
     let peer = peer_address(&service, 3)?;
     retire(&service, &[&peer])?;
@@ -405,7 +405,7 @@ fn a_node_that_has_retired_can_join_again_the_moment_that_it_exits() -> Result<(
 
 #[test]
 fn a_voter_retires_and_joins_again_and_a_stranger_is_turned_away() -> Result<()> {
-    let mut service = start(6)?;
+    let mut service = start(WHATIF, 6)?;
     let peer = service.connect(5)?.execute("SELECT min(address) FROM whatif.nodes")?.scalar().unwrap().to_owned();
     let whatif = |words: &[&str], folder: &Path| Command::new(WHATIF).args(words).arg(folder).output();
     let retire = ["cluster", "retire", &peer, "--credentials"];

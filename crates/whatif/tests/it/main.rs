@@ -8,6 +8,7 @@ mod dialect;
 mod documents;
 mod existence;
 mod explore;
+mod formats;
 mod fuzz;
 mod golden;
 mod hostile;

@@ -1,0 +1,145 @@
+//! What one version of the program makes of another's data, and of another's nodes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Result, ensure};
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+use crate::cluster::{await_health, capture, factors, start, under_load};
+
+const CONTENT: [&str; 9] = [
+    "CREATE TABLE plans (plan_id integer, name text, rate numeric(8,4)) DISTRIBUTED REPLICATED",
+    "CREATE TABLE calls (id bigint, plan_id integer, day date, seconds integer, billable boolean) DISTRIBUTED BY (id)",
+    "INSERT INTO plans VALUES (1, 'basic', 0.5), (2, 'family', 0.25)",
+    "INSERT INTO calls VALUES (1, 1, '2026-01-05', 10, true), (2, 1, '2026-02-07', 20, true),
+       (3, 2, '2026-01-09', 40, true), (4, 2, '2026-02-11', 80, false), (5, NULL, NULL, NULL, NULL)",
+    "CREATE CAPTURE revenue AS
+       SELECT p.name, sum(c.seconds * p.rate) AS revenue FROM calls c JOIN plans p USING (plan_id)
+       WHERE c.billable AND c.seconds >= $least GROUP BY 1 ORDER BY 1
+     ALLOW (UPDATE plans SET rate; INSERT INTO plans; UPDATE calls SET seconds; DELETE FROM calls BY (day);
+       SET $least integer DEFAULT 1 BETWEEN 1 AND 100; WHY NOT)",
+    "SET merge_limit_terms = 0",
+    "CREATE CAPTURE longest AS SELECT id, seconds FROM calls WHERE seconds > 0 ORDER BY 2 DESC LIMIT 2
+     ALLOW (UPDATE calls SET seconds)",
+    "CREATE SCENARIO autumn AS (UPDATE plans SET rate = rate * 2)",
+    "CREATE USER ada PASSWORD 'a long phrase'",
+];
+
+/// Each with the first two columns of its answer.
+const QUESTIONS: [(&str, &str); 7] = [
+    ("SELECT count(*), sum(seconds) FROM calls", "5|150"),
+    ("SELECT name, revenue::integer FROM revenue ORDER BY 1", "basic|15 family|10"),
+    ("WHAT IF (SCENARIO autumn) SELECT name, revenue::integer FROM revenue ORDER BY 1", "basic|30 family|20"),
+    (
+        "WHAT IF (SET $least = 15; DELETE FROM calls WHERE day = '2026-01-09') SELECT name, revenue::integer FROM revenue",
+        "basic|10",
+    ),
+    ("WHAT IF (UPDATE calls SET seconds = 100 WHERE id = 1) SELECT * FROM longest", "1|100 4|80"),
+    ("WHY NOT revenue WHERE name = 'family' AND revenue > 20", r#"explained|["c.billable"]"#),
+    ("SELECT count(*) FROM whatif.unreadable", "0"),
+];
+
+fn archive(version: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/format-{version}.tar.gz"))
+}
+
+fn tar(mode: &str, archive: &Path, folder: &Path) -> Result<()> {
+    let mut tar = Command::new("tar");
+    tar.args([mode, "--gzip", "--sparse", "--no-same-owner", "--file"]).arg(archive).arg("--directory").arg(folder);
+    ensure!(tar.arg(".").status()?.success());
+    Ok(())
+}
+
+fn answer(client: &mut Connection, question: &str) -> Result<String> {
+    let rows = client.execute(question)?.rows;
+    let line = |row: &Vec<Option<String>>| Vec::from_iter(row.iter().take(2).flatten().cloned()).join("|");
+    Ok(Vec::from_iter(rows.iter().map(line)).join(" "))
+}
+
+/// `scripts/freeze-format` makes the folder of the current format. Those of earlier ones are never made again.
+#[test]
+#[ignore = "format 1 is not frozen yet"]
+fn a_data_folder_of_every_format_opens() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    if std::env::var_os("UPDATE_SCHEMA").is_some() {
+        let mut client = service.connect(0)?;
+        CONTENT.iter().try_for_each(|statement| client.execute(statement).map(drop))?;
+        service.kill(0)?;
+        tar("--create", &archive(format::VERSION), service.data(0))?;
+    }
+    for version in 1..=format::VERSION {
+        service.wipe(0)?;
+        fs::create_dir(service.data(0))?;
+        tar("--extract", &archive(version), service.data(0))?;
+        service.restart(0)?;
+        let mut client = service.connect(0)?;
+        for (question, expected) in QUESTIONS {
+            assert_eq!(answer(&mut client, question)?, expected, "format {version}: {question}");
+        }
+        client.execute("INSERT INTO calls VALUES (6, 1, '2026-03-01', 160, true); ALTER USER ada ADMINISTRATOR")?;
+        assert_eq!(answer(&mut client, QUESTIONS[0].0)?, "6|310");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.connect(0)?.execute(CONTENT[0])?;
+    service.kill(0)?;
+    let file = service.data(0).join("cluster-id");
+    let own = fs::read(&file)?;
+    for (claim, refusal) in [
+        ("00000000deadbeef\n", "it is in the format of whatif 0.1"),
+        ("format 200 cluster 00000000deadbeef\n", "it is in format 200"),
+    ] {
+        fs::write(&file, claim.repeat(2))?;
+        service.restart(0)?;
+        assert!(!service.wait_for_exit(0)?.success());
+        assert!(service.log_tail().contains(refusal), "{}", service.log_tail());
+    }
+    fs::write(&file, own)?;
+    service.restart(0)?;
+    assert_eq!(answer(&mut service.connect(0)?, "SELECT count(*) FROM plans")?, "0");
+    Ok(())
+}
+
+/// `OLD_WHATIF=path cargo test --release rolling_upgrade` starts from that program. By default it is this one.
+#[test]
+fn a_rolling_upgrade_under_load_refuses_no_scenario_and_loses_no_write() -> Result<()> {
+    const NODES: usize = 5;
+    let mut service = start(&std::env::var("OLD_WHATIF").unwrap_or_else(|_| WHATIF.into()), NODES)?;
+    service.connect(0)?.execute("CREATE TABLE log (entry bigint) DISTRIBUTED BY (entry)")?;
+    let mut acknowledged = 0;
+    for node in 0..NODES {
+        // One neighbour has the old program and one the new, but at the ends.
+        let neighbours = [(node + 1) % NODES, (node + NODES - 1) % NODES];
+        let mut writer = service.connect(neighbours[node % 2])?;
+        writer.execute("SET unreachable_timeout = '60s'; SET merge_limit_terms = 0")?;
+        let is_done = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let writing = scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    writer.execute(&format!("INSERT INTO log VALUES ({acknowledged})"))?;
+                    acknowledged += 1;
+                    writer.execute(&capture("later", acknowledged))?;
+                }
+                anyhow::Ok(())
+            });
+            let upgraded = under_load(&mut service, &neighbours, |service| {
+                service.upgrade(node, WHATIF)?;
+                await_health(service, node)
+            });
+            is_done.store(true, Ordering::Relaxed);
+            upgraded.and(writing.join().expect("the writer does not panic"))
+        })?;
+        assert_eq!(factors(&service, 0..NODES, "later")?, [Some(acknowledged)]);
+    }
+    let counts = answer(&mut service.connect(0)?, "SELECT count(*), count(DISTINCT entry) FROM log")?;
+    assert_eq!(counts, format!("{acknowledged}|{acknowledged}"));
+    Ok(())
+}
