@@ -58,8 +58,10 @@ pub fn tag(action: UserAction) -> &'static str {
 pub async fn change(cluster: &Cluster, by: &User, change: &UserChange) -> Result<()> {
     permit(by, change)?;
     let name = &change.name.text;
-    let current = find(cluster, name).await?;
-    let account = match (change.action, current.is_some() || name == ADMINISTRATOR) {
+    let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
+    // An account that cannot be read can still be dropped, or be given a new password.
+    let current = stored.as_ref().and_then(|bytes| format::decode(bytes).ok());
+    let account = match (change.action, stored.is_some() || name == ADMINISTRATOR) {
         (UserAction::Create, true) => {
             return Err(Error::new(Code::new(b"42710"), format!("user \"{name}\" already exists")));
         }
