@@ -16,20 +16,20 @@ pub(crate) struct Capture {
     pub query_text: String,
     pub fields: Vec<Field>,
     pub declaration: Declaration,
-    pub polynomials: Shelved<Polynomials>,
-    pub variables: Shelved<Variables>,
+    pub polynomials: Artefact<Polynomials>,
+    pub variables: Artefact<Variables>,
     pub why_not: Option<WhyNot>,
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Shelved<T> {
-    pub reader: T,
+pub(crate) struct Artefact<T> {
+    pub content: T,
     /// The place of the relation that it calls `Source::Terms(0)`.
     pub first: usize,
 }
 
-impl<T> Shelved<T> {
+impl<T> Artefact<T> {
     pub fn input(&self, found: &Found, terms: u32) -> Input {
         Input::Committed(found.clone(), self.first + terms as usize)
     }
@@ -53,7 +53,7 @@ pub(crate) struct WhyNot {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Kept {
     pub relaxations: Relaxations,
-    pub polynomials: Shelved<Polynomials>,
+    pub polynomials: Artefact<Polynomials>,
 }
 
 impl Capture {

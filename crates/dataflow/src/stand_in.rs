@@ -76,14 +76,14 @@ impl Dataflow {
             Err(_) => tokio::select! {
                 outcome = &mut shuffled => outcome,
                 flow = &mut gathered => return match flow {
-                    Err(error) if !error.code.is_about_data() => shuffled.await,
+                    Err(error) if !is_the_plans_own(&error) => shuffled.await,
                     flow => flow,
                 },
             },
         };
         match outcome {
             Err(error) if matches!(error.code, Code::UNREACHABLE | Code::OVERLOADED | Code::DISK_FULL | Code::IO) => {
-                gathered.await.map_err(|other| if other.code.is_about_data() { other } else { error })
+                gathered.await.map_err(|other| if is_the_plans_own(&other) { other } else { error })
             }
             outcome => outcome,
         }
@@ -110,4 +110,9 @@ fn estimate_gathered(stages: &[Stage], inputs: &Inputs) -> (u64, u64) {
         }
     }
     (all_rows as u64, all_bytes as u64)
+}
+
+/// Whether the plan would raise the error however it were staged.
+fn is_the_plans_own(error: &Error) -> bool {
+    error.code.is_about_data() || error.code == Code::DECLINED
 }

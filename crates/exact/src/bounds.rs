@@ -109,7 +109,7 @@ impl Expr {
             SplitPart => !literal_other_than(2, &[0]),
             PadLeft | PadRight => !matches!(literal(1), Some(Value::Int(..0x1_0000))),
             Varchar { cut, .. } => !cut,
-            NotNull(_) | OnlyRow | Power | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
+            NotNull(_) | Presumed(_) | OnlyRow | Power | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
             _ => false,
         }
     }
@@ -143,7 +143,7 @@ impl Expr {
         let ranges: Option<Vec<&Range>> = args.iter().map(|arg| arg.range.as_ref()).collect();
         let (range, safe) = match (function, ranges.as_deref()) {
             (IsNull, _) => (truths(true, args[0].nullable), true),
-            (NotNull(_), _) => (args[0].range.clone(), !args[0].nullable),
+            (NotNull(_) | Presumed(_), _) => (args[0].range.clone(), !args[0].nullable),
             (NullIf | Canonical, _) => (args[0].range.clone(), true),
             (Not, _) => (truths(args[0].can_be(true), args[0].can_be(false)), true),
             (Same, _) if args.iter().any(|arg| arg.nullable) => (None, true),
@@ -159,7 +159,7 @@ impl Expr {
             _ => (None, false),
         };
         let nullable = match function {
-            IsNull | Same | NotNull(_) | Concat => false,
+            IsNull | Same | NotNull(_) | Presumed(_) | Concat => false,
             Coalesce | Greatest | Least => args.iter().all(|arg| arg.nullable),
             NullIf | ToChar => true,
             In(members) if members.has_null() => true,

@@ -46,6 +46,8 @@ impl Code {
     pub const UNDECLARED: Code = Code(*b"WI001");
     pub const UNREACHABLE: Code = Code(*b"WI002");
     pub const OVER_BUDGET: Code = Code(*b"WI003");
+    /// An optimistic plan has given up, and its caller has a plainer one. No client sees it.
+    pub const DECLINED: Code = Code(*b"WI900");
     pub const INTERNAL: Code = Code(*b"XX000");
 
     /// Any other of PostgreSQL's codes.

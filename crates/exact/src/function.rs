@@ -115,6 +115,8 @@ pub enum Function {
     WidthBucket,
     /// The square root of a numeric, rounded to as many places as that shows. It is how PostgreSQL ends `stddev`.
     Root,
+    /// Its argument. NULL raises [`crate::Code::DECLINED`] with this reason: what a plan presumed has turned out false.
+    Presumed(Arc<str>),
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -252,6 +254,7 @@ impl Function {
             Function::Negate => "-",
             Function::Canonical => "canonical",
             Function::NotNull(_) => "not_null",
+            Function::Presumed(_) => "presumed",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
             Function::Root => "root",
@@ -277,7 +280,7 @@ impl Function {
         match self {
             In(members) => !members.is_empty(),
             And | Or | IsNull | Same | Case | Coalesce | NullIf | Greatest | Least => false,
-            NotNull(_) | OnlyRow | Concat | ConcatWith => false,
+            NotNull(_) | Presumed(_) | OnlyRow | Concat | ConcatWith => false,
             _ => true,
         }
     }

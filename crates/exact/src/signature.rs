@@ -144,8 +144,10 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
     use Function::*;
     use Type::{Bool, Date, Int2, Int4, Interval, Text, Timestamp, Timestamptz};
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
-    let only_carries =
-        matches!(function, IsNull | Case | Coalesce | Canonical | NotNull(_) | OnlyRow | Concat | ConcatWith | Append);
+    let only_carries = matches!(
+        function,
+        IsNull | Case | Coalesce | Canonical | NotNull(_) | Presumed(_) | OnlyRow | Concat | ConcatWith | Append
+    );
     // Telling rows apart by a float column computes nothing.
     let only_matches = *function == Same && types.first() == types.last();
     if !only_carries && !only_matches && types.iter().any(|ty| ty.is_float()) {
@@ -181,7 +183,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             let ty = unify(function, *first, rest)?;
             (vec![ty; types.len()], ty)
         }
-        (Canonical | NotNull(_), [ty]) | (OnlyRow, [_, ty]) | (Negate, [ty @ Interval]) => unchanged(*ty),
+        (Canonical | NotNull(_) | Presumed(_), [ty]) | (OnlyRow, [_, ty]) | (Negate, [ty @ Interval]) => unchanged(*ty),
         (Negate | Abs, [ty]) if ty.is_number() => unchanged(*ty),
         (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {
             unchanged(arithmetic(function, a, b))

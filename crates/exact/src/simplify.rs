@@ -24,7 +24,7 @@ fn call(function: Function, mut args: Vec<Expr>, ty: Type) -> Result<Expr> {
         return Ok(Expr::null(ty));
     }
     // These two stand for checks that PostgreSQL makes on rows, so without a row they raise nothing.
-    let checks_rows = matches!(function, Function::NotNull(_) | Function::OnlyRow);
+    let checks_rows = matches!(function, Function::NotNull(_) | Function::Presumed(_) | Function::OnlyRow);
     let constant = args.iter().all(|arg| arg.literal().is_some()) && !is_stable(&function, &args, ty);
     let call = Expr::Call { function, args, ty };
     match constant.then(|| call.evaluate_row(&|_| Value::Null)) {

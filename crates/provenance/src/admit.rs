@@ -1,7 +1,7 @@
 //! Deciding whether a scenario lies within the declared classes, and whether PostgreSQL would run it.
 //!
 //! Which columns a statement sets and reads can be seen from its text. Whether it stays within a scope or a domain,
-//! and whether it fails on some row, depends on the data. For that there are *trials*: plans that run the statements
+//! and whether it fails on some row, depends on the data. For that there are *validation queries*: plans that run the statements
 //! on all of a table's variables. Most scenarios need none, because the columns' ranges already rule trouble out.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,11 +21,11 @@ pub struct Admission<'a> {
     /// For each change, the classes that it may fit, the narrowest first.
     candidates: Vec<Vec<usize>>,
     /// With each change in its first candidate.
-    hoped: Valuation<'a>,
-    trials: Vec<Trial>,
+    presumed: Valuation<'a>,
+    validations: Vec<Validation>,
 }
 
-struct Trial {
+struct Validation {
     /// Gives one row. Its first columns tell whether each of `fits` is broken.
     plan: Plan,
     /// Changes, each with a candidate class.
@@ -34,49 +34,50 @@ struct Trial {
 
 impl<'a> Admission<'a> {
     pub fn new(scenario: &'a Scenario, declaration: &'a Declaration, variables: &Variables) -> Result<Admission<'a>> {
-        let mut hoped = Valuation::baseline(declaration);
+        let mut presumed = Valuation::baseline(declaration);
         for (index, value) in &scenario.parameters {
             check_parameter(*index, value, declaration)?;
-            hoped.parameters[*index] = value.clone();
+            presumed.parameters[*index] = value.clone();
         }
         let changes = &scenario.changes[..];
         let candidates: Vec<Vec<usize>> =
             changes.iter().map(|change| candidates(change, declaration)).collect::<Result<_>>()?;
-        hoped.edits = candidates.iter().zip(changes).map(|(classes, change)| (classes[0], &change.edit)).collect();
-        let mut admission = Admission { changes, candidates, hoped, trials: vec![] };
+        presumed.edits = candidates.iter().zip(changes).map(|(classes, change)| (classes[0], &change.edit)).collect();
+        let mut admission = Admission { changes, candidates, presumed, validations: vec![] };
         if (0..changes.len()).all(|index| admission.is_plainly_sound(index, variables)) {
             return Ok(admission);
         }
         for table in changes.iter().map(|change| &change.table).collect::<BTreeSet<_>>() {
-            admission.plan_trials(&declaration.tables[table], variables)?;
+            admission.plan_validations(&declaration.tables[table], variables)?;
         }
         Ok(admission)
     }
 
     /// The plans, over the tables of variables, that have to run without an error.
-    pub fn trials(&self) -> impl Iterator<Item = &Plan> {
-        self.trials.iter().map(|trial| &trial.plan)
+    pub fn validations(&self) -> impl Iterator<Item = &Plan> {
+        self.validations.iter().map(|validation| &validation.plan)
     }
 
-    /// What [`Admission::conclude`] most likely gives, so that evaluation need not wait for the trials.
-    pub fn hoped(&self) -> &Valuation<'a> {
-        &self.hoped
+    /// What [`Admission::conclude`] most likely gives, so that evaluation need not wait for the validations.
+    pub fn presumed(&self) -> &Valuation<'a> {
+        &self.presumed
     }
 
-    /// The verdict, given the one row of each trial.
+    /// The verdict, given the one row of each validation.
     pub fn conclude(&self, outcomes: &[Vec<Value>]) -> Result<Valuation<'a>> {
-        assert_eq!(outcomes.len(), self.trials.len());
-        let verdicts = self.trials.iter().zip(outcomes).flat_map(|(trial, row)| trial.fits.iter().zip(row));
+        assert_eq!(outcomes.len(), self.validations.len());
+        let verdicts =
+            self.validations.iter().zip(outcomes).flat_map(|(validation, row)| validation.fits.iter().zip(row));
         let broken: BTreeSet<_> =
             verdicts.filter(|(_, broken)| **broken == Value::Bool(true)).map(|(fit, _)| *fit).collect();
-        let mut valuation = self.hoped.clone();
+        let mut valuation = self.presumed.clone();
         for (index, (class, _)) in valuation.edits.iter_mut().enumerate() {
             let fitting = self.candidates[index].iter().find(|class| !broken.contains(&(index, **class)));
             *class = *fitting.ok_or_else(|| {
-                let line = &self.hoped.declaration.classes[*class].text;
+                let line = &self.presumed.declaration.classes[*class].text;
                 let message =
                     format!("the statement changes other rows, or gives other values, than \"{line}\" allows");
-                undeclared(&self.changes[index], message, self.hoped.declaration)
+                undeclared(&self.changes[index], message, self.presumed.declaration)
             })?;
         }
         Ok(valuation)
@@ -90,7 +91,7 @@ impl<'a> Admission<'a> {
             Edit::Delete { condition } => (&[][..], condition),
             Edit::Insert { .. } => return true,
         };
-        let class = &self.hoped.declaration.classes[self.candidates[index][0]];
+        let class = &self.presumed.declaration.classes[self.candidates[index][0]];
         let has_domain = match &class.action {
             Action::Update(domains) => domains.iter().any(|(_, domain)| !matches!(domain, Domain::Any)),
             _ => false,
@@ -110,8 +111,8 @@ impl<'a> Admission<'a> {
         class.scope.is_none() && !has_domain && !can_fail(condition) && !set.iter().any(|(_, value)| can_fail(value))
     }
 
-    /// One trial for the captured rows, and one for the rows of each `INSERT`.
-    fn plan_trials(&mut self, table: &Table, variables: &Variables) -> Result<()> {
+    /// One validation for the captured rows, and one for the rows of each `INSERT`.
+    fn plan_validations(&mut self, table: &Table, variables: &Variables) -> Result<()> {
         let own = (0..self.changes.len()).filter(|index| self.changes[*index].table == table.name);
         let (inserts, edits): (Vec<usize>, Vec<usize>) =
             own.partition(|index| matches!(self.changes[*index].edit, Edit::Insert { .. }));
@@ -122,12 +123,12 @@ impl<'a> Admission<'a> {
             let (statistics, places) = scanned.statistics;
             let bounds = places.into_iter().map(|(column, place)| (column, bounds_of(&statistics.columns[place])));
             let rows = Edited { plan: scanned.plan, row: scanned.row };
-            self.plan_trial(rows, &edits, &scanned.scopes, bounds.collect(), &mut fresh)?;
+            self.plan_validation(rows, &edits, &scanned.scopes, bounds.collect(), &mut fresh)?;
         }
         for insert in inserts {
             let Edit::Insert { rows } = &self.changes[insert].edit else { continue };
             let later: Vec<usize> = edits.iter().copied().filter(|edit| *edit > insert).collect();
-            self.plan_trial(
+            self.plan_validation(
                 Edited::values(table, rows, &mut fresh),
                 &later,
                 &BTreeMap::new(),
@@ -141,12 +142,12 @@ impl<'a> Admission<'a> {
     fn needs(&self, index: usize) -> Vec<Holds> {
         let change = &self.changes[index];
         let scoped =
-            self.candidates[index].iter().filter(|class| self.hoped.declaration.classes[**class].scope.is_some());
+            self.candidates[index].iter().filter(|class| self.presumed.declaration.classes[**class].scope.is_some());
         let values = change.reads.iter().copied().chain(assigned(&change.edit)).map(Holds::Value);
         values.chain(scoped.map(|class| Holds::Scope(*class))).collect()
     }
 
-    fn plan_trial(
+    fn plan_validation(
         &mut self,
         mut rows: Edited,
         edits: &[usize],
@@ -182,7 +183,7 @@ impl<'a> Admission<'a> {
             }
             let values: Vec<_> = set.into_iter().flatten().map(|(at, _)| (*at, old[at], rows.row[at])).collect();
             for &class in &self.candidates[index] {
-                let declared = &self.hoped.declaration.classes[class];
+                let declared = &self.presumed.declaration.classes[class];
                 if let Some(breach) = breach(declared, scopes.get(&class).copied(), &picked, &values)? {
                     breaches.push(((index, class), breach));
                 }
@@ -198,7 +199,7 @@ impl<'a> Admission<'a> {
         let evaluated = doubtful.into_iter().map(|column| Aggregate::new(Fold::Count, column.into(), false));
         let aggregates = any_breach.chain(evaluated).map(|aggregate| aggregate.map(|a| (fresh.column(a.ty), a)));
         let aggregates = aggregates.collect::<Result<_>>()?;
-        self.trials.push(Trial { plan: algebra::prune(rows.plan.aggregate(vec![], aggregates)), fits });
+        self.validations.push(Validation { plan: algebra::prune(rows.plan.aggregate(vec![], aggregates)), fits });
         Ok(())
     }
 }

@@ -5,7 +5,7 @@
 //! each is doubled, and the statements act on only one of the two copies.
 //!
 //! Subtraction cannot tell a sum of zero from a sum of nothing, which is NULL or a group that has vanished. So a
-//! corrected sum of zero raises an error, and the scenario is answered by a full scan instead.
+//! corrected sum of zero makes the route decline, and the scenario is answered by a full scan instead.
 
 use algebra::{Fresh, JoinKind, Plan, Vary, estimate_rows};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};
@@ -14,6 +14,7 @@ use language::Edit;
 use crate::build::{choose, is_null, is_true, name, not, only_if};
 use crate::classes::{Classes, Line};
 use crate::levels::Polynomials;
+use crate::route::Declined;
 use crate::valuation::{Edited, Valuation};
 
 /// The largest share of the terms that may change.
@@ -34,12 +35,12 @@ struct Corrector<'a> {
 
 impl Polynomials {
     /// A plan that avoids reading all of the level `start`, if there is one.
-    pub(crate) fn corrected(&self, start: usize, valuation: &Valuation) -> Result<Option<Plan>> {
+    pub(crate) fn corrected(&self, start: usize, valuation: &Valuation) -> Result<Result<Plan, Declined>> {
         let touched = valuation.touched();
-        let Some(mut coarse) = self.next_on_spine(start, &touched) else { return Ok(None) };
+        let Some(mut coarse) = self.next_in_chain(start, &touched) else { return Ok(Err(Declined::NoCoarserLevel)) };
         let few: Classes = &(&touched & &self.levels[start].live) - &self.levels[coarse].live;
         if few.iter().any(|line| matches!(line, Line::Parameter(_))) {
-            return Ok(None);
+            return Ok(Err(Declined::ParameterChanges));
         }
         let mut before = valuation.clone();
         before.edits.retain(|(class, _)| !few.contains(&Line::Edit(*class)));
@@ -48,9 +49,9 @@ impl Polynomials {
             .iter()
             .any(|(class, edit)| few.contains(&Line::Edit(*class)) && matches!(edit, Edit::Insert { .. }))
         {
-            return Ok(None);
+            return Ok(Err(Declined::ManyTermsChange));
         }
-        while let Some(next) = self.next_on_spine(coarse, &touched)
+        while let Some(next) = self.next_in_chain(coarse, &touched)
             && (&self.levels[coarse].live - &self.levels[next].live).is_disjoint(&touched)
         {
             coarse = next;
@@ -60,7 +61,7 @@ impl Polynomials {
         let mut corrector =
             Corrector { polynomials: self, now: valuation, before, few, picked: vec![], fresh, is_used: false };
         let plan = corrector.expand(residual)?;
-        corrector.is_used.then(|| valuation.apply(plan)).transpose()
+        if corrector.is_used { valuation.apply(plan).map(Ok) } else { Ok(Err(Declined::ManyTermsChange)) }
     }
 }
 
@@ -72,7 +73,7 @@ impl Corrector<'_> {
             return Ok(corrected);
         }
         match plan {
-            Plan::Scan { .. } => self.polynomials.shelf.expand(plan, &self.now.touched(), &mut self.fresh),
+            Plan::Scan { .. } => self.polynomials.registry.expand(plan, &self.now.touched(), &mut self.fresh),
             _ => plan.map_inputs(|input| self.expand(input)),
         }
     }
@@ -82,13 +83,13 @@ impl Corrector<'_> {
         if aggregates.is_empty() || !aggregates.iter().all(|(_, aggregate)| is_subtractable(aggregate)) {
             return Ok(None);
         }
-        let shelf = &self.polynomials.shelf;
-        let mut changed = shelf.expand(plan.clone(), &self.now.touched(), &mut self.fresh)?;
+        let registry = &self.polynomials.registry;
+        let mut changed = registry.expand(plan.clone(), &self.now.touched(), &mut self.fresh)?;
         let is_now = self.fresh.column(Type::Bool);
         if !self.narrow_groups(&mut changed, is_now) {
             return Ok(None);
         }
-        let unchanged = shelf.expand(plan.clone(), &self.before.touched(), &mut self.fresh)?;
+        let unchanged = registry.expand(plan.clone(), &self.before.touched(), &mut self.fresh)?;
         let unchanged = self.before.apply(unchanged)?.renumbered(&mut self.fresh);
         let mut changed = self.now.apply(changed)?;
         for condition in self.picked.iter().filter(|condition| !condition.columns().is_empty()) {
@@ -140,15 +141,15 @@ impl Corrector<'_> {
 
     /// Estimates take values to be spread evenly over their range. That holds for identifiers, and seldom otherwise.
     fn picks_few(&self, rows: &Plan, mut conditions: Vec<Expr>) -> bool {
-        let shelf = &self.polynomials.shelf;
+        let registry = &self.polynomials.registry;
         let mut forget_uneven = |part: &Expr| {
             use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
             let is_range = matches!(part, Expr::Call { function: Less | LessOrEqual | Greater | GreaterOrEqual, .. });
-            (is_range && shelf.folds(rows, &part.columns())).then(|| true.into())
+            (is_range && registry.folds(rows, &part.columns())).then(|| true.into())
         };
         conditions.iter_mut().for_each(|condition| condition.replace(&mut forget_uneven));
-        let picked = estimate_rows(&rows.clone().filter(conditions), &shelf.sources);
-        picked <= (MAX_CHANGED_SHARE * estimate_rows(rows, &shelf.sources)).max(1.0)
+        let picked = estimate_rows(&rows.clone().filter(conditions), &registry.sources);
+        picked <= (MAX_CHANGED_SHARE * estimate_rows(rows, &registry.sources)).max(1.0)
     }
 
     /// Narrows an aggregate, whose last key becomes `is_now`.
@@ -205,7 +206,7 @@ impl Corrector<'_> {
         let doubts = zeros.chain([Ok(Expr::all(sums().map(is_null)))]).collect::<Result<Vec<_>>>()?;
         let is_doubtful = Expr::all([has_lost.into(), Expr::any(doubts)]);
         let null_if_doubtful = only_if(not(is_doubtful), true.into());
-        let check = Expr::call(Function::NotNull("a corrected sum".into()), vec![null_if_doubtful])?;
+        let check = Expr::call(Function::Presumed("a corrected sum may be of no rows".into()), vec![null_if_doubtful])?;
         let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
         Ok(union.aggregate(keys.to_vec(), merged).filter(vec![check]).keep(columns))
     }

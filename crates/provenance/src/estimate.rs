@@ -10,7 +10,7 @@ use algebra::{ColumnStatistics, JoinKind, Plan, Source};
 use exact::{Bounds, Column, Expr, Fold, Function, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::shelf::Shelf;
+use crate::registry::Registry;
 
 /// What is assumed of a source about which nothing is known.
 const UNKNOWN_ROWS: u64 = 10;
@@ -24,7 +24,7 @@ pub struct Origin {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Known {
+pub struct ColumnEstimate {
     /// An estimate; infinite for the result of an aggregate, whose values hardly repeat.
     pub distinct: f64,
     /// A likely span of the values, in days, for dates and timestamps.
@@ -37,48 +37,49 @@ pub struct Known {
     pub end: Option<Fold>,
 }
 
-impl Known {
-    const NOTHING: Known = Known { distinct: f64::INFINITY, span_days: None, nullable: true, origin: None, end: None };
+impl ColumnEstimate {
+    const NOTHING: ColumnEstimate =
+        ColumnEstimate { distinct: f64::INFINITY, span_days: None, nullable: true, origin: None, end: None };
 
-    fn scanned(statistics: &ColumnStatistics, origin: Origin) -> Known {
+    fn scanned(statistics: &ColumnStatistics, origin: Origin) -> ColumnEstimate {
         let span_days = match statistics.range {
             Some((Value::Date(low), Value::Date(high))) => Some(f64::from(high) - f64::from(low)),
             Some((Value::Timestamp(low), Value::Timestamp(high))) => Some((high as f64 - low as f64) / MICROS_A_DAY),
             _ => None,
         };
         let distinct = statistics.distinct.max(1) as f64;
-        Known { distinct, span_days, nullable: statistics.nullable, origin: Some(origin), end: None }
+        ColumnEstimate { distinct, span_days, nullable: statistics.nullable, origin: Some(origin), end: None }
     }
 }
 
 /// What is known of every column in a plan, as it is at the top.
 #[derive(Default)]
-pub struct Knowledge(HashMap<Column, Known>);
+pub struct Estimates(HashMap<Column, ColumnEstimate>);
 
-impl Knowledge {
-    pub fn of(plan: &Plan, shelf: &Shelf) -> Knowledge {
-        let mut knowledge = Knowledge::default();
-        knowledge.learn(plan, shelf);
-        knowledge
+impl Estimates {
+    pub fn of(plan: &Plan, registry: &Registry) -> Estimates {
+        let mut estimates = Estimates::default();
+        estimates.learn(plan, registry);
+        estimates
     }
 
-    pub fn column(&self, column: Column) -> &Known {
-        self.0.get(&column).unwrap_or(&Known::NOTHING)
+    pub fn column(&self, column: Column) -> &ColumnEstimate {
+        self.0.get(&column).unwrap_or(&ColumnEstimate::NOTHING)
     }
 
-    fn learn(&mut self, plan: &Plan, shelf: &Shelf) {
-        plan.inputs().into_iter().for_each(|input| self.learn(input, shelf));
-        let learned: Vec<(Column, Known)> = match plan {
+    fn learn(&mut self, plan: &Plan, registry: &Registry) {
+        plan.inputs().into_iter().for_each(|input| self.learn(input, registry));
+        let learned: Vec<(Column, ColumnEstimate)> = match plan {
             Plan::Scan { source: Source::Terms(id), columns } => {
-                columns.iter().map(|(position, column)| (*column, shelf.get(*id).known[*position].clone())).collect()
+                columns.iter().map(|(position, column)| (*column, registry.get(*id).known[*position].clone())).collect()
             }
             Plan::Scan { source, columns } => {
-                let statistics = shelf.sources.get(source);
+                let statistics = registry.sources.get(source);
                 let scan = columns.first().map_or(0, |(_, column)| column.id);
                 let origin = Origin { rows: statistics.map_or(UNKNOWN_ROWS, |statistics| statistics.rows), scan };
                 let known = |position: usize| match statistics {
-                    Some(statistics) => Known::scanned(&statistics.columns[position], origin),
-                    None => Known { distinct: 1.0, ..Known::NOTHING },
+                    Some(statistics) => ColumnEstimate::scanned(&statistics.columns[position], origin),
+                    None => ColumnEstimate { distinct: 1.0, ..ColumnEstimate::NOTHING },
                 };
                 columns.iter().map(|(position, column)| (*column, known(*position))).collect()
             }
@@ -86,9 +87,13 @@ impl Knowledge {
             Plan::Vary { vary, .. } => {
                 let before = |position| vary.before.iter().find(|(at, _)| at == position).map(|(_, column)| *column);
                 let after = vary.after.iter().filter_map(|(position, after)| Some((*after, before(position)?)));
-                after.map(|(after, before)| (after, Known { nullable: true, ..self.column(before).clone() })).collect()
+                after
+                    .map(|(after, before)| (after, ColumnEstimate { nullable: true, ..self.column(before).clone() }))
+                    .collect()
             }
-            Plan::Join { kind: JoinKind::Mark(mark), .. } => vec![(*mark, Known { distinct: 2.0, ..Known::NOTHING })],
+            Plan::Join { kind: JoinKind::Mark(mark), .. } => {
+                vec![(*mark, ColumnEstimate { distinct: 2.0, ..ColumnEstimate::NOTHING })]
+            }
             Plan::Join { kind: JoinKind::Left, right, .. } => self.padded(right),
             Plan::Join { kind: JoinKind::Full, .. } => self.padded(plan),
             Plan::Union { inputs, columns } => {
@@ -97,11 +102,11 @@ impl Knowledge {
                 columns.iter().enumerate().map(|(position, column)| (*column, at(position))).collect()
             }
             Plan::Aggregate { keys, aggregates, additive, .. } => {
-                let known = |aggregate: &exact::Aggregate| Known {
+                let known = |aggregate: &exact::Aggregate| ColumnEstimate {
                     nullable: aggregate.fold != Fold::Count
                         && (keys.is_empty() || self.expr(&aggregate.argument).nullable),
                     end: (*additive && matches!(aggregate.fold, Fold::Min | Fold::Max)).then_some(aggregate.fold),
-                    ..Known::NOTHING
+                    ..ColumnEstimate::NOTHING
                 };
                 aggregates.iter().map(|(column, aggregate)| (*column, known(aggregate))).collect()
             }
@@ -110,24 +115,26 @@ impl Knowledge {
         self.0.extend(learned);
     }
 
-    fn padded(&self, plan: &Plan) -> Vec<(Column, Known)> {
+    fn padded(&self, plan: &Plan) -> Vec<(Column, ColumnEstimate)> {
         plan.columns()
             .into_iter()
-            .map(|column| (column, Known { nullable: true, ..self.column(column).clone() }))
+            .map(|column| (column, ColumnEstimate { nullable: true, ..self.column(column).clone() }))
             .collect()
     }
 
-    fn either<'k>(&self, branches: impl Iterator<Item = &'k Known>) -> Known {
-        branches.fold(Known { distinct: 1.0, nullable: false, ..Known::NOTHING }, |all, branch| Known {
-            distinct: all.distinct.max(branch.distinct),
-            span_days: all.span_days.or(branch.span_days),
-            nullable: all.nullable || branch.nullable,
-            origin: all.origin.max(branch.origin),
-            end: None,
+    fn either<'k>(&self, branches: impl Iterator<Item = &'k ColumnEstimate>) -> ColumnEstimate {
+        branches.fold(ColumnEstimate { distinct: 1.0, nullable: false, ..ColumnEstimate::NOTHING }, |all, branch| {
+            ColumnEstimate {
+                distinct: all.distinct.max(branch.distinct),
+                span_days: all.span_days.or(branch.span_days),
+                nullable: all.nullable || branch.nullable,
+                origin: all.origin.max(branch.origin),
+                end: None,
+            }
         })
     }
 
-    pub fn expr(&self, expr: &Expr) -> Known {
+    pub fn expr(&self, expr: &Expr) -> ColumnEstimate {
         if let Expr::Column(column) = expr {
             return self.column(*column).clone();
         }
@@ -135,7 +142,7 @@ impl Knowledge {
         let inputs = self.either(columns.iter().map(|column| self.column(*column)));
         let has_parameter = expr.contains(&|part| matches!(part, Expr::Parameter(..)));
         let bounds = |column| Bounds { nullable: self.column(column).nullable, ..Bounds::ANY };
-        Known {
+        ColumnEstimate {
             distinct: self.distinct(expr).min(self.combinations(columns)),
             nullable: has_parameter || expr.bounds(&bounds).nullable,
             ..inputs

@@ -1,8 +1,8 @@
 //! Choosing and capturing levels.
 //!
 //! Classes multiply terms, and most scenarios use one or two. So beside the finest level, in which all classes are
-//! live, coarser ones are kept. The *spine* drops the classes table by table, the largest table first, so that each of
-//! its levels sums up the one before. Other levels are added for single classes and pairs that the spine serves badly.
+//! live, coarser ones are kept. The *roll-up chain* drops the classes table by table, the largest table first, so that each of
+//! its levels sums up the one before. Other levels are added for single classes and pairs that the chain serves badly.
 
 use std::collections::BTreeMap;
 
@@ -13,19 +13,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::apart::{distinct_apart, is_mixed};
 use crate::classes::{Classes, Line, acting_in, parameters_in, settable};
-use crate::estimate::Knowledge;
+use crate::estimate::Estimates;
 use crate::lift::lift;
-use crate::shelf::{Grouping, Keeper, Order, Shelf, terms_in};
+use crate::registry::{Grouping, Registry, TermQuery, TermSink, terms_in};
 use crate::split::Cut;
-use crate::vary::{hold, introduce};
+use crate::vary::{bind_to_baseline, introduce};
 use crate::widen::Wider;
 
-/// The most levels off the spine.
+/// The most levels beside the chain.
 const MAX_SIDE_LEVELS: usize = 8;
 /// The most classes among which pairs are considered.
 const MAX_PAIRED_CLASSES: usize = 8;
 /// By how much a level must be smaller than the one that would serve in its place.
-const SPINE_GAIN: f64 = 1.5;
+const CHAIN_GAIN: f64 = 1.5;
 const SIDE_GAIN: f64 = 4.0;
 
 /// What is to be captured.
@@ -35,7 +35,7 @@ pub struct Subject<'a> {
     pub plan: &'a Plan,
     pub declaration: &'a Declaration,
     pub tables: &'a Sources,
-    /// Classes that are live in every level. With any, only the spine is kept: such polynomials are asked seldom.
+    /// Classes that are live in every level. With any, only the chain is kept: such polynomials are asked seldom.
     pub always: &'a Classes,
 }
 
@@ -57,13 +57,13 @@ pub(crate) struct Level {
     pub residual: Plan,
     /// The level that this one's terms are computed from.
     pub finer: Option<usize>,
-    pub on_spine: bool,
+    pub in_chain: bool,
 }
 
-/// A query's provenance: its levels, the finest first. The terms themselves are with the [`Keeper`].
+/// A query's provenance: its levels, the finest first. The terms themselves are with the [`TermSink`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Polynomials {
-    pub(crate) shelf: Shelf,
+    pub(crate) registry: Registry,
     pub(crate) levels: Vec<Level>,
 }
 
@@ -81,11 +81,11 @@ impl Subject<'_> {
         let plan = prune(optimize(self.plan.clone(), &tables)?);
         let residual = prune(lift(prune(introduce(plan, self.declaration)?), self.tables, is_empty)?);
         let live = acting_in(&residual, self.declaration);
-        Ok(Level { live, held: Classes::new(), residual, finer: None, on_spine: true })
+        Ok(Level { live, held: Classes::new(), residual, finer: None, in_chain: true })
     }
 
-    /// The same, once the keeper has run the plans that it depends on.
-    async fn checked_whole(&self, keeper: &mut impl Keeper) -> Result<Level> {
+    /// The same, once the sink has run the plans that it depends on.
+    async fn checked_whole(&self, sink: &mut impl TermSink) -> Result<Level> {
         let (mut questions, mut answers) = (vec![], vec![]);
         self.whole(&mut |plan| {
             questions.push(plan);
@@ -93,7 +93,7 @@ impl Subject<'_> {
         })?;
         for plan in questions {
             let plan = optimize(plan, self.tables)?;
-            let statistics = keeper.keep(Order { id: 0, plan, grouping: Grouping::default(), whole: false }).await?;
+            let statistics = sink.store(TermQuery { id: 0, plan, grouping: Grouping::default(), whole: false }).await?;
             answers.push(statistics.rows == 0);
         }
         let mut answers = answers.into_iter();
@@ -102,10 +102,10 @@ impl Subject<'_> {
 
     /// What capturing it will most likely order for the finest level.
     pub fn first_orders(&self, merge_limit_terms: u64) -> Result<Vec<Wider>> {
-        let (whole, mut shelf) = (self.whole(&mut |_| true)?, Shelf::new(self.tables));
-        let finest = whole.cut(Cut::new(self.declaration, &whole.live), &mut shelf)?;
-        let order = |id| shelf.order(id, Some(&finest.residual), self.declaration, merge_limit_terms);
-        (0..shelf.len()).map(|id| Ok(Wider { order: order(id)?, may_repeat: false })).collect()
+        let (whole, mut registry) = (self.whole(&mut |_| true)?, Registry::new(self.tables));
+        let finest = whole.cut(Cut::new(self.declaration, &whole.live), &mut registry)?;
+        let order = |id| registry.order(id, Some(&finest.residual), self.declaration, merge_limit_terms);
+        (0..registry.len()).map(|id| Ok(Wider { order: order(id)?, may_repeat: false })).collect()
     }
 
     /// Estimates for each class alone, and lastly for all together.
@@ -114,11 +114,11 @@ impl Subject<'_> {
         let alone = whole.live.difference(self.always).map(|line| Some(*line));
         let estimate = |line: Option<Line>| {
             let live = line.map_or(whole.live.clone(), |line| self.always.iter().copied().chain([line]).collect());
-            let mut shelf = Shelf::new(self.tables);
-            let level = whole.cut(Cut::new(self.declaration, &live), &mut shelf)?;
-            let terms = shelf.terms_read(&level.residual);
+            let mut registry = Registry::new(self.tables);
+            let level = whole.cut(Cut::new(self.declaration, &live), &mut registry)?;
+            let terms = registry.terms_read(&level.residual);
             let values = terms_in(&level.residual)
-                .map(|id| shelf.statistics(id).rows.saturating_mul(shelf.get(id).known.len() as u64))
+                .map(|id| registry.statistics(id).rows.saturating_mul(registry.get(id).known.len() as u64))
                 .fold(0, u64::saturating_add);
             Ok(Size { line, terms, values })
         };
@@ -128,7 +128,7 @@ impl Subject<'_> {
     /// The classes in groups that belong to one table, the largest table last. A parameter belongs to the largest table
     /// that it is computed with.
     fn by_table(&self, whole: &Level) -> Vec<Classes> {
-        let knowledge = Knowledge::of(&whole.residual, &Shelf::new(self.tables));
+        let estimates = Estimates::of(&whole.residual, &Registry::new(self.tables));
         let rows_of =
             |table: &String| self.tables.get(&Source::Named(table.clone())).map_or(0, |statistics| statistics.rows);
         let mut groups = BTreeMap::<u64, Classes>::new();
@@ -138,7 +138,7 @@ impl Subject<'_> {
                 Line::Edit(class) => rows = rows_of(&self.declaration.classes[*class].table),
                 Line::Parameter(_) => whole.residual.walk(&mut |node| {
                     for expr in node.exprs().into_iter().filter(|expr| parameters_in(expr).contains(line)) {
-                        rows = rows.max(knowledge.expr(expr).origin.map_or(0, |origin| origin.rows));
+                        rows = rows.max(estimates.expr(expr).origin.map_or(0, |origin| origin.rows));
                     }
                 }),
             }
@@ -149,50 +149,50 @@ impl Subject<'_> {
 }
 
 impl Level {
-    /// The coarser level, whose term queries are added to the shelf.
-    fn cut(&self, cut: Cut, shelf: &mut Shelf) -> Result<Level> {
-        let (plan, mut held) = hold(self.residual.clone(), cut.live, cut.declaration)?;
+    /// The coarser level, whose term queries are added to the registry.
+    fn cut(&self, cut: Cut, registry: &mut Registry) -> Result<Level> {
+        let (plan, mut held) = bind_to_baseline(self.residual.clone(), cut.live, cut.declaration)?;
         held.extend(&self.held);
         // With the same classes live, a level of terms can shrink in only this way.
         let is_second = *cut.live == self.live && terms_in(&plan).next().is_some();
         let plan = if is_second { distinct_apart(plan)? } else { plan };
-        Ok(Level { live: cut.live.clone(), held, residual: cut.split(plan, shelf)?, finer: None, on_spine: false })
+        Ok(Level { live: cut.live.clone(), held, residual: cut.split(plan, registry)?, finer: None, in_chain: false })
     }
 
     /// The coarser level, with its terms stored.
-    async fn capture(&self, mut cut: Cut<'_>, shelf: &mut Shelf, keeper: &mut impl Keeper) -> Result<Level> {
-        let first = shelf.len();
+    async fn capture(&self, mut cut: Cut<'_>, registry: &mut Registry, sink: &mut impl TermSink) -> Result<Level> {
+        let first = registry.len();
         loop {
-            let level = self.cut(cut, shelf)?;
-            match shelf.keep(first, Some(&level.residual), cut.declaration, keeper).await {
-                Ok(()) => return Ok(Level { residual: optimize(level.residual, &shelf.sources)?, ..level }),
-                Err(error) if error.code.is_about_data() && !cut.cautious => cut.cautious = true,
+            let level = self.cut(cut, registry)?;
+            match registry.store(first, Some(&level.residual), cut.declaration, sink).await {
+                Ok(()) => return Ok(Level { residual: optimize(level.residual, &registry.sources)?, ..level }),
+                Err(error) if error.code.is_about_data() && !cut.preserves_errors => cut.preserves_errors = true,
                 Err(error) => return Err(error),
             }
-            shelf.truncate(first);
+            registry.truncate(first);
         }
     }
 }
 
 impl Polynomials {
     /// Reads the tables for the finest level, and computes the others from it.
-    pub async fn capture(subject: Subject<'_>, keeper: &mut impl Keeper) -> Result<Polynomials> {
+    pub async fn capture(subject: Subject<'_>, sink: &mut impl TermSink) -> Result<Polynomials> {
         let declaration = subject.declaration;
-        let whole = subject.checked_whole(keeper).await?;
-        let mut shelf = Shelf::new(subject.tables);
-        let finest = whole.capture(Cut::new(declaration, &whole.live), &mut shelf, keeper).await?;
-        let mut polynomials = Polynomials { shelf, levels: vec![Level { on_spine: true, ..finest }] };
+        let whole = subject.checked_whole(sink).await?;
+        let mut registry = Registry::new(subject.tables);
+        let finest = whole.capture(Cut::new(declaration, &whole.live), &mut registry, sink).await?;
+        let mut polynomials = Polynomials { registry, levels: vec![Level { in_chain: true, ..finest }] };
 
         if subject.always.is_empty() && polynomials.levels[0].residual.contains(&is_mixed) {
-            polynomials.try_level(&whole.live, true, declaration, keeper).await?;
+            polynomials.try_level(&whole.live, true, declaration, sink).await?;
         }
         let mut groups = subject.by_table(&whole);
         let with_always = |lines: Vec<&Line>| lines.into_iter().chain(subject.always).copied().collect::<Classes>();
         while groups.pop().is_some() {
             let live = with_always(groups.iter().flatten().collect());
-            polynomials.try_level(&live, true, declaration, keeper).await?;
+            polynomials.try_level(&live, true, declaration, sink).await?;
         }
-        // Where classes are always live, the levels serve questions that have more time, and the spine is enough.
+        // Where classes are always live, the levels serve questions that have more time, and the chain is enough.
         let lines: Vec<&Line> = whole.live.iter().filter(|_| subject.always.is_empty()).collect();
         let paired = &lines[..lines.len().min(MAX_PAIRED_CLASSES)];
         let pairs = paired.iter().enumerate().flat_map(|(index, a)| paired[..index].iter().map(|b| vec![*a, *b]));
@@ -200,10 +200,10 @@ impl Polynomials {
         let most_levels = polynomials.levels.len() + if subject.always.is_empty() { MAX_SIDE_LEVELS } else { 0 };
         for live in sides {
             if polynomials.levels.len() < most_levels {
-                polynomials.try_level(&live, false, declaration, keeper).await?;
+                polynomials.try_level(&live, false, declaration, sink).await?;
             }
         }
-        polynomials.shelf.sources.retain(|source, _| matches!(source, Source::Terms(_)));
+        polynomials.registry.sources.retain(|source, _| matches!(source, Source::Terms(_)));
         Ok(polynomials)
     }
 
@@ -211,52 +211,52 @@ impl Polynomials {
     async fn try_level(
         &mut self,
         live: &Classes,
-        on_spine: bool,
+        in_chain: bool,
         declaration: &Declaration,
-        keeper: &mut impl Keeper,
+        sink: &mut impl TermSink,
     ) -> Result<()> {
         let finer = self.smallest(live);
-        let gain = if on_spine { SPINE_GAIN } else { SIDE_GAIN };
+        let gain = if in_chain { CHAIN_GAIN } else { SIDE_GAIN };
         let mut worthwhile = (self.terms(finer) as f64 / gain) as u64;
         // On a large cluster, any level that stays in its shards looks like a gain. For a pair, only a merged one is.
-        if !on_spine && live.len() > 1 {
-            worthwhile = worthwhile.min(keeper.merge_limit_terms());
+        if !in_chain && live.len() > 1 {
+            worthwhile = worthwhile.min(sink.merge_limit_terms());
         }
-        let live = &if on_spine { live.clone() } else { self.with_free_parameters(live.clone(), declaration)? };
-        let (first, mut cut) = (self.shelf.len(), Cut::new(declaration, live));
-        if live.is_empty() && self.terms(finer) > keeper.merge_limit_terms() {
+        let live = &if in_chain { live.clone() } else { self.with_free_parameters(live.clone(), declaration)? };
+        let (first, mut cut) = (self.registry.len(), Cut::new(declaration, live));
+        if live.is_empty() && self.terms(finer) > sink.merge_limit_terms() {
             cut.keeps_sums = self.has_few_sums(finer, cut)?;
         }
 
-        let draft = self.levels[finer].cut(cut, &mut self.shelf)?;
-        // Estimates of folding err far on the high side, so on the spine whatever folds at all is tried.
+        let draft = self.levels[finer].cut(cut, &mut self.registry)?;
+        // Estimates of folding err far on the high side, so in the chain whatever folds at all is tried.
         let folds = *live != self.levels[finer].live
-            && (first..self.shelf.len()).any(|id| self.shelf.get(id).definition.contains(&is_aggregate));
+            && (first..self.registry.len()).any(|id| self.registry.get(id).definition.contains(&is_aggregate));
         let is_promising =
-            live.is_empty() || (on_spine && folds) || self.shelf.terms_read(&draft.residual) <= worthwhile;
-        self.shelf.truncate(first);
+            live.is_empty() || (in_chain && folds) || self.registry.terms_read(&draft.residual) <= worthwhile;
+        self.registry.truncate(first);
         if !is_promising {
             return Ok(());
         }
-        match self.levels[finer].capture(cut, &mut self.shelf, keeper).await {
-            Ok(level) if live.is_empty() || self.shelf.terms_read(&level.residual) <= worthwhile => {
-                self.levels.push(Level { finer: Some(finer), on_spine, ..level });
+        match self.levels[finer].capture(cut, &mut self.registry, sink).await {
+            Ok(level) if live.is_empty() || self.registry.terms_read(&level.residual) <= worthwhile => {
+                self.levels.push(Level { finer: Some(finer), in_chain, ..level });
             }
             // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
             Err(error) if !error.code.is_about_data() => return Err(error),
-            _ => self.shelf.truncate(first),
+            _ => self.registry.truncate(first),
         }
         Ok(())
     }
 
     /// These classes, and the parameters that a level for them can leave live without having more terms.
     fn with_free_parameters(&mut self, mut live: Classes, declaration: &Declaration) -> Result<Classes> {
-        let (finer, first) = (self.smallest(&live), self.shelf.len());
+        let (finer, first) = (self.smallest(&live), self.registry.len());
         let others: Vec<Line> = self.levels[finer].live.difference(&live).copied().collect();
         let mut estimate = |live: &Classes| {
-            let draft = self.levels[finer].cut(Cut::new(declaration, live), &mut self.shelf);
-            let terms = draft.map(|draft| self.shelf.terms_read(&draft.residual));
-            self.shelf.truncate(first);
+            let draft = self.levels[finer].cut(Cut::new(declaration, live), &mut self.registry);
+            let terms = draft.map(|draft| self.registry.terms_read(&draft.residual));
+            self.registry.truncate(first);
             terms
         };
         for line in others.into_iter().filter(|line| matches!(line, Line::Parameter(_))) {
@@ -271,10 +271,10 @@ impl Polynomials {
     /// Whether the baseline, if it stopped short at the level's sums, would still be much the smaller. Those sums can be
     /// corrected, and a finished answer cannot.
     fn has_few_sums(&mut self, level: usize, baseline: Cut) -> Result<bool> {
-        let first = self.shelf.len();
-        let draft = self.levels[level].cut(Cut { keeps_sums: true, ..baseline }, &mut self.shelf)?;
-        let sums = self.shelf.terms_read(&draft.residual);
-        self.shelf.truncate(first);
+        let first = self.registry.len();
+        let draft = self.levels[level].cut(Cut { keeps_sums: true, ..baseline }, &mut self.registry)?;
+        let sums = self.registry.terms_read(&draft.residual);
+        self.registry.truncate(first);
         Ok(sums as f64 * SIDE_GAIN <= self.terms(level) as f64)
     }
 
@@ -288,7 +288,7 @@ impl Polynomials {
     }
 
     pub(crate) fn terms(&self, level: usize) -> u64 {
-        self.shelf.terms_read(&self.levels[level].residual)
+        self.registry.terms_read(&self.levels[level].residual)
     }
 
     /// Each level's live classes and number of terms, the finest first.
@@ -296,9 +296,9 @@ impl Polynomials {
         (0..self.levels.len()).map(|level| (&self.levels[level].live, self.terms(level)))
     }
 
-    /// How many tables of terms it has. The keeper may forget any others that it was given.
+    /// How many tables of terms it has. The sink may forget any others that it was given.
     pub fn tables(&self) -> usize {
-        self.shelf.len() as usize
+        self.registry.len() as usize
     }
 }
 

@@ -1,34 +1,56 @@
-//! Choosing how to answer a scenario.
+//! The routes from a scenario to its answer.
+//!
+//! Every scenario can be answered by reading the smallest level in which its classes are live. Where that level is
+//! long, another [`Strategy`] may be quicker. One that does not apply says why ([`Declined`]), and the caller chooses.
+
+use std::fmt;
 
 use algebra::{Distribution, Fresh, Plan};
 use exact::Result;
 
 use crate::classes::Classes;
 use crate::levels::{Polynomials, is_aggregate};
-use crate::shelf::terms_in;
+use crate::registry::terms_in;
 use crate::valuation::Valuation;
 
 /// By how much a shard's terms must shrink for a detour through the next level to pay.
 const DESCENT_GAIN: u64 = 2;
-/// How many times as many terms the detour may read. A level that is confined to some keys computes those twice.
+/// How many times as many terms the detour may read. A level that is reduced to some keys computes those twice.
 const DESCENT_READS_MAX: f64 = 1.25;
 
-/// How far a route may stray from reading a level with its own residual.
+/// How a scenario is evaluated, the plainest first.
+///
+/// Only the errors of `Direct` are surely the scenario's own. The others also compute with values that the query would
+/// never see, so an error about data has to be confirmed by `Direct`. They may also give up with `Code::DECLINED`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Way {
-    /// Only this way's errors are surely the scenario's own. After another's, the next plainer way has to be tried.
+pub enum Strategy {
+    /// Reads a level with its own residual.
     Direct,
     /// Recomputes coarser levels' terms from the finer ones, and goes on from those.
     Factorised,
-    /// Corrects a coarser level's answer, reading only the terms that change.
+    /// Starts from a coarser level's stored results, and reads only the finer terms that change.
     Corrected,
+}
+
+/// Why a strategy does not apply to a scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Declined {
+    /// The level is short enough to be read as it is.
+    FewTerms,
+    /// No coarser level is summed up from this one, or none that would save work.
+    NoCoarserLevel,
+    /// A parameter acts on every term.
+    ParameterChanges,
+    /// Too many terms change, or an operator spreads the change over too many.
+    ManyTermsChange,
 }
 
 /// What a choice of route depends on, besides the scenario.
 #[derive(Clone, Copy, Debug)]
-pub struct Terrain {
+pub struct CostContext {
     /// Levels with fewer terms are simply read.
     pub long_scan_terms: u64,
+    /// In how many parts a table lies that is not replicated.
     pub shards: u64,
 }
 
@@ -37,67 +59,92 @@ pub struct Terrain {
 pub struct Route {
     /// An ordinary plan over stored terms.
     pub plan: Plan,
-    pub way: Way,
-    /// The level whose terms it starts from, and the classes that are live there.
+    /// The strategy that made the plan.
+    pub strategy: Strategy,
+    /// The level whose terms it starts from.
     pub level: usize,
+    /// The classes that are live in that level.
     pub live: Classes,
+    /// How many terms that level has.
     pub terms: u64,
 }
 
-impl Way {
-    pub fn plainer(self) -> Option<Way> {
-        match self {
-            Way::Direct => None,
-            Way::Factorised => Some(Way::Direct),
-            Way::Corrected => Some(Way::Factorised),
-        }
+impl Strategy {
+    /// In the order in which they are worth trying.
+    pub const QUICKEST_FIRST: [Strategy; 3] = [Strategy::Corrected, Strategy::Factorised, Strategy::Direct];
+}
+
+impl fmt::Display for Declined {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Declined::FewTerms => "the level has few terms",
+            Declined::NoCoarserLevel => "no coarser level would save work",
+            Declined::ParameterChanges => "a parameter acts on every term",
+            Declined::ManyTermsChange => "too many terms change",
+        })
     }
 }
 
 impl Polynomials {
-    /// The quickest route that goes no further than the `boldest` way.
-    pub fn route(&self, valuation: &Valuation, boldest: Way, terrain: Terrain) -> Result<Route> {
+    /// The route that reads the smallest level which serves the scenario. There always is one.
+    pub fn direct_route(&self, valuation: &Valuation) -> Result<Route> {
+        let level = self.smallest(&valuation.touched());
+        Ok(self.starting_at(level, Strategy::Direct, valuation.apply(self.levels[level].residual.clone())?))
+    }
+
+    /// The route by this strategy, or the reason why there is none.
+    pub fn route(
+        &self,
+        valuation: &Valuation,
+        strategy: Strategy,
+        context: CostContext,
+    ) -> Result<Result<Route, Declined>> {
+        let level = self.smallest(&valuation.touched());
+        let plan = match strategy {
+            Strategy::Direct => return self.direct_route(valuation).map(Ok),
+            _ if self.terms(level) < context.long_scan_terms => Err(Declined::FewTerms),
+            Strategy::Factorised => self.factorised(level, valuation, context)?,
+            Strategy::Corrected => self.corrected(level, valuation)?,
+        };
+        Ok(plan.map(|plan| self.starting_at(level, strategy, plan)))
+    }
+
+    fn starting_at(&self, level: usize, strategy: Strategy, plan: Plan) -> Route {
+        Route { plan, strategy, level, live: self.levels[level].live.clone(), terms: self.terms(level) }
+    }
+
+    /// The polynomial in Horner's form: the residual of a coarser level, over the definitions of its terms.
+    fn factorised(&self, start: usize, valuation: &Valuation, context: CostContext) -> Result<Result<Plan, Declined>> {
         let touched = valuation.touched();
-        let level = self.smallest(&touched);
-        let route =
-            |way, plan| Route { plan, way, level, live: self.levels[level].live.clone(), terms: self.terms(level) };
-        let is_long = |level| self.terms(level) >= terrain.long_scan_terms;
-        if boldest >= Way::Corrected
-            && is_long(level)
-            && let Some(plan) = self.corrected(level, valuation)?
-        {
-            return Ok(route(Way::Corrected, plan));
-        }
-        let terms_expanded = |level: usize| self.shelf.terms_expanded(&self.levels[level].residual, &touched) as f64;
-        let mut last = level;
-        while boldest >= Way::Factorised
-            && is_long(last)
-            && let Some(next) = self.next_on_spine(last, &touched)
+        let terms_expanded = |level: usize| self.registry.terms_expanded(&self.levels[level].residual, &touched) as f64;
+        let mut last = start;
+        while self.terms(last) >= context.long_scan_terms
+            && let Some(next) = self.next_in_chain(last, &touched)
             && !self.levels[next].live.is_empty()
-            && self.terms_a_shard(last, terrain.shards) >= DESCENT_GAIN * self.terms_a_shard(next, terrain.shards)
+            && self.terms_a_shard(last, context.shards) >= DESCENT_GAIN * self.terms_a_shard(next, context.shards)
             && terms_expanded(next) <= terms_expanded(last) * DESCENT_READS_MAX
         {
             last = next;
         }
-        let residual = self.levels[last].residual.clone();
-        if last == level {
-            return Ok(route(Way::Direct, valuation.apply(residual)?));
+        if last == start {
+            return Ok(Err(Declined::NoCoarserLevel));
         }
+        let residual = self.levels[last].residual.clone();
         let mut fresh = Fresh::after([&residual]);
-        Ok(route(Way::Factorised, valuation.apply(self.shelf.expand(residual, &touched, &mut fresh)?)?))
+        valuation.apply(self.registry.expand(residual, &touched, &mut fresh)?).map(Ok)
     }
 
     /// The level that sums up this one, if it still has work to do and can be recomputed for these classes.
-    pub(crate) fn next_on_spine(&self, level: usize, touched: &Classes) -> Option<usize> {
+    pub(crate) fn next_in_chain(&self, level: usize, touched: &Classes) -> Option<usize> {
         self.levels.iter().position(|next| {
             let has_work = || !next.live.is_empty() || next.residual.contains(&is_aggregate);
-            next.on_spine && next.finer == Some(level) && has_work() && next.held.is_disjoint(touched)
+            next.in_chain && next.finer == Some(level) && has_work() && next.held.is_disjoint(touched)
         })
     }
 
     /// The terms that one shard has of a level. Of a merged level, it may have every one.
     fn terms_a_shard(&self, level: usize, shards: u64) -> u64 {
-        let share = |id| match self.shelf.statistics(id) {
+        let share = |id| match self.registry.statistics(id) {
             statistics if statistics.distribution == Distribution::Replicated => statistics.rows,
             statistics => statistics.rows / shards,
         };

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::build::{is_true, name};
 use crate::classes::{on_table, readable};
 use crate::levels::is_aggregate;
-use crate::shelf::{Keeper, Order, Shelf};
+use crate::registry::{Registry, TermQuery, TermSink};
 use crate::vary::{Row, fresh_row, over, positions, scan};
 use crate::widen::Wider;
 
@@ -31,8 +31,8 @@ pub(crate) enum Holds {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Variables {
-    shelf: Shelf,
-    /// For each table of variables on the shelf: the table that it stands for, and its columns.
+    registry: Registry,
+    /// For each table of variables in the registry: the table that it stands for, and its columns.
     tables: Vec<(String, Vec<Holds>)>,
 }
 
@@ -91,13 +91,13 @@ impl Variables {
         declaration: &Declaration,
         tables: &Sources,
         merge_limit_terms: u64,
-    ) -> Result<(Vec<Wider>, Vec<Order>)> {
-        let mut variables = Variables { shelf: Shelf::new(tables), tables: vec![] };
+    ) -> Result<(Vec<Wider>, Vec<TermQuery>)> {
+        let mut variables = Variables { registry: Registry::new(tables), tables: vec![] };
         let (mut unfolded, mut folded) = (vec![], vec![]);
         for table in declaration.tables.values() {
             let Some(Readable { plan, columns, .. }) = Readable::of(table, declaration) else { continue };
             variables.add(&table.name, plan, &columns, declaration)?;
-            let order = variables.shelf.order(variables.shelf.len() - 1, None, declaration, merge_limit_terms)?;
+            let order = variables.registry.order(variables.registry.len() - 1, None, declaration, merge_limit_terms)?;
             match order.plan.contains(&is_aggregate) {
                 true => folded.push(order),
                 false => unfolded.push(Wider { order, may_repeat: true }),
@@ -106,27 +106,27 @@ impl Variables {
         Ok((unfolded, folded))
     }
 
-    pub async fn capture(declaration: &Declaration, tables: &Sources, keeper: &mut impl Keeper) -> Result<Variables> {
-        let mut variables = Variables { shelf: Shelf::new(tables), tables: vec![] };
+    pub async fn capture(declaration: &Declaration, tables: &Sources, sink: &mut impl TermSink) -> Result<Variables> {
+        let mut variables = Variables { registry: Registry::new(tables), tables: vec![] };
         for table in declaration.tables.values() {
             let Some(Readable { plan, columns, narrower }) = Readable::of(table, declaration) else { continue };
-            let id = variables.shelf.len();
+            let id = variables.registry.len();
             let stored = variables.add(&table.name, plan, &columns, declaration)?;
-            variables.shelf.keep(id, None, declaration, keeper).await?;
+            variables.registry.store(id, None, declaration, sink).await?;
 
             for own in narrower {
-                let next = variables.shelf.len();
+                let next = variables.registry.len();
                 let own = own.into_iter().map(|holds| (holds, columns[&holds])).collect();
                 variables.add(&table.name, stored.clone(), &own, declaration)?;
-                if variables.shelf.statistics(next).rows * NARROW_GAIN <= variables.shelf.statistics(id).rows {
-                    variables.shelf.keep(next, None, declaration, keeper).await?;
+                if variables.registry.statistics(next).rows * NARROW_GAIN <= variables.registry.statistics(id).rows {
+                    variables.registry.store(next, None, declaration, sink).await?;
                 } else {
-                    variables.shelf.truncate(next);
+                    variables.registry.truncate(next);
                     variables.tables.pop();
                 }
             }
         }
-        variables.shelf.sources.retain(|source, _| matches!(source, Source::Terms(_)));
+        variables.registry.sources.retain(|source, _| matches!(source, Source::Terms(_)));
         Ok(variables)
     }
 
@@ -142,12 +142,12 @@ impl Variables {
             let mut fresh = Fresh::after([&plan]);
             keys.push(name(&mut plan, true.into(), &mut fresh));
         }
-        let definition = match self.shelf.folds(&plan, &keys.iter().copied().collect()) {
+        let definition = match self.registry.folds(&plan, &keys.iter().copied().collect()) {
             true => Plan::Aggregate { input: Box::new(plan), keys, aggregates: vec![], additive: true },
             false => plan.keep(keys),
         };
         self.tables.push((table.to_owned(), columns.keys().copied().collect()));
-        self.shelf.add(definition, declaration)
+        self.registry.add(definition, declaration)
     }
 
     /// A scan of the fewest variables of a table that hold all that is `needed`.
@@ -155,9 +155,9 @@ impl Variables {
         let serves = |(name, holds): &(String, Vec<Holds>)| {
             *name == table.name && needed.iter().all(|need| holds.contains(need))
         };
-        let serving = (0..self.shelf.len()).filter(|id| serves(&self.tables[*id as usize]));
+        let serving = (0..self.registry.len()).filter(|id| serves(&self.tables[*id as usize]));
         let id = serving
-            .min_by_key(|id| self.shelf.statistics(*id).rows)
+            .min_by_key(|id| self.registry.statistics(*id).rows)
             .expect("one table holds the variables of all classes");
         let (mut row, mut scopes, mut columns) = (Row::new(), BTreeMap::new(), vec![]);
         for (place, holds) in self.tables[id as usize].1.iter().enumerate().filter(|(_, holds)| needed.contains(holds))
@@ -173,7 +173,7 @@ impl Variables {
             plan: Plan::Scan { source: Source::Terms(id), columns },
             row,
             scopes,
-            statistics: (self.shelf.statistics(id), places),
+            statistics: (self.registry.statistics(id), places),
         }
     }
 
@@ -182,7 +182,7 @@ impl Variables {
         let mut own = self.tables.iter().zip(0..).filter(|((name, _), _)| name == table);
         own.find_map(|((_, holds), id)| {
             let place = holds.iter().position(|holds| *holds == Holds::Value(position))?;
-            Some(&self.shelf.statistics(id).columns[place])
+            Some(&self.registry.statistics(id).columns[place])
         })
     }
 
@@ -193,7 +193,7 @@ impl Variables {
         (scanned.plan.aggregate(vec![column], vec![]), statistics.rows, &statistics.columns[places[&column]])
     }
 
-    /// How many tables of variables it has. The keeper may forget any others that it was given.
+    /// How many tables of variables it has. The sink may forget any others that it was given.
     pub fn tables(&self) -> usize {
         self.tables.len()
     }

@@ -121,7 +121,7 @@ fn with_inserted(table: &Table, row: &Row, fresh: &mut Fresh) -> (Plan, Option<C
 
 /// Where only some of a table's classes are `live`, takes the others out, so that the table's variables grow coarser.
 /// Returns those others too: the plan is no longer right for a scenario that uses them.
-pub fn hold(plan: Plan, live: &Classes, declaration: &Declaration) -> Result<(Plan, Classes)> {
+pub fn bind_to_baseline(plan: Plan, live: &Classes, declaration: &Declaration) -> Result<(Plan, Classes)> {
     let mut held = Classes::new();
     let plan = plan.rewrite(&mut |node| {
         let Plan::Vary { input, mut vary } = node else { return Ok(node) };

@@ -22,7 +22,7 @@ use algebra::{Fresh, JoinKind, Plan, Source, Sources, estimate_rows, prune};
 use exact::{Aggregate, Column, Expr, Function};
 
 use crate::build::{is_null, is_true, not};
-use crate::shelf::Order;
+use crate::registry::TermQuery;
 
 /// The largest expression, in nodes, that is written out over the tables' columns.
 const MAX_NODES: usize = 200;
@@ -32,7 +32,7 @@ const JOINED_SHARE_MIN: f64 = 0.3;
 
 /// An order that is yet to be given, and might share a pass with an earlier one.
 pub struct Wider {
-    pub order: Order,
+    pub order: TermQuery,
     /// Whether its reader only asks which rows there are, and not how many.
     pub(crate) may_repeat: bool,
 }
@@ -98,7 +98,7 @@ fn without_keeps(mut plan: Plan) -> Plan {
 
 fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
     let mut fresh = Fresh::after([narrow, wide]);
-    let (narrow, wide) = (TermQuery::of(narrow.renumbered(&mut fresh))?, TermQuery::of(wide.clone())?);
+    let (narrow, wide) = (Folded::of(narrow.renumbered(&mut fresh))?, Folded::of(wide.clone())?);
     let (own, all) = (Product::of(&narrow.rows)?, Product::of(&wide.rows)?);
     let is_alike = narrow.keys.is_some() == wide.keys.is_some() && own.scans.len() == all.scans.len();
     (is_alike && own.partners.is_empty()).then_some(())?;
@@ -161,21 +161,21 @@ fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
 }
 
 /// Rows, perhaps folded.
-struct TermQuery {
+struct Folded {
     rows: Plan,
     keys: Option<Vec<Column>>,
     aggregates: Vec<(Column, Aggregate)>,
     columns: Vec<Column>,
 }
 
-impl TermQuery {
-    fn of(plan: Plan) -> Option<TermQuery> {
+impl Folded {
+    fn of(plan: Plan) -> Option<Folded> {
         let columns = plan.columns();
         match if let Plan::Keep { input, .. } = plan { *input } else { plan } {
             Plan::Aggregate { input, keys, aggregates, additive } => {
-                additive.then_some(TermQuery { rows: *input, keys: Some(keys), aggregates, columns })
+                additive.then_some(Folded { rows: *input, keys: Some(keys), aggregates, columns })
             }
-            rows => Some(TermQuery { rows, keys: None, aggregates: vec![], columns }),
+            rows => Some(Folded { rows, keys: None, aggregates: vec![], columns }),
         }
     }
 }

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 
 use algebra::{Fresh, Plan, Source};
 use dataflow::{Executor, Flow, Inputs};
-use exact::Result;
+use exact::{Code, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use provenance::{Polynomials, Route, Terrain, Valuation, Way};
+use provenance::{CostContext, Polynomials, Route, Strategy, Valuation};
 use statement::Call;
 use tables::Found;
 
-use crate::stored::Shelved;
+use crate::stored::Artefact;
 
 /// A plan, some of whose sources are captures under a scenario.
 pub(crate) struct Question<'a> {
@@ -25,38 +25,48 @@ pub(crate) struct Asked<'a> {
     /// What the plan calls it.
     pub source: Source,
     pub found: &'a Found,
-    pub polynomials: &'a Shelved<Polynomials>,
+    pub polynomials: &'a Artefact<Polynomials>,
     pub valuation: Valuation<'a>,
 }
 
 impl Question<'_> {
-    /// The rows, and the boldest way that gave them.
-    pub async fn answer(&self, call: &Call) -> Result<(Flow, Way)> {
+    /// The rows, and the most aggressive strategy that gave them.
+    pub async fn answer(&self, call: &Call) -> Result<(Flow, Strategy)> {
         let executor = if call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        let mut boldest = Way::Corrected;
+        let mut most_aggressive = Strategy::Corrected;
         loop {
-            let routes = self.routes(call, boldest)?;
-            let way = routes.iter().map(|route| route.way).max().unwrap_or(Way::Direct);
+            let routes = self.routes(call, most_aggressive)?;
+            let strategy = routes.iter().map(|route| route.strategy).max().unwrap_or(Strategy::Direct);
             let (plan, inputs) = self.compose(routes);
             let running = call.dataflow.run(plan, inputs, executor);
-            let Some(plainer) = way.plainer() else { return Ok((running.await?, way)) };
-            // No row may reach the client before it is known that this way holds.
+            let Some(plainer) = Strategy::QUICKEST_FIRST.into_iter().find(|plainer| *plainer < strategy) else {
+                return Ok((running.await?, strategy));
+            };
+            // No row may reach the client before it is known that this strategy holds.
             let whole = async {
                 let Flow { batches, route } = running.await?;
                 let batches: Vec<_> = batches.try_collect().await?;
                 Result::<Flow>::Ok(Flow { batches: stream::iter(batches).map(Ok).boxed(), route })
             };
             match whole.await {
-                Err(error) if error.code.is_about_data() => boldest = plainer,
-                flow => return Ok((flow?, way)),
+                Err(error) if error.code.is_about_data() || error.code == Code::DECLINED => most_aggressive = plainer,
+                flow => return Ok((flow?, strategy)),
             }
         }
     }
 
-    pub(super) fn routes(&self, call: &Call, boldest: Way) -> Result<Vec<Route>> {
+    pub(super) fn routes(&self, call: &Call, most_aggressive: Strategy) -> Result<Vec<Route>> {
         let shards = call.dataflow.cluster.shard_count().into();
-        let terrain = Terrain { long_scan_terms: call.settings.long_scan_terms(), shards };
-        self.asked.iter().map(|asked| asked.polynomials.reader.route(&asked.valuation, boldest, terrain)).collect()
+        let context = CostContext { long_scan_terms: call.settings.long_scan_terms(), shards };
+        let route = |Asked { polynomials, valuation, .. }: &Asked| {
+            for strategy in Strategy::QUICKEST_FIRST.into_iter().filter(|strategy| *strategy <= most_aggressive) {
+                if let Ok(route) = polynomials.content.route(valuation, strategy, context)? {
+                    return Ok(route);
+                }
+            }
+            unreachable!("the direct strategy never declines")
+        };
+        self.asked.iter().map(route).collect()
     }
 
     /// The plan with each capture's route in the place of its name, and with the terms of all numbered apart.

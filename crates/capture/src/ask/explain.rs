@@ -3,25 +3,31 @@
 use dataflow::Flow;
 use exact::Result;
 use futures::TryStreamExt;
-use provenance::Way;
+use provenance::Strategy;
 use statement::Call;
 
 use super::Question;
 use crate::build::classes;
 use crate::stored::Capture;
 
-pub(super) async fn lines(call: &Call, question: &Question<'_>, (flow, way): (Flow, Way)) -> Result<Vec<String>> {
+pub(super) async fn lines(
+    call: &Call,
+    question: &Question<'_>,
+    (flow, strategy): (Flow, Strategy),
+) -> Result<Vec<String>> {
     let rows: usize = flow.batches.try_fold(0, async |rows, batch| Ok(rows + batch.rows)).await?;
-    let routes = question.routes(call, way)?;
+    let routes = question.routes(call, strategy)?;
     let mut lines = vec![];
     for (asked, route) in question.asked.iter().zip(&routes) {
         let capture = Capture::of(&asked.found.entry)?.expect("it is a capture");
         let (name, live) = (&asked.found.entry.table.name, classes(&route.live, &capture.declaration));
         lines.push(format!("Capture {name}: level {}, {} terms, for {live}", route.level, route.terms));
-        lines.push(match route.way {
-            Way::Direct => "  Read directly".into(),
-            Way::Factorised => "  Factorised: summed up into a coarser level's terms first".into(),
-            Way::Corrected => "  Corrected: only the terms that change are applied to a coarser level's answer".into(),
+        lines.push(match route.strategy {
+            Strategy::Direct => "  Read directly".into(),
+            Strategy::Factorised => "  Factorised: summed up into a coarser level's terms first".into(),
+            Strategy::Corrected => {
+                "  Corrected: only the terms that change are applied to a coarser level's answer".into()
+            }
         });
     }
     let nodes = flow.route.nodes;

@@ -18,7 +18,7 @@ use provenance::{Admission, Valuation, Variables};
 use statement::{Call, Rows, Scope};
 use tables::{Found, Kind};
 
-use crate::stored::{Capture, Shelved};
+use crate::stored::{Artefact, Capture};
 pub(crate) use answer::{Asked, Question, splice};
 pub use fault::first_fault;
 
@@ -65,8 +65,8 @@ pub async fn select(
         Question { plan: &plan, tables: &tables, asked: asked.collect() }
     };
 
-    let mut question = question_of(admissions.iter().map(|admission| admission.hoped().clone()).collect());
-    let flow = if admissions.iter().all(|admission| admission.trials().next().is_none()) {
+    let mut question = question_of(admissions.iter().map(|admission| admission.presumed().clone()).collect());
+    let flow = if admissions.iter().all(|admission| admission.validations().next().is_none()) {
         question.answer(call).await?
     } else {
         // The trials nearly always pass, so the answer is worked out beside them.
@@ -75,7 +75,7 @@ pub async fn select(
             .zip(&admissions)
             .map(|((_, found, _), admission)| admit(call, found, admission));
         let (admitted, flow) = try_join(try_join_all(trying), question.answer(call).map(Ok)).boxed().await?;
-        if admitted.iter().eq(admissions.iter().map(Admission::hoped)) {
+        if admitted.iter().eq(admissions.iter().map(Admission::presumed)) {
             flow?
         } else {
             question = question_of(admitted);
@@ -96,25 +96,25 @@ fn is_bare(plan: &Plan) -> bool {
 
 impl Capture {
     pub fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
-        Admission::new(scenario, &self.declaration, &self.variables.reader)
+        Admission::new(scenario, &self.declaration, &self.variables.content)
     }
 }
 
 /// Runs a scenario's trials on the capture's variables.
 pub(crate) async fn admit<'a>(call: &Call, found: &Found, admission: &Admission<'a>) -> Result<Valuation<'a>> {
     let variables = &Capture::of(&found.entry)?.expect("it is a capture").variables;
-    let trials: Vec<_> = admission.trials().map(|plan| outcome(call, found, variables, plan.clone())).collect();
+    let trials: Vec<_> = admission.validations().map(|plan| outcome(call, found, variables, plan.clone())).collect();
     admission.conclude(&try_join_all(trials).await?)
 }
 
-async fn outcome(call: &Call, found: &Found, variables: &Shelved<Variables>, trial: Plan) -> Result<Vec<Value>> {
+async fn outcome(call: &Call, found: &Found, variables: &Artefact<Variables>, trial: Plan) -> Result<Vec<Value>> {
     let batches: Vec<_> = read(call, found, variables, trial, Executor::Terms).await?.batches.try_collect().await?;
     let row = batches.iter().find(|batch| batch.rows > 0).ok_or_else(|| Error::internal("a trial gave no row"))?;
     Ok(row.columns.iter().map(|column| column.value(0)).collect())
 }
 
 /// Runs a plan over one reader's tables of terms.
-async fn read<T>(call: &Call, found: &Found, shelved: &Shelved<T>, plan: Plan, executor: Executor) -> Result<Flow> {
+async fn read<T>(call: &Call, found: &Found, shelved: &Artefact<T>, plan: Plan, executor: Executor) -> Result<Flow> {
     let inputs = shelved.inputs(found, plan.sources());
     call.dataflow.run(plan, inputs, executor).await
 }
@@ -137,7 +137,7 @@ pub async fn show_polynomial(
     };
     let polynomials = &capture.polynomials;
     let plan =
-        polynomials.reader.spelled(&capture.declaration, &capture.fields, &condition, limit.unwrap_or(SHOWN_TERMS))?;
+        polynomials.content.spelled(&capture.declaration, &capture.fields, &condition, limit.unwrap_or(SHOWN_TERMS))?;
     let flow = read(call, found, polynomials, algebra::prune(plan), Executor::Tables).await?;
     Ok(Rows { fields: polynomial_fields(), batches: flow.batches, tag: None })
 }

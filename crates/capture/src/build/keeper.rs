@@ -8,13 +8,13 @@ use cluster::Write;
 use dataflow::{Executor, Input, Inputs, Materialized, Stored, Storing, check_budget, statistics};
 use exact::{Code, Error, Result};
 use parking_lot::Mutex;
-use provenance::{Grouping, Keeper, Order, Widened, Wider};
+use provenance::{Grouping, TermQuery, TermSink, Widened, Wider};
 use statement::Call;
 use tables::Relation;
 use term_executor::Layout;
 use tokio::sync::{oneshot, watch};
 
-use crate::stored::Shelved;
+use crate::stored::Artefact;
 
 /// A client is told of progress in steps of at least this share.
 const NOTICE_STEP: f32 = 0.1;
@@ -85,7 +85,7 @@ impl<'a> Provision<'a> {
 impl Shelves<'_> {
     /// Lets this reader share its passes over the tables with these orders of others, which are to wait for the result.
     /// A `wider` order shares the terms too, and a rider only the reading.
-    pub fn expect(&mut self, wider: Vec<Wider>, riders: &[Order]) -> oneshot::Receiver<Ahead> {
+    pub fn expect(&mut self, wider: Vec<Wider>, riders: &[TermQuery]) -> oneshot::Receiver<Ahead> {
         let (sender, receiver) = oneshot::channel();
         self.expected = Some((wider, sender));
         self.riders = riders.iter().map(|order| (order.plan.clone(), own_layout(order))).collect();
@@ -104,19 +104,19 @@ impl Shelves<'_> {
     }
 
     /// Ends the reader, which has turned out to need so many of the tables that it ordered.
-    pub fn close<T>(mut self, tables: usize, reader: T) -> Result<Shelved<T>> {
+    pub fn close<T>(mut self, tables: usize, reader: T) -> Result<Artefact<T>> {
         self.hand_over();
         self.kept.truncate(tables);
         check_budget(self.provision.spent_bytes(&self.kept), self.provision.budget_bytes)?;
         let mut closed = self.provision.closed.lock();
         let first = closed.len();
         closed.append(&mut self.kept);
-        Ok(Shelved { reader, first })
+        Ok(Artefact { content: reader, first })
     }
 
     /// Stores the order's terms together with those of an expected one, which are then [`Shelves::ahead`]. None if there
     /// is no such order, or if the two turn out to be better run apart.
-    async fn store_with_wider(&mut self, order: &Order) -> Result<Option<Stored>> {
+    async fn store_with_wider(&mut self, order: &TermQuery) -> Result<Option<Stored>> {
         let Some((expected, _)) = &mut self.expected else { return Ok(None) };
         let tables = statistics(&self.provision.tables);
         let widened = |(at, wider): (usize, &Wider)| Some((at, wider.widen(&order.plan, &tables)?));
@@ -124,7 +124,7 @@ impl Shelves<'_> {
         let (wider, Widened { plan, positions, finer_keys }) = (expected.remove(at).order, widened);
         let own: Vec<usize> = (0..order.plan.columns().len()).collect();
         let layouts = (layout(&order.grouping, &own), Some(layout(&wider.grouping, &positions)));
-        let both = match self.store(order.id, plan, layouts, order.whole && wider.whole).await {
+        let both = match self.store_plan(order.id, plan, layouts, order.whole && wider.whole).await {
             Err(error) if may_be_of_others(&error) => return Ok(None),
             both => both?,
         };
@@ -135,7 +135,7 @@ impl Shelves<'_> {
     }
 
     /// The riders that share the pass are then [`Shelves::ahead`].
-    async fn store(&mut self, id: u32, plan: Plan, layouts: Layouts, whole: bool) -> Result<Materialized> {
+    async fn store_plan(&mut self, id: u32, plan: Plan, layouts: Layouts, whole: bool) -> Result<Materialized> {
         let mut stored = match self.run(id, plan.clone(), layouts.clone(), whole).await {
             Err(error) if !self.riders.is_empty() && may_be_of_others(&error) => {
                 self.riders.clear();
@@ -192,8 +192,8 @@ fn reads_tables(plan: &Plan) -> bool {
     plan.sources().iter().any(|source| matches!(source, Source::Named(_)))
 }
 
-impl Keeper for Shelves<'_> {
-    async fn keep(&mut self, order: Order) -> Result<Statistics> {
+impl TermSink for Shelves<'_> {
+    async fn store(&mut self, order: TermQuery) -> Result<Statistics> {
         let (id, started) = (order.id as usize, Instant::now());
         let is_coarser_level = id == self.kept.len() && !reads_tables(&order.plan);
         if is_coarser_level {
@@ -206,7 +206,7 @@ impl Keeper for Shelves<'_> {
             stored
         } else {
             let layouts = (own_layout(&order), None);
-            self.store(order.id, order.plan, layouts, order.whole).await?.all()
+            self.store_plan(order.id, order.plan, layouts, order.whole).await?.all()
         };
         let statistics = stored.relation.statistics.clone();
         let (terms, bytes, took_ms) = (statistics.rows, stored.relation.bytes(), started.elapsed().as_millis() as u64);
@@ -221,7 +221,7 @@ impl Keeper for Shelves<'_> {
     }
 }
 
-fn own_layout(order: &Order) -> Layout {
+fn own_layout(order: &TermQuery) -> Layout {
     layout(&order.grouping, &Vec::from_iter(0..order.plan.columns().len()))
 }
 

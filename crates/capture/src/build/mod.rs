@@ -16,7 +16,7 @@ use exact::{Error, Result};
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use language::{CreateCapture, Definition, Table};
-use provenance::{Classes, Keeper, Polynomials, Subject, Variables};
+use provenance::{Classes, Polynomials, Subject, TermSink, Variables};
 use statement::{Call, Rows, Scope};
 use tables::{Body, Encoded, Entry, Kind, from_cluster};
 use whynot::Purpose;
@@ -114,7 +114,7 @@ async fn provision<'a>(
     let (polynomials, (why_not, variables)) = try_join(polynomials, others).await.map_err(blame(false))?;
     let (why_not, variables) = (why_not.map_err(blame(true))?, variables.map_err(blame(false))?);
 
-    for (live, terms) in polynomials.reader.levels() {
+    for (live, terms) in polynomials.content.levels() {
         call.notice(format!("{terms} terms for {}", explain::classes(live, declaration)));
     }
     why_not.iter().for_each(|why_not| why_not.announce(call));

@@ -84,7 +84,7 @@ impl WhyNot {
 
     pub fn announce(&self, call: &Call) {
         for (kept, what) in [(&self.scenarios, "WHY NOT under scenarios"), (&self.baseline, "WHY NOT")] {
-            let terms = |kept: &Kept| kept.polynomials.reader.levels().map(|(_, terms)| terms).sum::<u64>();
+            let terms = |kept: &Kept| kept.polynomials.content.levels().map(|(_, terms)| terms).sum::<u64>();
             kept.iter().for_each(|kept| call.notice(format!("{} terms for {what}", terms(kept))));
         }
     }

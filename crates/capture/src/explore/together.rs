@@ -1,6 +1,6 @@
 //! A sweep's points, all in one plan.
 //!
-//! The inputs are bound as parameters that stay open, and the question is cut once more (see [`provenance::Focus`]). All
+//! The inputs are bound as parameters that stay open, and the question is cut once more (see [`provenance::Specialised`]). All
 //! that they do not touch, the `SELECT`'s own sums included, is done once. If few terms are left, as 200 are of the total
 //! of Larkspur's revenue under a price cut, the rest is done for many points at once (see [`super::lift`]).
 //!
@@ -14,7 +14,7 @@ use dataflow::{Executor, Input, Inputs, statistics};
 use exact::{Code, Expr, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Coordinate, Declaration, Domain, Field, Parameter};
-use provenance::{Admission, Line, Terrain, Way};
+use provenance::{Admission, Line};
 use tables::Found;
 use term_executor::Batch;
 
@@ -80,26 +80,22 @@ impl Together<'_> {
         if !fields.ends_with(&query.fields) || !self.is_admitted(&admission).await? {
             return Ok(None);
         }
-        let terrain = Terrain {
-            long_scan_terms: call.settings.long_scan_terms(),
-            shards: call.dataflow.cluster.shard_count().into(),
-        };
-        let route = capture.polynomials.reader.route(admission.hoped(), Way::Direct, terrain)?;
+        let route = capture.polynomials.content.direct_route(admission.presumed())?;
         let over = |rows: &Plan| {
             let mut plan = query.plan.clone();
             ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan]));
             plan
         };
         // The residual has none of the scenario's statements, whose errors the trials have shown.
-        if can_fail_midway(&algebra::prune(over(capture.polynomials.reader.residual(route.level)))) {
+        if can_fail_midway(&algebra::prune(over(capture.polynomials.content.residual(route.level)))) {
             return Ok(None);
         }
 
         let plan = roll_up(over(&route.plan));
         let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
-        let focus = capture.polynomials.reader.focus(plan, &self.declaration(), &open, false)?;
-        let Some(terms) = self.gather(focus.terms).await? else { return Ok(None) };
-        let Some(plan) = self.lifter(&focus.residual).by_point(focus.residual) else { return Ok(None) };
+        let specialised = capture.polynomials.content.specialise(plan, &self.declaration(), &open, false)?;
+        let Some(terms) = self.gather(specialised.terms).await? else { return Ok(None) };
+        let Some(plan) = self.lifter(&specialised.residual).by_point(specialised.residual) else { return Ok(None) };
         let at_once = PAIRS_AT_ONCE / rows_of(&terms).max(1);
         let mut answer = call.dataflow.node.transit.hold();
         for points in self.points.chunks(at_once as usize) {
@@ -111,14 +107,14 @@ impl Together<'_> {
 
     async fn is_admitted(&self, admission: &Admission<'_>) -> Result<bool> {
         let mut outcomes = vec![];
-        for trial in admission.trials() {
+        for trial in admission.validations() {
             let Some(plan) = self.lifter(trial).over_all_points(trial.clone()) else { return Ok(false) };
             let variables = self.capture.variables.inputs(self.found, trial.sources());
             let Some(batches) = self.run(plan, variables, self.points).await? else { return Ok(false) };
             let row = batches.iter().find(|batch| batch.rows > 0).expect("an aggregate without keys has a row");
             outcomes.push(row.columns.iter().map(|column| column.value(0)).collect());
         }
-        Ok(admission.conclude(&outcomes)? == *admission.hoped())
+        Ok(admission.conclude(&outcomes)? == *admission.presumed())
     }
 
     /// The rows of the term queries, unless there are too many.

@@ -11,7 +11,7 @@ use dataflow::{Batches, Executor, Inputs};
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use language::{Binder, Condition, Name, Scenario, WhatIf};
-use provenance::{Terrain, Valuation, Way};
+use provenance::Valuation;
 use statement::{Call, Rows, Scope};
 use tables::Found;
 use whynot::{Findings, Report, Set};
@@ -110,8 +110,7 @@ struct Inquiry<'a> {
 
 impl<'a> Inquiry<'a> {
     fn new(call: &'a Call, found: &'a Found, kept: &'a Kept, valuation: &Valuation) -> Result<Inquiry<'a>> {
-        let (long_scan_terms, shards) = (call.settings.long_scan_terms(), call.dataflow.cluster.shard_count().into());
-        let route = kept.polynomials.reader.route(valuation, Way::Direct, Terrain { long_scan_terms, shards })?;
+        let route = kept.polynomials.content.direct_route(valuation)?;
         Ok(Inquiry { call, found, kept, plan: route.plan })
     }
 

@@ -29,8 +29,8 @@ impl Trials {
     pub async fn prepare(inquiry: &Inquiry<'_>, question: &Expr, declaration: &Declaration) -> Result<Trials> {
         let relaxations = &inquiry.kept.relaxations;
         let plan = relaxations.matching(inquiry.plan.clone(), question);
-        for cautious in [false, true] {
-            match Trials::focused(inquiry, plan.clone(), declaration, cautious).await {
+        for preserves_errors in [false, true] {
+            match Trials::focused(inquiry, plan.clone(), declaration, preserves_errors).await {
                 Err(error) if error.code.is_about_data() || error.code == Code::OUT_OF_MEMORY => {}
                 trials => return trials,
             }
@@ -38,11 +38,17 @@ impl Trials {
         Ok(Trials { plan, at_hand: Inputs::new(), suspects: relaxations.all() })
     }
 
-    async fn focused(inquiry: &Inquiry<'_>, plan: Plan, declaration: &Declaration, cautious: bool) -> Result<Trials> {
+    async fn focused(
+        inquiry: &Inquiry<'_>,
+        plan: Plan,
+        declaration: &Declaration,
+        preserves_errors: bool,
+    ) -> Result<Trials> {
         let relaxations = &inquiry.kept.relaxations;
-        let focus = inquiry.kept.polynomials.reader.focus(plan, declaration, &switches(relaxations), cautious)?;
-        let (mut plan, mut at_hand) = (focus.residual, Inputs::new());
-        for (id, query) in focus.terms {
+        let specialised =
+            inquiry.kept.polynomials.content.specialise(plan, declaration, &switches(relaxations), preserves_errors)?;
+        let (mut plan, mut at_hand) = (specialised.residual, Inputs::new());
+        for (id, query) in specialised.terms {
             let mut held = inquiry.call.dataflow.node.transit.hold();
             let mut batches = inquiry.run(query, &Inputs::new()).await?;
             while let Some(batch) = batches.try_next().await? {

@@ -25,7 +25,7 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Option<Ve
     let len = args[0].len;
     match (function, args) {
         (IsNull, [arg]) => Some(Vector::booleans(!&arg.present(), None)),
-        (NotNull(_), [arg]) => arg.validity().is_none().then(|| arg.clone()),
+        (NotNull(_) | Presumed(_), [arg]) => arg.validity().is_none().then(|| arg.clone()),
         (Canonical, [arg]) if !ty.has_synonyms() => Some(arg.clone()),
         (OnlyRow, [count, value]) => (Number::of(count)?.digits.range().1 <= 1).then(|| value.clone()),
         (Same, [a, b]) => {

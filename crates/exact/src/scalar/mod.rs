@@ -130,6 +130,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
                 value.clone()
             }
         }
+        (Presumed(reason), [Value::Null]) => return Err(Error::new(Code::DECLINED, &**reason)),
         (NotNull(column), [Value::Null]) => {
             let message = format!("null value in column \"{column}\" violates not-null constraint");
             return Err(Error::new(Code::NOT_NULL, message));
@@ -140,7 +141,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
                 "more than one row returned by a subquery used as an expression",
             ));
         }
-        (NotNull(_), [value]) | (OnlyRow, [_, value]) => value.clone(),
+        (NotNull(_) | Presumed(_), [value]) | (OnlyRow, [_, value]) => value.clone(),
         (Concat, _) => Value::Text(texts(args, types).concat().into()),
         (ConcatWith, [Value::Null, ..]) => Value::Null,
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {

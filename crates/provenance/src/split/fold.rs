@@ -1,7 +1,7 @@
 //! Folding like terms.
 //!
 //! Under an aggregate, the rows of the largest part that agree on all that the live steps read go through those steps
-//! alike. They are grouped into one term, and the aggregates are rewritten to read its coefficients (`spread`).
+//! alike. They are grouped into one term, and the aggregates are rewritten to read its coefficients (`distribute`).
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,8 @@ use algebra::Plan;
 use exact::{Aggregate, Column, Expr, Fold, Result};
 
 use super::Splitter;
+use super::distribute::Distributor;
 use super::region::{Action, Nature, Region};
-use super::spread::Spreader;
 use crate::build::{name, renamed, substituted};
 
 /// The largest expression, in nodes, into which further columns' definitions are copied.
@@ -34,14 +34,14 @@ impl Region {
         let largest = self.largest(splitter);
         let mut results = vec![];
         if self.may_fold(largest, &term_keys, splitter)
-            && aggregates.iter().all(|(_, aggregate)| is_spreadable(aggregate))
+            && aggregates.iter().all(|(_, aggregate)| is_distributive(aggregate))
         {
-            let mut spreader = Spreader::new(&mut self, largest, term_keys.clone(), splitter);
-            let spread = spreader.spread(&aggregates, keys.is_empty())?;
+            let mut distributor = Distributor::new(&mut self, largest, term_keys.clone(), splitter);
+            let distributed = distributor.distribute(&aggregates, keys.is_empty())?;
             // An opaque factor may have brought in a key that tells all rows apart.
-            if self.may_fold(largest, &spread.keys, splitter) {
-                self.fold(largest, &spread.keys, spread.coefficients, splitter)?;
-                (aggregates, results, term_keys) = (spread.aggregates, spread.results, spread.keys);
+            if self.may_fold(largest, &distributed.keys, splitter) {
+                self.fold(largest, &distributed.keys, distributed.coefficients, splitter)?;
+                (aggregates, results, term_keys) = (distributed.aggregates, distributed.results, distributed.keys);
             }
         }
         for (_, aggregate) in &mut aggregates {
@@ -104,8 +104,8 @@ impl Region {
     fn may_fold(&self, part: usize, keys: &BTreeSet<Column>, splitter: &Splitter) -> bool {
         let plan = &self.parts[part].plan;
         self.parts[part].nature != Nature::Live
-            && plan.sources().iter().any(|source| splitter.shelf.sources.contains_key(source))
-            && splitter.shelf.folds(plan, &self.own_keys(part, keys))
+            && plan.sources().iter().any(|source| splitter.registry.sources.contains_key(source))
+            && splitter.registry.folds(plan, &self.own_keys(part, keys))
     }
 
     /// Replaces a part by its terms.
@@ -134,7 +134,7 @@ impl Region {
 }
 
 /// Whether a count of rows can stand in for adding the argument up that often.
-fn is_spreadable(aggregate: &Aggregate) -> bool {
+fn is_distributive(aggregate: &Aggregate) -> bool {
     aggregate.fold != Fold::Sum || aggregate.distinct || aggregate.ty.is_number()
 }
 

@@ -2,18 +2,18 @@
 //!
 //! Some classes are *live*. Whatever does not depend on them is *fixed*. The cut goes in three passes. The first moves
 //! live operators up past fixed ones (`region`), and folds the fixed rows under each aggregate into terms (`fold`).
-//! The second keeps out the rows that a live join can never use (`confine`). The third puts every largest fixed subplan
-//! on the shelf, and leaves a scan in its place.
+//! The second keeps out the rows that a live join can never use (`reduce`). The third puts every largest fixed subplan
+//! in the registry, and leaves a scan in its place.
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
-//! on those. A cut that fails in this way is made again, *cautiously*: nothing that can fail overtakes anything live.
+//! on those. A cut that fails in this way is made again, *so as to preserve errors*: nothing that can fail overtakes anything live.
 
-mod confine;
+mod distribute;
 mod fold;
 mod narrow;
 mod polynomial;
+mod reduce;
 mod region;
-mod spread;
 
 use std::collections::BTreeSet;
 
@@ -23,31 +23,32 @@ use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
 use crate::correct::is_correctable;
-use crate::shelf::{Shelf, terms_in};
+use crate::registry::{Registry, terms_in};
 use region::Region;
 
 #[derive(Clone, Copy)]
 pub struct Cut<'a> {
     pub declaration: &'a Declaration,
     pub live: &'a Classes,
-    pub cautious: bool,
+    pub preserves_errors: bool,
     /// Whether sums that could be corrected stay in the residual even where they are fixed, with a term for each group.
     pub keeps_sums: bool,
 }
 
 impl<'a> Cut<'a> {
     pub fn new(declaration: &'a Declaration, live: &'a Classes) -> Cut<'a> {
-        Cut { declaration, live, cautious: false, keeps_sums: false }
+        Cut { declaration, live, preserves_errors: false, keeps_sums: false }
     }
 
-    /// Adds the plan's term queries to the shelf, and returns its residual.
-    pub fn split(self, plan: Plan, shelf: &mut Shelf) -> Result<Plan> {
+    /// Adds the plan's term queries to the registry, and returns its residual.
+    pub fn split(self, plan: Plan, registry: &mut Registry) -> Result<Plan> {
         let is_finest = terms_in(&plan).next().is_none();
-        let plan = optimize(plan, &shelf.sources)?;
-        let mut splitter = Splitter { cut: self, is_finest, fresh: Fresh::after([&plan]), first: shelf.len(), shelf };
+        let plan = optimize(plan, &registry.sources)?;
+        let mut splitter =
+            Splitter { cut: self, is_finest, fresh: Fresh::after([&plan]), first: registry.len(), registry };
         let columns = plan.columns();
         let separated = prune(splitter.separate(plan)?.keep(columns.clone()));
-        let separated = splitter.confine(separated)?;
+        let separated = splitter.reduce(separated)?;
         splitter.store_fixed(separated, &columns.into_iter().collect(), true)
     }
 }
@@ -59,7 +60,7 @@ struct Splitter<'a> {
     fresh: Fresh,
     /// The first table of terms that this cut adds. Those from here on are done with.
     first: u32,
-    shelf: &'a mut Shelf,
+    registry: &'a mut Registry,
 }
 
 impl Splitter<'_> {
@@ -92,10 +93,10 @@ impl Splitter<'_> {
     }
 
     fn store(&mut self, plan: Plan) -> Result<Plan> {
-        self.shelf.add(plan, self.cut.declaration)
+        self.registry.add(plan, self.cut.declaration)
     }
 
-    /// Shelves the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so
+    /// Registers the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so
     /// a sort whose order `shows` stays.
     fn store_fixed(&mut self, plan: Plan, needed: &BTreeSet<Column>, shows: bool) -> Result<Plan> {
         let is_fixed = self.is_fixed(&plan);

@@ -190,7 +190,7 @@ impl Region {
         let overtakes =
             self.steps.iter().any(|step| !matches!(step.action, Action::Prune(_))) || self.awaited(step).len() > 1;
         if exprs.iter().any(|expr| splitter.has_live_parameter(expr))
-            || (can_fail && overtakes && splitter.cut.cautious)
+            || (can_fail && overtakes && splitter.cut.preserves_errors)
         {
             return false;
         }
@@ -252,7 +252,7 @@ impl Region {
 
     /// The part with the most rows.
     pub fn largest(&self, splitter: &Splitter) -> usize {
-        let rows = |part: &usize| estimate_rows(&self.parts[*part].plan, &splitter.shelf.sources);
+        let rows = |part: &usize| estimate_rows(&self.parts[*part].plan, &splitter.registry.sources);
         (0..self.parts.len()).rev().max_by(|a, b| rows(a).total_cmp(&rows(b))).expect("a region has a part")
     }
 
@@ -262,7 +262,7 @@ impl Region {
             expr.columns().into_iter().map(|column| self.owner(column)).collect::<Option<_>>()?;
         let home = *owners.first().filter(|_| owners.len() == 1 && !splitter.has_live_parameter(expr))?;
         match self.parts[home].nature {
-            Nature::Fixed if !splitter.cut.cautious => Some(home),
+            Nature::Fixed if !splitter.cut.preserves_errors => Some(home),
             Nature::Fixed | Nature::Open => (!expr.can_fail()).then_some(home),
             Nature::Live | Nature::Done => None,
         }

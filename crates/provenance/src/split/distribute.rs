@@ -18,7 +18,7 @@ use super::Splitter;
 use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piece_of, is_ring_operation};
 use super::region::Region;
 use crate::build::{choose, is_null, not, only_if, substituted};
-use crate::estimate::Knowledge;
+use crate::estimate::Estimates;
 
 /// The most monomials into which one product is multiplied out.
 const MAX_MONOMIALS: usize = 16;
@@ -26,7 +26,7 @@ const MAX_MONOMIALS: usize = 16;
 const MAX_BRANCHES: usize = 12;
 
 #[derive(Default)]
-pub struct Spread {
+pub struct Distributed {
     /// The columns that tell terms apart.
     pub keys: BTreeSet<Column>,
     /// Over the part's rows.
@@ -37,12 +37,12 @@ pub struct Spread {
     pub results: Vec<(Column, Expr)>,
 }
 
-pub struct Spreader<'r, 's> {
+pub struct Distributor<'r, 's> {
     region: &'r mut Region,
     part: usize,
     splitter: &'r mut Splitter<'s>,
-    knowledge: Knowledge,
-    spread: Spread,
+    estimates: Estimates,
+    distributed: Distributed,
     /// Integer expressions that the aggregate at hand evaluates only to see them overflow.
     guards: Vec<Expr>,
 }
@@ -54,22 +54,29 @@ enum Kind {
     Mixed,
 }
 
-impl<'r, 's> Spreader<'r, 's> {
+impl<'r, 's> Distributor<'r, 's> {
     pub fn new(region: &'r mut Region, part: usize, keys: BTreeSet<Column>, splitter: &'r mut Splitter<'s>) -> Self {
-        let knowledge = Knowledge::of(&region.parts[part].plan, splitter.shelf);
-        Spreader { region, part, splitter, knowledge, spread: Spread { keys, ..Spread::default() }, guards: vec![] }
+        let estimates = Estimates::of(&region.parts[part].plan, splitter.registry);
+        Distributor {
+            region,
+            part,
+            splitter,
+            estimates,
+            distributed: Distributed { keys, ..Distributed::default() },
+            guards: vec![],
+        }
     }
 
-    pub fn spread(&mut self, aggregates: &[(Column, Aggregate)], is_ungrouped: bool) -> Result<Spread> {
+    pub fn distribute(&mut self, aggregates: &[(Column, Aggregate)], is_ungrouped: bool) -> Result<Distributed> {
         for (column, aggregate) in aggregates {
             let mut result = self.result(aggregate)?;
             if aggregate.fold == Fold::Count && is_ungrouped {
                 result = Expr::call(Function::Coalesce, vec![result, zero()])?;
             }
             let result = self.guarded(result.cast(column.ty)?)?;
-            self.spread.results.push((*column, result));
+            self.distributed.results.push((*column, result));
         }
-        Ok(std::mem::take(&mut self.spread))
+        Ok(std::mem::take(&mut self.distributed))
     }
 
     fn result(&mut self, aggregate: &Aggregate) -> Result<Expr> {
@@ -104,7 +111,7 @@ impl<'r, 's> Spreader<'r, 's> {
     }
 
     fn kind(&self, expr: &Expr) -> Kind {
-        let varies = |column| !self.spread.keys.contains(&column) && self.region.owner(column) == Some(self.part);
+        let varies = |column| !self.distributed.keys.contains(&column) && self.region.owner(column) == Some(self.part);
         match expr.columns().into_iter().any(varies) {
             false => Kind::Constant,
             true if self.region.home_of(expr, self.splitter) == Some(self.part) => Kind::Fixed,
@@ -115,17 +122,17 @@ impl<'r, 's> Spreader<'r, 's> {
     /// Makes the expression constant within each term.
     fn opaque(&mut self, expr: &Expr) -> Expr {
         let mut expr = expr.clone();
-        self.region.hoist(&mut expr, &self.spread.keys, self.splitter);
-        self.spread.keys.extend(expr.columns());
+        self.region.hoist(&mut expr, &self.distributed.keys, self.splitter);
+        self.distributed.keys.extend(expr.columns());
         expr
     }
 
     fn coefficient(&mut self, aggregate: Aggregate) -> Expr {
-        intern(&mut self.spread.coefficients, aggregate, self.splitter)
+        intern(&mut self.distributed.coefficients, aggregate, self.splitter)
     }
 
     fn aggregate(&mut self, aggregate: Aggregate) -> Expr {
-        intern(&mut self.spread.aggregates, aggregate, self.splitter)
+        intern(&mut self.distributed.aggregates, aggregate, self.splitter)
     }
 
     /// The expression's sum or count over one term's rows.
@@ -201,7 +208,7 @@ impl<'r, 's> Spreader<'r, 's> {
     fn sum_of(&mut self, factor: Option<Expr>, pieces: &[Expr]) -> Result<Expr> {
         let is_covered = |piece: &Expr| factor.as_ref().is_some_and(|factor| is_piece_of(piece, factor));
         let doubtful = pieces.iter().filter(|piece| !is_covered(piece));
-        let doubtful = doubtful.filter(|piece| piece.can_fail() || self.knowledge.expr(piece).nullable);
+        let doubtful = doubtful.filter(|piece| piece.can_fail() || self.estimates.expr(piece).nullable);
         let counts = Expr::all(doubtful.map(|piece| not(is_null(piece.clone()))));
         Ok(self.coefficient(match factor {
             Some(factor) => Aggregate::new(Fold::Sum, only_if(counts, factor), false)?,
@@ -270,7 +277,7 @@ impl<'r, 's> Spreader<'r, 's> {
         match (self.kind(expr), expr) {
             (Kind::Fixed, _) => {
                 // A finer level's end has its twin in another aggregate, so only its own direction is needed.
-                let own_end = if let Expr::Column(column) = expr { self.knowledge.column(*column).end } else { None };
+                let own_end = if let Expr::Column(column) = expr { self.estimates.column(*column).end } else { None };
                 let aggregate = Aggregate::new(own_end.unwrap_or(end), expr.clone(), false)?;
                 self.coefficient(aggregate).cast(expr.ty())
             }

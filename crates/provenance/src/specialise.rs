@@ -11,7 +11,7 @@ use crate::classes::Classes;
 use crate::levels::Polynomials;
 use crate::split::Cut;
 
-pub struct Focus {
+pub struct Specialised {
     /// Ordinary plans over stored terms, each with the number by which the residual reads its rows as terms.
     pub terms: Vec<(u32, Plan)>,
     pub residual: Plan,
@@ -25,11 +25,17 @@ impl Polynomials {
 
     /// Cuts a plan over stored terms, in which only the `open` parameters have yet to be filled in.
     ///
-    /// It may raise errors about data that the plan would not, fewer if it is `cautious`, and miss some that it would.
-    pub fn focus(&self, plan: Plan, declaration: &Declaration, open: &Classes, cautious: bool) -> Result<Focus> {
-        let mut shelf = self.shelf.clone();
-        let residual = Cut { cautious, ..Cut::new(declaration, open) }.split(plan, &mut shelf)?;
-        let terms = (self.shelf.len()..shelf.len()).map(|id| (id, shelf.get(id).definition.clone())).collect();
-        Ok(Focus { terms, residual: optimize(residual, &shelf.sources)? })
+    /// It may raise errors about data that the plan would not, fewer if it is `preserves_errors`, and miss some that it would.
+    pub fn specialise(
+        &self,
+        plan: Plan,
+        declaration: &Declaration,
+        open: &Classes,
+        preserves_errors: bool,
+    ) -> Result<Specialised> {
+        let mut registry = self.registry.clone();
+        let residual = Cut { preserves_errors, ..Cut::new(declaration, open) }.split(plan, &mut registry)?;
+        let terms = (self.registry.len()..registry.len()).map(|id| (id, registry.get(id).definition.clone())).collect();
+        Ok(Specialised { terms, residual: optimize(residual, &registry.sources)? })
     }
 }

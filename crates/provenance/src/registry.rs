@@ -8,22 +8,22 @@ use language::Declaration;
 use serde::{Deserialize, Serialize};
 
 use crate::classes::{Classes, acting_in, parameters_in};
-use crate::estimate::{Knowledge, Known};
+use crate::estimate::{ColumnEstimate, Estimates};
 use crate::valuation::Valuation;
 
 /// A key with this share of its rows as distinct values folds too little to be worth grouping by.
 const NEAR_UNIQUE: f64 = 0.9;
 
 /// Runs term queries and keeps their rows: all that the idea needs from the machines in order to capture.
-pub trait Keeper {
+pub trait TermSink {
     /// Stores the rows as `Source::Terms(order.id)`, in place of any that were there, and tells what they are like.
-    fn keep(&mut self, order: Order) -> impl Future<Output = Result<Statistics>> + Send;
+    fn store(&mut self, order: TermQuery) -> impl Future<Output = Result<Statistics>> + Send;
 
     /// The most terms that are worth merging across shards, so that one node can read them all.
     fn merge_limit_terms(&self) -> u64;
 }
 
-pub struct Order {
+pub struct TermQuery {
     pub id: u32,
     /// Reads tables, and terms that have been kept.
     pub plan: Plan,
@@ -42,32 +42,32 @@ pub struct Grouping {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stored {
+pub struct TermTable {
     /// What is stored is this plan's result at the baseline.
     pub definition: Plan,
     /// The classes under which the definition gives other rows than those stored.
     pub depends: Classes,
-    pub known: Vec<Known>,
+    pub known: Vec<ColumnEstimate>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Shelf {
-    stored: Vec<Stored>,
+pub struct Registry {
+    stored: Vec<TermTable>,
     /// Statistics about the tables and the terms; estimates, until the terms are kept. Since terms may be recomputed under
     /// a scenario, these hold nothing that is true only of the baseline.
     pub sources: Sources,
 }
 
-impl Shelf {
-    pub fn new(tables: &Sources) -> Shelf {
-        Shelf { stored: vec![], sources: tables.clone() }
+impl Registry {
+    pub fn new(tables: &Sources) -> Registry {
+        Registry { stored: vec![], sources: tables.clone() }
     }
 
     pub fn len(&self) -> u32 {
         self.stored.len() as u32
     }
 
-    pub fn get(&self, id: u32) -> &Stored {
+    pub fn get(&self, id: u32) -> &TermTable {
         &self.stored[id as usize]
     }
 
@@ -88,10 +88,10 @@ impl Shelf {
 
     /// Whether grouping the plan's rows by these keys is likely to leave fewer.
     pub fn folds(&self, plan: &Plan, keys: &BTreeSet<Column>) -> bool {
-        let knowledge = Knowledge::of(plan, self);
+        let estimates = Estimates::of(plan, self);
         let rows =
             plan.sources().iter().filter_map(|source| self.sources.get(source)).map(|statistics| statistics.rows).max();
-        keys.iter().all(|key| knowledge.column(*key).distinct < NEAR_UNIQUE * rows.unwrap_or(0) as f64)
+        keys.iter().all(|key| estimates.column(*key).distinct < NEAR_UNIQUE * rows.unwrap_or(0) as f64)
     }
 
     /// Notes a table of terms that is yet to be kept, and returns the scan that will read it.
@@ -111,51 +111,55 @@ impl Shelf {
     }
 
     /// Also notes the estimates.
-    fn describe(&mut self, id: u32, definition: Plan, declaration: &Declaration) -> Result<Stored> {
+    fn describe(&mut self, id: u32, definition: Plan, declaration: &Declaration) -> Result<TermTable> {
         let definition = optimize(definition, &self.sources)?;
-        let knowledge = Knowledge::of(&definition, self);
-        let known: Vec<Known> = definition.columns().iter().map(|column| knowledge.column(*column).clone()).collect();
-        let rows = self.expected_rows(&definition, &knowledge).ceil() as u64;
-        let column =
-            |known: &Known| ColumnStatistics { distinct: rows.min(known.distinct as u64), nullable: true, range: None };
+        let estimates = Estimates::of(&definition, self);
+        let known: Vec<ColumnEstimate> =
+            definition.columns().iter().map(|column| estimates.column(*column).clone()).collect();
+        let rows = self.expected_rows(&definition, &estimates).ceil() as u64;
+        let column = |known: &ColumnEstimate| ColumnStatistics {
+            distinct: rows.min(known.distinct as u64),
+            nullable: true,
+            range: None,
+        };
         let statistics =
             Statistics { rows, distribution: Distribution::Replicated, columns: known.iter().map(column).collect() };
 
         let mut depends = acting_in(&definition, declaration);
         depends.extend(terms_in(&definition).flat_map(|id| self.get(id).depends.clone()));
         self.sources.insert(Source::Terms(id), statistics);
-        Ok(Stored { definition, depends, known })
+        Ok(TermTable { definition, depends, known })
     }
 
-    fn expected_rows(&self, plan: &Plan, knowledge: &Knowledge) -> f64 {
+    fn expected_rows(&self, plan: &Plan, estimates: &Estimates) -> f64 {
         match plan {
-            Plan::Keep { input, .. } | Plan::Extend { input, .. } => self.expected_rows(input, knowledge),
+            Plan::Keep { input, .. } | Plan::Extend { input, .. } => self.expected_rows(input, estimates),
             Plan::Aggregate { input, keys, .. } => {
-                knowledge.combinations(keys.iter().copied()).min(estimate_rows(input, &self.sources).max(1.0))
+                estimates.combinations(keys.iter().copied()).min(estimate_rows(input, &self.sources).max(1.0))
             }
             _ => estimate_rows(plan, &self.sources),
         }
     }
 
-    /// Has the keeper store the tables of terms from `first` on, laid out to suit the plan that will read them.
-    pub async fn keep(
+    /// Has the sink store the tables of terms from `first` on, laid out to suit the plan that will read them.
+    pub async fn store(
         &mut self,
         first: u32,
         reader: Option<&Plan>,
         declaration: &Declaration,
-        keeper: &mut impl Keeper,
+        sink: &mut impl TermSink,
     ) -> Result<()> {
         for id in first..self.len() {
-            let order = self.order(id, reader, declaration, keeper.merge_limit_terms())?;
+            let order = self.order(id, reader, declaration, sink.merge_limit_terms())?;
             let (grouping, whole) = (order.grouping.clone(), order.whole);
-            self.record(id, keeper.keep(order).await?);
+            self.record(id, sink.store(order).await?);
 
             // The estimate is much better now that the keys' distinct values have been counted.
             let plan = self.merging(id);
-            let is_small = self.expected_rows(&plan, &Knowledge::of(&plan, self)) <= keeper.merge_limit_terms() as f64;
+            let is_small = self.expected_rows(&plan, &Estimates::of(&plan, self)) <= sink.merge_limit_terms() as f64;
             // Terms that were made along with a larger table's are still in their shards.
             if (whole || is_small) && self.statistics(id).distribution != Distribution::Replicated {
-                self.record(id, keeper.keep(Order { id, plan, grouping, whole: true }).await?);
+                self.record(id, sink.store(TermQuery { id, plan, grouping, whole: true }).await?);
             }
         }
         Ok(())
@@ -167,11 +171,11 @@ impl Shelf {
         reader: Option<&Plan>,
         declaration: &Declaration,
         merge_limit_terms: u64,
-    ) -> Result<Order> {
+    ) -> Result<TermQuery> {
         let plan = optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
         let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
         let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
-        Ok(Order { id, plan, grouping, whole: self.statistics(id).rows <= merge_limit_terms })
+        Ok(TermQuery { id, plan, grouping, whole: self.statistics(id).rows <= merge_limit_terms })
     }
 
     fn record(&mut self, id: u32, mut statistics: Statistics) {
@@ -235,7 +239,7 @@ impl Shelf {
         Grouping { outer: outer.into_values().collect(), inner }
     }
 
-    /// How many terms the plan reads once it is [expanded](Shelf::expand). Those that it scans twice count twice.
+    /// How many terms the plan reads once it is [expanded](Registry::expand). Those that it scans twice count twice.
     pub fn terms_expanded(&self, plan: &Plan, touched: &Classes) -> u64 {
         match plan {
             Plan::Scan { source: Source::Terms(id), .. } if self.get(*id).depends.is_disjoint(touched) => {

@@ -1,4 +1,4 @@
-//! Confining one side of a live join to the keys that the other side can have.
+//! Semi-join reduction: restricting one side of a live join to the keys that the other side can have.
 //!
 //! In `orders WHERE <one quarter> AND EXISTS (lineitem …)`, a class on `lineitem` keeps the join from being made in
 //! advance. But if no scenario changes the keys, then the lines of all other orders will never find a partner, and need
@@ -10,7 +10,7 @@ use exact::{Column, Expr, Function, Result};
 
 use super::Splitter;
 use crate::build::substituted;
-use crate::estimate::Knowledge;
+use crate::estimate::Estimates;
 use crate::levels::is_aggregate;
 
 /// By how much the keys must be expected to shrink.
@@ -31,11 +31,11 @@ struct Keys {
 
 impl Splitter<'_> {
     /// The same rows, from a plan whose fixed subplans are already as large as can be.
-    pub(super) fn confine(&mut self, plan: Plan) -> Result<Plan> {
+    pub(super) fn reduce(&mut self, plan: Plan) -> Result<Plan> {
         if self.is_fixed(&plan) {
             return Ok(plan);
         }
-        let mut plan = plan.map_inputs(|input| self.confine(input))?;
+        let mut plan = plan.map_inputs(|input| self.reduce(input))?;
         let Plan::Join { kind, left, right, on } = &mut plan else { return Ok(plan) };
         if *kind == JoinKind::Full {
             return Ok(plan);
@@ -43,15 +43,15 @@ impl Splitter<'_> {
         for JoinKey { left: ours, right: theirs, nulls_equal } in join_keys(on, &left.columns()).0 {
             let (Some(ours), Some(theirs), false) = (Side::of(ours), Side::of(theirs), nulls_equal) else { continue };
             let drops_unmatched = matches!(kind, JoinKind::Inner | JoinKind::Semi);
-            if !self.confine_side((right, &theirs), (left, &ours))? && drops_unmatched {
-                self.confine_side((left, &ours), (right, &theirs))?;
+            if !self.reduce_side((right, &theirs), (left, &ours))? && drops_unmatched {
+                self.reduce_side((left, &ours), (right, &theirs))?;
             }
         }
         Ok(plan)
     }
 
     /// Tells whether it was worth doing.
-    fn confine_side(&mut self, (plan, side): (&mut Plan, &Side), (other, by): (&mut Plan, &Side)) -> Result<bool> {
+    fn reduce_side(&mut self, (plan, side): (&mut Plan, &Side), (other, by): (&mut Plan, &Side)) -> Result<bool> {
         let can_grow = plan.contains(&is_aggregate) && !plan.contains(&is_semi_join);
         let Some((leaf, column)) = self.leaf(plan, side.column) else { return Ok(false) };
         let values = self.distinct(leaf, column);
@@ -65,10 +65,10 @@ impl Splitter<'_> {
             match self.new_terms(leaf) {
                 Some(id) => {
                     let mut fresh = Fresh::after([&rows]);
-                    keys.confine(&mut rows, column, (side, by), &mut fresh)?;
-                    self.shelf.redefine(id, rows, self.cut.declaration)?;
+                    keys.reduce(&mut rows, column, (side, by), &mut fresh)?;
+                    self.registry.redefine(id, rows, self.cut.declaration)?;
                 }
-                None => keys.confine(leaf, column, (side, by), &mut self.fresh)?,
+                None => keys.reduce(leaf, column, (side, by), &mut self.fresh)?,
             }
             return Ok(true);
         }
@@ -94,7 +94,7 @@ impl Splitter<'_> {
         if let Plan::Scan { source: Source::Terms(id), .. } = plan { (*id >= self.first).then_some(*id) } else { None }
     }
 
-    /// Those may yet be confined, on the understanding that they have one reader.
+    /// Those may yet be reduced, on the understanding that they have one reader.
     fn reads_new_terms(&self, plan: &Plan) -> bool {
         plan.contains(&|node| self.new_terms(node).is_some())
     }
@@ -105,18 +105,18 @@ impl Splitter<'_> {
             return Keys { plan: leaf.clone(), column };
         };
         let (position, _) = columns.iter().find(|(_, own)| *own == column).expect("the scan has the column");
-        let plan = self.shelf.get(id).definition.clone();
+        let plan = self.registry.get(id).definition.clone();
         Keys { column: plan.columns()[*position], plan }
     }
 
     fn distinct(&self, plan: &Plan, column: Column) -> f64 {
-        Knowledge::of(plan, self.shelf).column(column).distinct.min(estimate_rows(plan, &self.shelf.sources))
+        Estimates::of(plan, self.registry).column(column).distinct.min(estimate_rows(plan, &self.registry.sources))
     }
 
     /// How many terms a scenario will read for the plan.
     fn rows_read(&self, plan: &Plan) -> f64 {
         match plan.inputs() {
-            inputs if inputs.is_empty() || self.is_fixed(plan) => estimate_rows(plan, &self.shelf.sources),
+            inputs if inputs.is_empty() || self.is_fixed(plan) => estimate_rows(plan, &self.registry.sources),
             inputs => inputs.into_iter().map(|input| self.rows_read(input)).sum(),
         }
     }
@@ -140,9 +140,9 @@ impl Side {
 
 impl Keys {
     /// Filters a fixed plan as far down as can be, which spares it the work on the other rows.
-    fn confine(&self, plan: &mut Plan, column: Column, sides: (&Side, &Side), fresh: &mut Fresh) -> Result<()> {
+    fn reduce(&self, plan: &mut Plan, column: Column, sides: (&Side, &Side), fresh: &mut Fresh) -> Result<()> {
         match below(plan, column) {
-            Some((input, column)) => self.confine(plan.inputs_mut().remove(input), column, sides, fresh),
+            Some((input, column)) => self.reduce(plan.inputs_mut().remove(input), column, sides, fresh),
             None => self.filter(plan, column, sides, fresh),
         }
     }
