@@ -162,6 +162,7 @@ impl Plan {
 
     /// The columns of its rows, in order.
     pub fn columns(&self) -> Vec<Column> {
+        governor::checkpoint();
         let mut columns = match self {
             Plan::Scan { .. } | Plan::Values { .. } | Plan::Union { .. } => vec![],
             Plan::Keep { columns, .. } | Plan::Aggregate { keys: columns, .. } => columns.clone(),

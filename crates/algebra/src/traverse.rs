@@ -45,10 +45,12 @@ macro_rules! exprs {
 
 impl Plan {
     pub fn inputs(&self) -> Vec<&Plan> {
+        governor::checkpoint();
         inputs!(self, iter)
     }
 
     pub fn inputs_mut(&mut self) -> Vec<&mut Plan> {
+        governor::checkpoint();
         inputs!(self, iter_mut)
     }
 

@@ -347,6 +347,7 @@ fn fold_values(fold: Fold, states: &mut [Value], values: &Vector, groups: &[u32]
     let stays = if fold == Fold::Min { Function::Less } else { Function::Greater };
     for (row, group) in groups.iter().enumerate().filter(|(row, _)| !values.is_null(*row)) {
         let state = &mut states[*group as usize];
+        governor::checkpoint();
         if let (Value::Text(best), Data::Text(texts)) = (&*state, &values.data)
             && (**best == *texts.value(row) || stays.holds((**best).cmp(texts.value(row))))
         {

@@ -32,6 +32,7 @@ struct Batch<'a> {
 
 impl Batch<'_> {
     fn evaluate(self, expr: &Expr) -> Result<Vector> {
+        governor::checkpoint();
         match expr {
             Expr::Column(column) => Ok((self.input)(*column)),
             Expr::Literal(value, ty) => Ok(Vector::constant(value.clone(), *ty, self.rows)),

@@ -88,11 +88,13 @@ impl Expr {
 
     /// Whether this expression, or any inside it, passes the test.
     pub fn contains(&self, test: &impl Fn(&Expr) -> bool) -> bool {
+        governor::checkpoint();
         test(self) || self.args().iter().any(|arg| arg.contains(test))
     }
 
     /// Calls `visit` on this expression and all inside it, outermost first.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        governor::checkpoint();
         visit(self);
         self.args().iter().for_each(|arg| arg.walk(visit));
     }
@@ -110,6 +112,7 @@ impl Expr {
 
     /// Replaces the outermost parts for which `with` has a replacement, which must be of the same type.
     pub fn replace(&mut self, with: &mut impl FnMut(&Expr) -> Option<Expr>) {
+        governor::checkpoint();
         if let Some(replacement) = with(self) {
             *self = replacement;
         } else if let Expr::Call { args, .. } = self {

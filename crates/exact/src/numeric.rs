@@ -72,6 +72,7 @@ pub(crate) const TENS: [i128; 39] = {
 };
 
 pub(crate) fn big_ten(exponent: u32) -> BigInt {
+    governor::checkpoint();
     TENS.get(exponent as usize).map_or_else(|| BigInt::from(10).pow(exponent), |power| BigInt::from(*power))
 }
 
@@ -178,6 +179,7 @@ impl Numeric {
     pub fn normalized(&self) -> Numeric {
         let mut value = self.clone();
         while value.scale > 0 && (&value.digits % 10u32).is_zero() {
+            governor::checkpoint();
             value = Numeric { digits: value.digits / 10u32, scale: value.scale - 1 };
         }
         value
@@ -240,6 +242,14 @@ impl Numeric {
         if product.scale > MAX_SCALE { product.round(MAX_SCALE.into(), Rounding::Nearest) } else { product }
     }
 
+    /// The same value, unless it has more digits than PostgreSQL keeps. That also bounds the time of one operation.
+    pub(crate) fn within_range(self) -> Result<Numeric> {
+        let digits_max = MAX_WHOLE_DIGITS as u32 + u32::from(self.scale);
+        // A digit is more than three bits, so few values need the exact test.
+        let is_over = self.digits.bits() > 3 * u64::from(digits_max) && self.digits.abs() >= big_ten(digits_max);
+        if is_over { Err(overflow()) } else { Ok(self) }
+    }
+
     /// `/`.
     pub fn over(&self, divisor: &Numeric) -> Result<Numeric> {
         let scale = quotient_scale(self.leading(), divisor.leading(), self.scale.max(divisor.scale));
@@ -294,8 +304,7 @@ impl Numeric {
                 inexact().with_hint("PostgreSQL's last digit depends on how it approximates. Multiply instead.")
             );
         }
-        let power = Numeric { digits: Rounding::Nearest.divide(&above, &below), scale };
-        if i64::from(power.digit_count()) - i64::from(scale) > MAX_WHOLE_DIGITS { Err(overflow()) } else { Ok(power) }
+        Numeric { digits: Rounding::Nearest.divide(&above, &below), scale }.within_range()
     }
 }
 

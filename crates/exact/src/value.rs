@@ -50,6 +50,7 @@ pub(crate) fn utf8(bytes: &[u8]) -> Result<&str> {
 impl Value {
     /// PostgreSQL's input function for the type, rounding and range checks included.
     pub fn parse(text: &str, ty: Type) -> Result<Value> {
+        governor::checkpoint();
         let invalid = || Error::new(Code::BAD_TEXT, format!("invalid input syntax for type {ty}: \"{text}\""));
         let beyond = || Error::new(Code::OUT_OF_RANGE, format!("value \"{text}\" is out of range for type {ty}"));
         match ty {
@@ -144,6 +145,7 @@ impl Value {
 
     /// Appends what PostgreSQL's output function gives. False, and nothing appended, for NULL.
     pub fn write_text(&self, ty: Type, out: &mut Vec<u8>) -> bool {
+        governor::checkpoint();
         match self {
             Value::Null => return false,
             Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),

@@ -62,6 +62,7 @@ pub(crate) fn written(parts: &[Vector]) -> StringViewArray {
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(parts[0].len), Vec::new());
     for row in 0..parts[0].len {
         text.clear();
+        governor::checkpoint();
         for part in parts {
             part.write_text(row, &mut text);
         }
@@ -94,6 +95,7 @@ impl Texts {
 
     #[inline]
     pub fn at(&self, row: usize) -> &str {
+        governor::checkpoint();
         self.array.value(if self.constant { 0 } else { row })
     }
 

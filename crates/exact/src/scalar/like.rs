@@ -27,6 +27,7 @@ impl Piece {
 
     /// What follows it, if the text starts with it.
     fn strip<'a>(&self, text: &'a str) -> Option<&'a str> {
+        governor::checkpoint();
         let mut rest = text.chars();
         let fits = |wanted: &Option<char>| rest.next().is_some_and(|found| wanted.is_none_or(|wanted| wanted == found));
         self.characters.iter().all(fits).then_some(rest.as_str())
@@ -58,6 +59,7 @@ impl Pattern {
         let fold = |c: char| Some(if ignores_case { c.to_ascii_lowercase() } else { c });
         let (mut pieces, mut piece, mut rest) = (Vec::new(), Vec::new(), pattern.chars());
         while let Some(c) = rest.next() {
+            governor::checkpoint();
             match c {
                 _ if escape.starts_with(c) => {
                     piece.push(fold(

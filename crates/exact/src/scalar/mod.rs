@@ -91,6 +91,7 @@ impl Function {
 /// Any function that needs all its arguments. `types` are theirs, and `ty` is the result's.
 pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Type) -> Result<Value> {
     use Function::*;
+    governor::checkpoint();
     if function.is_strict() && args.iter().any(Value::is_null) {
         return Ok(Value::Null);
     }
@@ -142,10 +143,10 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
             ));
         }
         (NotNull(_) | Presumed(_), [value]) | (OnlyRow, [_, value]) => value.clone(),
-        (Concat, _) => Value::Text(texts(args, types).concat().into()),
+        (Concat, _) => Value::Text(text::join(args, types, "")?.into()),
         (ConcatWith, [Value::Null, ..]) => Value::Null,
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {
-            Value::Text(texts(rest, &types[1..]).join(separator).into())
+            Value::Text(text::join(rest, &types[1..], separator)?.into())
         }
         _ if types.iter().any(|ty| ty.is_moment() || *ty == Type::Interval) || *function == MakeDate => {
             temporal(function, args, types, ty)?
@@ -153,12 +154,8 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         _ if types[0] == Type::Text || *function == Chr => text::apply(function, args)?,
         (WidthBucket, _) => Value::integer(width_bucket(args)?, ty)?,
         _ if ty.is_integer() => Value::integer(integer(function, args)?, ty)?,
-        _ => Value::Numeric(numeric(function, args)?),
+        _ => Value::Numeric(numeric(function, args)?.within_range()?),
     })
-}
-
-fn texts(values: &[Value], types: &[Type]) -> Vec<String> {
-    values.iter().zip(types).filter_map(|(value, ty)| value.to_text(*ty)).collect()
 }
 
 fn integer(function: &Function, args: &[Value]) -> Result<i128> {

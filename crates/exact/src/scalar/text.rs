@@ -2,7 +2,7 @@
 
 use super::like::Pattern;
 use super::mistyped;
-use crate::{Code, Error, Function, Result, Value};
+use crate::{Code, Error, Function, Result, Type, Value};
 
 /// The longest text that a function makes. PostgreSQL's limit is a gigabyte, which a node could not spare.
 const MAX_TEXT_BYTES: usize = 1 << 24;
@@ -25,7 +25,10 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         (Position, [Text(text), Text(part)]) => {
             return Ok(Int(text.find(&**part).map_or(0, |at| length(&text[..at]) + 1)));
         }
-        (Append, [Text(a), Text(b)]) => [&**a, b].concat(),
+        (Append, [Text(a), Text(b)]) => {
+            allowed(1, a.len() + b.len())?;
+            [&**a, b].concat()
+        }
         (Lower, [Text(text)]) => text.to_ascii_lowercase(),
         (Upper, [Text(text)]) => text.to_ascii_uppercase(),
         (InitCap, [Text(text)]) => capitalize(text),
@@ -43,18 +46,16 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         }
         (Trim | TrimLeft | TrimRight, [Text(text), unwanted @ ..]) => {
             let unwanted = optional(unwanted, " ");
-            let text = if *function == TrimRight { text } else { text.trim_start_matches(|c| unwanted.contains(c)) };
-            (if *function == TrimLeft { text } else { text.trim_end_matches(|c| unwanted.contains(c)) }).into()
+            let is_unwanted = |c| {
+                governor::checkpoint();
+                unwanted.contains(c)
+            };
+            let text = if *function == TrimRight { text } else { text.trim_start_matches(is_unwanted) };
+            (if *function == TrimLeft { text } else { text.trim_end_matches(is_unwanted) }).into()
         }
         (Replace, [Text(text), Text(from), _]) if from.is_empty() => text.to_string(),
-        (Replace, [Text(text), Text(from), Text(to)]) => {
-            allowed(text.matches(&**from).count() as i64, to.len().saturating_sub(from.len()))?;
-            text.replace(&**from, to)
-        }
-        (Translate, [Text(text), Text(from), Text(to)]) => {
-            let translate = |c| from.chars().position(|old| old == c).map_or(Some(c), |place| to.chars().nth(place));
-            text.chars().filter_map(translate).collect()
-        }
+        (Replace, [Text(text), Text(from), Text(to)]) => joined(text.split(&**from), to)?,
+        (Translate, [Text(text), Text(from), Text(to)]) => translate(text, from, to)?,
         (SplitPart, [Text(text), Text(delimiter), Int(place)]) => split_part(text, delimiter, *place)?.into(),
         (PadLeft | PadRight, [Text(text), Int(width), fill @ ..]) => {
             let (text, missing) = (slice(text, 0, *width), allowed(width - length(text), 1)?);
@@ -76,6 +77,33 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         _ => return Err(mistyped(function, args)),
     };
     Ok(Text(made.into()))
+}
+
+/// The texts of the values that are not NULL, with a separator between them.
+pub(super) fn join(values: &[Value], types: &[Type], separator: &str) -> Result<String> {
+    joined(values.iter().zip(types).filter_map(|(value, ty)| value.to_text(*ty)), separator)
+}
+
+fn joined(parts: impl Iterator<Item = impl AsRef<str>>, separator: &str) -> Result<String> {
+    let mut whole = String::new();
+    for (place, part) in parts.enumerate() {
+        governor::checkpoint();
+        if place > 0 {
+            whole.push_str(separator);
+        }
+        whole.push_str(part.as_ref());
+        allowed(1, whole.len())?;
+    }
+    Ok(whole)
+}
+
+fn translate(text: &str, from: &str, to: &str) -> Result<String> {
+    let translated = text.chars().filter_map(|c| {
+        governor::checkpoint();
+        from.find(c).map_or(Some(c), |at| to.chars().nth(from[..at].chars().count()))
+    });
+    let translated: String = translated.collect();
+    allowed(1, translated.len()).map(|_| translated)
 }
 
 fn length(text: &str) -> i64 {
@@ -108,7 +136,11 @@ fn capitalize(text: &str) -> String {
 }
 
 fn split_part<'a>(text: &'a str, delimiter: &str, place: i64) -> Result<&'a str> {
-    let parts: Vec<&str> = if delimiter.is_empty() { vec![text] } else { text.split(delimiter).collect() };
+    let parts: Vec<&str> = if delimiter.is_empty() {
+        vec![text]
+    } else {
+        text.split(delimiter).inspect(|_| governor::checkpoint()).collect()
+    };
     let index = match place {
         0 => return Err(Error::new(Code::BAD_ARGUMENT, "field position must not be zero")),
         1.. => place - 1,

@@ -97,6 +97,7 @@ pub(super) fn write(number: &Numeric) -> Vec<u8> {
 }
 
 pub(super) fn read(key: &[u8]) -> Numeric {
+    governor::checkpoint();
     let flip = if key[0] < ZERO { u8::MAX } else { 0 };
     let mut bytes = key.iter();
     let mut next =

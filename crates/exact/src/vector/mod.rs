@@ -11,6 +11,7 @@ use arrow::array::StringViewArray;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 
 pub use self::builder::Builder;
+use crate::kernel::text::MAX_INLINE;
 use crate::kernel::{Digits, Number, lanes};
 use crate::numeric::{TENS, write_decimal};
 use crate::{Function, Result, Type, Value};
@@ -80,7 +81,8 @@ impl Vector {
         let data = match ty {
             Type::Bool => Data::Bool(values.iter().map(|value| matches!(value, Value::Bool(true))).collect()),
             Type::Text | Type::Json => {
-                Data::Text(StringViewArray::from_iter_values(values.iter().map(|value| match value {
+                let values = values.iter().inspect(|_| governor::checkpoint());
+                Data::Text(StringViewArray::from_iter_values(values.map(|value| match value {
                     Value::Text(text) => &**text,
                     _ => "",
                 })))
@@ -96,6 +98,7 @@ impl Vector {
     }
 
     pub fn value(&self, row: usize) -> Value {
+        governor::checkpoint();
         match &self.data {
             _ if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => Value::Null,
             Data::Constant(value) => value.clone(),
@@ -192,6 +195,11 @@ impl Vector {
     /// About how much memory it holds.
     pub fn size_bytes(&self) -> usize {
         let data = match &self.data {
+            // It takes this much as soon as it is sent or stored.
+            Data::Constant(Value::Text(text)) if text.len() > MAX_INLINE => text.len() * self.len,
+            Data::Constant(Value::Numeric(number)) if number.digits.bits() > 128 => {
+                number.digits.bits() as usize / 8 * self.len
+            }
             Data::Constant(_) => 0,
             Data::Bool(_) => self.len / 8,
             Data::Narrow { values, .. } => size_of_val(&values[..]),

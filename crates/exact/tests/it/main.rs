@@ -3,4 +3,5 @@
 mod foreign;
 mod generate;
 mod postgresql;
+mod stopping;
 mod twin;

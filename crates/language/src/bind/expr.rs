@@ -51,6 +51,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn operand(&mut self, expr: &ast::Expr) -> Result<Operand> {
+        governor::checkpoint();
         self.complexity.expression_depth += 1;
         let operand = match unparenthesized(expr) {
             _ if self.complexity.expression_depth > MAX_EXPRESSION_DEPTH => {

@@ -56,6 +56,7 @@ impl Dialect for Ours {
 
     /// The general parser first tries to read every operand as a type's name, and composes an error each time.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        governor::checkpoint();
         let Some(left) = self.tries_left.get().checked_sub(1) else {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };

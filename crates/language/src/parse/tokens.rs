@@ -24,6 +24,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             .at(flatten(error.location).column as u32)
     })?;
     tokens.retain_mut(|token| {
+        governor::checkpoint();
         (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
         match &mut token.token {
             Token::Whitespace(_) => return false,

@@ -1,0 +1,49 @@
+//! No call can keep a thread for long: it is refused, or it can be stopped midway.
+
+use std::time::Duration;
+
+use exact::{Code, Expr, Function, Type, Value};
+use governor::Scope;
+
+fn repeated(text: &str, count: usize) -> Expr {
+    Expr::Literal(Value::Text(text.repeat(count).into()), Type::Text)
+}
+
+fn fold(function: Function, args: Vec<Expr>) -> exact::Result<Expr> {
+    Expr::call(function, args)?.simplify()
+}
+
+#[test]
+fn a_call_that_would_take_hours_is_stopped_midway() {
+    let text = || repeated("a", 10_000_000);
+    let late_match = |last: &str| Expr::Literal(Value::Text(("b".repeat(10_000_000) + last).into()), Type::Text);
+    let pattern = Expr::Literal(Value::Text(format!("%{}b%", "_".repeat(1_000_000)).into()), Type::Text);
+    for (function, args) in [
+        (Function::Translate, vec![text(), late_match("c"), repeated("c", 1)]),
+        (Function::Trim, vec![text(), late_match("a")]),
+        (Function::Like, vec![text(), pattern]),
+    ] {
+        let scope = Scope::new(Default::default());
+        std::thread::scope(|threads| {
+            let call = threads.spawn(|| scope.run(|| fold(function, args)));
+            std::thread::sleep(Duration::from_millis(200));
+            scope.abandon();
+            assert!(call.join().unwrap().is_err());
+        });
+    }
+}
+
+#[test]
+fn values_do_not_grow_without_bound() {
+    let huge = || Expr::number("1e100000").unwrap();
+    assert_eq!(fold(Function::Multiply, vec![huge(), huge()]).err().map(|error| error.code), Some(Code::OUT_OF_RANGE));
+    let long = || repeated("a", 10_000_000);
+    for (function, args) in [
+        (Function::Append, vec![long(), long()]),
+        (Function::Replace, vec![long(), repeated("a", 1), repeated("a", 2)]),
+        (Function::Concat, vec![long(), long()]),
+    ] {
+        let made = Expr::call(function, args).unwrap().evaluate_row(&|_| Value::Null);
+        assert_eq!(made.err().map(|error| error.code), Some(Code::new(b"54000")));
+    }
+}

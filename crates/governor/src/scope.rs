@@ -1,0 +1,111 @@
+//! Whose work a thread is doing, and whether it is still wanted.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ptr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicIsize};
+
+use crate::allocator::settle;
+
+thread_local! {
+    /// Null, or the scope whose [`Scope::run`] is innermost on this thread's stack.
+    static CURRENT: Cell<*const Scope> = const { Cell::new(ptr::null()) };
+}
+
+/// What one statement holds on this node, and whether all its work must stop.
+#[derive(Default)]
+pub struct Meter {
+    pub(crate) bytes: AtomicIsize,
+    is_stopped: AtomicBool,
+}
+
+impl Meter {
+    /// What its scopes have allocated and nobody has freed. Zero unless the program uses [`crate::Counting`].
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed).try_into().unwrap_or(0)
+    }
+
+    /// Ends the work in all its scopes, each at its next checkpoint.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+}
+
+/// One piece of a statement's work, which can be abandoned by itself. Several threads may be in it at once.
+pub struct Scope {
+    pub(crate) meter: Arc<Meter>,
+    is_abandoned: AtomicBool,
+}
+
+/// The work was left unfinished. Whatever it was changing must be dropped.
+#[derive(Debug)]
+pub struct Stopped;
+
+impl Scope {
+    /// A scope for work of the statement that has this meter.
+    pub fn new(meter: Arc<Meter>) -> Scope {
+        Scope { meter, is_abandoned: AtomicBool::new(false) }
+    }
+
+    /// Ends its work at the next checkpoint. The rest of the statement goes on.
+    pub fn abandon(&self) {
+        self.is_abandoned.store(true, Relaxed);
+    }
+
+    /// Does the work on this thread, unless it is stopped before or meanwhile.
+    pub fn run<T>(&self, work: impl FnOnce() -> T) -> Result<T, Stopped> {
+        if self.must_stop() {
+            return Err(Stopped);
+        }
+        settle();
+        let outer = CURRENT.replace(self);
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        settle();
+        CURRENT.set(outer);
+        match outcome {
+            Ok(value) => Ok(value),
+            // The payload is not looked at. One thread's unwinding poisons what it shares with the scope's others, which
+            // then panic in their own words.
+            Err(_) if self.must_stop() => Err(Stopped),
+            Err(panic) => resume_unwind(panic),
+        }
+    }
+
+    #[inline]
+    fn must_stop(&self) -> bool {
+        self.is_abandoned.load(Relaxed) | self.meter.is_stopped.load(Relaxed)
+    }
+}
+
+#[inline]
+pub(crate) fn with_current<T>(look: impl FnOnce(&Scope) -> T) -> Option<T> {
+    // SAFETY: the pointer is set only while `Scope::run` borrows the scope, further up this thread's stack.
+    unsafe { CURRENT.get().as_ref() }.map(look)
+}
+
+/// Whether this thread's work has been told to stop. A panic in such work is no sign of a broken invariant.
+#[inline]
+pub fn is_stopping() -> bool {
+    with_current(Scope::must_stop).unwrap_or(false)
+}
+
+/// Unwinds to [`Scope::run`] if the work has been told to stop. It costs a few loads.
+///
+/// Every loop whose length a statement chooses must reach one every few milliseconds. None may be reached while something
+/// that outlives the statement is half changed.
+#[inline]
+pub fn checkpoint() {
+    if is_stopping() {
+        unwind();
+    }
+}
+
+#[cold]
+fn unwind() {
+    // A destructor that unwinds while another unwinding is under way aborts the process.
+    if !std::thread::panicking() {
+        resume_unwind(Box::new(Stopped));
+    }
+}

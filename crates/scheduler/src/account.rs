@@ -1,0 +1,193 @@
+//! What a statement has used of this node, and what can stop it.
+
+use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use exact::{Code, Error, Result};
+use governor::Meter;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::Priority;
+use crate::job::Job;
+
+static ACCOUNTS: LazyLock<Mutex<HashMap<u64, Weak<Account>>>> = LazyLock::new(Mutex::default);
+
+/// One statement on one node. All that it runs here shares the account, whichever node asked for it.
+pub struct Account {
+    id: u64,
+    pub(crate) meter: Arc<Meter>,
+    cpu_us: AtomicU64,
+    /// Decided once, so a statement that has begun to commit is never stopped, and one that was stopped never commits.
+    fate: OnceLock<Fate>,
+    pub(crate) stopped: CancellationToken,
+    deadline: OnceLock<Instant>,
+    has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+}
+
+enum Fate {
+    Stopped(Error),
+    Committing,
+}
+
+impl Account {
+    /// The account of the statement with this id. It is opened if nothing here works for that statement yet.
+    pub fn of(id: u64) -> Arc<Account> {
+        let mut accounts = ACCOUNTS.lock();
+        if let Some(account) = accounts.get(&id).and_then(Weak::upgrade) {
+            return account;
+        }
+        let account = Arc::new(Account {
+            id,
+            meter: Arc::default(),
+            cpu_us: AtomicU64::new(0),
+            fate: OnceLock::new(),
+            stopped: CancellationToken::new(),
+            deadline: OnceLock::new(),
+            has_client_left: OnceLock::new(),
+        });
+        accounts.insert(id, Arc::downgrade(&account));
+        account
+    }
+
+    /// The account that the caller is working for, or else a new one.
+    pub fn current() -> Arc<Account> {
+        Job::current().map_or_else(|| Account::of(rand::random()), |job| job.account.clone())
+    }
+
+    pub(crate) fn all() -> Vec<Arc<Account>> {
+        ACCOUNTS.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Does the work on this account, in the caller's task. It ends with the reason if the statement is stopped.
+    pub fn govern<T, E, F>(self: &Arc<Self>, work: F) -> impl Future<Output = Result<T, E>> + use<T, E, F>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
+        let account = self.clone();
+        let work = Job::new(self.clone()).run(work);
+        async move {
+            tokio::select! {
+                biased;
+                outcome = work => outcome?,
+                never = account.stop_at_deadline() => never,
+            }
+        }
+    }
+
+    /// Stops the statement this long from now. Only the first timeout counts.
+    pub fn set_timeout(&self, timeout: Duration) {
+        self.deadline.get_or_init(|| Instant::now() + timeout);
+    }
+
+    /// Gives a test for whether the client has gone. It is made while the statement is too busy to notice by itself.
+    pub fn watch_client(&self, has_left: impl Fn() -> bool + Send + Sync + 'static) {
+        self.has_client_left.get_or_init(|| Box::new(has_left));
+    }
+
+    /// Ends all the statement's work on this node with this error, unless it has begun to commit.
+    pub fn stop(&self, reason: Error) {
+        if let Fate::Stopped(_) = self.fate.get_or_init(|| Fate::Stopped(reason)) {
+            self.meter.stop();
+            self.stopped.cancel();
+        }
+    }
+
+    /// To be called before a write takes effect. An error means that a write takes none, so from here on nothing stops it.
+    pub fn begin_commit(&self) -> Result<()> {
+        self.stop_if_late();
+        match self.fate.get_or_init(|| Fate::Committing) {
+            Fate::Stopped(reason) => Err(reason.clone()),
+            Fate::Committing => Ok(()),
+        }
+    }
+
+    /// What it has allocated on this node and is still held.
+    pub fn bytes(&self) -> usize {
+        self.meter.bytes()
+    }
+
+    /// The processor time that it has used on this node, as sampled by the watchdog.
+    pub fn cpu_time(&self) -> Duration {
+        Duration::from_micros(self.cpu_us.load(Relaxed))
+    }
+
+    pub(crate) fn charge(&self, cpu_time: Duration) {
+        self.cpu_us.fetch_add(cpu_time.as_micros() as u64, Relaxed);
+    }
+
+    /// The highest priority that it may still have.
+    pub(crate) fn ceiling(&self) -> Priority {
+        Priority::after(self.cpu_time())
+    }
+
+    pub(crate) fn stop_reason(&self) -> Option<&Error> {
+        if let Some(Fate::Stopped(reason)) = self.fate.get() { Some(reason) } else { None }
+    }
+
+    pub(crate) fn can_be_stopped(&self) -> bool {
+        self.fate.get().is_none()
+    }
+
+    pub(crate) fn stop_if_late(&self) {
+        if self.deadline.get().is_some_and(|deadline| Instant::now() >= *deadline) {
+            self.stop(canceled("statement timeout"));
+        }
+    }
+
+    pub(crate) fn stop_if_client_has_left(&self) {
+        if self.has_client_left.get().is_some_and(|has_left| has_left()) {
+            self.stop(Error::new(Code::new(b"08006"), "connection to client lost"));
+        }
+    }
+
+    /// The watchdog sees only statements that are computing. This is for one that is waiting.
+    async fn stop_at_deadline<T>(&self) -> T {
+        if let Some(deadline) = self.deadline.get() {
+            tokio::time::sleep_until((*deadline).into()).await;
+            self.stop(canceled("statement timeout"));
+        }
+        std::future::pending().await
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        let mut accounts = ACCOUNTS.lock();
+        // The statement may have opened another just now.
+        if accounts.get(&self.id).is_some_and(|account| account.strong_count() == 0) {
+            accounts.remove(&self.id);
+        }
+    }
+}
+
+/// Stops the statement that a session is running, if there is one. Its clones aim at the same.
+#[derive(Clone, Default)]
+pub struct Canceller(Arc<Mutex<Weak<Account>>>);
+
+impl Canceller {
+    /// Makes this statement the one to stop.
+    pub fn aim_at(&self, account: &Arc<Account>) {
+        *self.0.lock() = Arc::downgrade(account);
+    }
+
+    /// The statement that it would stop.
+    pub fn target(&self) -> Option<Arc<Account>> {
+        self.0.lock().upgrade()
+    }
+
+    /// Stops it with `57014`.
+    pub fn cancel(&self) {
+        if let Some(account) = self.target() {
+            account.stop(canceled("user request"));
+        }
+    }
+}
+
+fn canceled(reason: &str) -> Error {
+    Error::new(Code::CANCELED, format!("canceling statement due to {reason}"))
+}

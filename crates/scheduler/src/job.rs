@@ -1,0 +1,148 @@
+//! A job is a future that works on a statement's account, and can be abandoned by itself.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use exact::{Code, Error, Result};
+use futures::FutureExt;
+use governor::{Scope, Stopped};
+
+use crate::{Account, Priority, pool};
+
+thread_local! {
+    static CURRENT: RefCell<Option<Arc<Job>>> = const { RefCell::new(None) };
+}
+
+pub(crate) struct Job {
+    pub account: Arc<Account>,
+    scope: Scope,
+}
+
+impl Job {
+    pub fn new(account: Arc<Account>) -> Arc<Job> {
+        Arc::new(Job { scope: Scope::new(account.meter.clone()), account })
+    }
+
+    pub fn current() -> Option<Arc<Job>> {
+        CURRENT.with_borrow(Clone::clone)
+    }
+
+    /// The work's output, or the reason why it was stopped.
+    pub fn run<F: Future>(self: Arc<Self>, work: F) -> impl Future<Output = Result<F::Output>> {
+        // Boxed at once, since a future that is passed into an `async` block takes its room there twice.
+        let mut work = Box::pin(work);
+        async move {
+            let mut stopped = pin!(self.account.stopped.cancelled());
+            self.account.stop_if_late();
+            poll_fn(|context| match self.enter(|| work.as_mut().poll(context)) {
+                Ok(Poll::Ready(output)) => Poll::Ready(Ok(output)),
+                Ok(Poll::Pending) if stopped.as_mut().poll(context).is_pending() => {
+                    pool::resume_no_higher_than(self.account.ceiling());
+                    Poll::Pending
+                }
+                Ok(Poll::Pending) | Err(Stopped) => Poll::Ready(Err(self.stop_reason())),
+            })
+            .await
+        }
+    }
+
+    fn enter<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> Result<T, Stopped> {
+        let _outer = Outer(make_current(Some(self.clone())));
+        self.scope.run(work)
+    }
+
+    fn stop_reason(&self) -> Error {
+        let abandoned = || Error::new(Code::CANCELED, "nobody waits for this result");
+        self.account.stop_reason().cloned().unwrap_or_else(abandoned)
+    }
+}
+
+/// Returns the job that was current before.
+fn make_current(job: Option<Arc<Job>>) -> Option<Arc<Job>> {
+    pool::show_to_watchdog(job.as_ref().map(|job| job.account.clone()));
+    CURRENT.replace(job)
+}
+
+/// The job to go back to when this is dropped.
+struct Outer(Option<Arc<Job>>);
+
+impl Drop for Outer {
+    fn drop(&mut self) {
+        make_current(self.0.take());
+    }
+}
+
+/// A running job. Dropping it stops the job at its next checkpoint, and a panic in the job is an error here.
+pub struct Spawned<T> {
+    task: async_task::Task<Result<T>>,
+    /// Absent once it has ended, since tasks that it has adopted may be wanted after that.
+    unfinished: Option<Arc<Job>>,
+}
+
+/// Starts a job on the [current](Account::current) account. The caller has a permit, or bounds its jobs in some other way.
+pub fn spawn<T: Send + 'static>(
+    priority: Priority,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Spawned<T> {
+    Account::current().spawn(priority, work)
+}
+
+impl Account {
+    /// Starts a job on this account. To be called within a Tokio runtime, whose timers and sockets the job will use.
+    pub fn spawn<T: Send + 'static>(
+        self: Arc<Self>,
+        priority: Priority,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Spawned<T> {
+        let job = Job::new(self);
+        Spawned { task: start(job.clone(), priority, work), unfinished: Some(job) }
+    }
+}
+
+fn start<T: Send + 'static>(
+    job: Arc<Job>,
+    priority: Priority,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> async_task::Task<Result<T>> {
+    let priority = priority.max(job.account.ceiling());
+    let outcome = AssertUnwindSafe(job.run(work)).catch_unwind();
+    pool::start(priority, outcome.map(|outcome| outcome.map_err(|_| Error::internal("a job has crashed"))??))
+}
+
+/// Starts a task that is no statement itself but [governs](Account::govern) them, such as a client's connection.
+pub fn spawn_detached(work: impl Future<Output = ()> + Send + 'static) {
+    pool::start(Priority::Interactive, work).detach();
+}
+
+/// For a future that a library is about to give to Tokio. It runs here instead, as a part of the caller's job, and Tokio
+/// only waits for it. Outside any job it is left as it is.
+pub fn adopt<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = Result<T>> + Send + 'static {
+    match Job::current() {
+        Some(job) => start(job, pool::current_priority(), work.map(Ok)).left_future(),
+        None => work.map(Ok).right_future(),
+    }
+}
+
+impl<T> Future for Spawned<T> {
+    type Output = Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
+        let outcome = std::task::ready!(self.task.poll_unpin(context));
+        self.unfinished = None;
+        Poll::Ready(outcome)
+    }
+}
+
+impl<T> Drop for Spawned<T> {
+    fn drop(&mut self) {
+        if let Some(job) = &self.unfinished {
+            job.scope.abandon();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The threads of one priority.
+//!
+//! A task that is woken gets an idle thread, or else a new one. So a pool has about as many threads as it ever had polls
+//! running at once, and the kernel shares the cores among them. Only when a pool is at its bound do tasks wait in line.
+//!
+//! A thread that *overruns*, by staying in one poll for long, does not count towards that bound but towards a second
+//! one. A thread that has been demoted ends after its poll, since only root may make a thread less nice again.
+
+use std::cell::{Cell, OnceCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::{Arc, LazyLock};
+
+use async_task::{Runnable, Task};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::thread::OsThread;
+use crate::{Account, Priority, watchdog};
+
+/// Statements and plans are walked recursively.
+const STACK_BYTES: usize = 16 << 20;
+
+pub(crate) static POOLS: LazyLock<[Pool; 3]> = LazyLock::new(|| Priority::ALL.map(Pool::new));
+
+thread_local! {
+    static WORKER: OnceCell<Arc<Worker>> = const { OnceCell::new() };
+    /// The priority at which the task that is being polled will be resumed.
+    static RESUMES_AT: Cell<Priority> = const { Cell::new(Priority::Interactive) };
+}
+
+pub(crate) struct Pool {
+    pub priority: Priority,
+    threads_max: usize,
+    /// How many more it may have for threads that overrun.
+    pub overruns_max: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    ready: VecDeque<(Runnable, Handle)>,
+    workers: Vec<Arc<Worker>>,
+    /// The last is woken first, since its caches are warm.
+    idle: Vec<Arc<Worker>>,
+    /// Threads that have been asked for and are not yet among the workers.
+    starting: usize,
+    overruns: usize,
+}
+
+pub(crate) struct Worker {
+    pub thread: OsThread,
+    /// Counts the beginnings and the ends of polls, so it is odd during one.
+    pub polls: AtomicU64,
+    pub running: Mutex<Running>,
+    is_idle: AtomicBool,
+}
+
+pub(crate) struct Running {
+    pub account: Option<Arc<Account>>,
+    /// The thread's own, which is the pool's until it is demoted.
+    pub priority: Priority,
+}
+
+/// Makes a task of the future, which is polled within the caller's Tokio runtime but never on its threads.
+pub(crate) fn start<T: Send + 'static>(priority: Priority, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    let mut work = Box::pin(work);
+    let next_pool = Arc::new(AtomicU8::new(priority as u8));
+    let chosen_pool = next_pool.clone();
+    let future = poll_fn(move |context| {
+        RESUMES_AT.set(priority);
+        let polled = work.as_mut().poll(context);
+        next_pool.store(RESUMES_AT.get() as u8, Relaxed);
+        polled
+    });
+    let runtime = Handle::current();
+    let schedule = move |task| POOLS[usize::from(chosen_pool.load(Relaxed))].push(task, runtime.clone());
+    let (runnable, task) = async_task::spawn(future, schedule);
+    runnable.schedule();
+    task
+}
+
+/// Says that the task that is being polled waits on behalf of a statement that has been demoted.
+pub(crate) fn resume_no_higher_than(priority: Priority) {
+    RESUMES_AT.set(RESUMES_AT.get().max(priority));
+}
+
+/// The priority of the task that is being polled.
+pub(crate) fn current_priority() -> Priority {
+    RESUMES_AT.get()
+}
+
+/// Says whose work this thread does from now on.
+pub(crate) fn show_to_watchdog(account: Option<Arc<Account>>) {
+    WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().account, account)));
+}
+
+impl Pool {
+    fn new(priority: Priority) -> Pool {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (threads_max, overruns_max) = match priority {
+            Priority::Interactive => (cores + 15, cores + 31),
+            Priority::Scan | Priority::Bulk => (2 * cores + 6, cores + 15),
+        };
+        Pool { priority, threads_max, overruns_max, state: Mutex::default() }
+    }
+
+    fn push(&self, task: Runnable, runtime: Handle) {
+        let mut state = self.state.lock();
+        state.ready.push_back((task, runtime));
+        if let Some(worker) = state.idle.pop() {
+            drop(state);
+            worker.is_idle.store(false, Release);
+            worker.thread.unpark();
+        } else if self.threads_wanted(&state) > 0 {
+            drop(state);
+            // A thread inherits the niceness of the one that starts it, so the watchdog starts them all.
+            watchdog::wake();
+        }
+    }
+
+    fn threads_wanted(&self, state: &State) -> usize {
+        let room = (self.threads_max + state.overruns).saturating_sub(state.workers.len() + state.starting);
+        if state.idle.is_empty() { state.ready.len().saturating_sub(state.starting).min(room) } else { 0 }
+    }
+
+    pub fn workers(&self) -> Vec<Arc<Worker>> {
+        self.state.lock().workers.clone()
+    }
+
+    pub fn set_overruns(&self, overruns: usize) {
+        self.state.lock().overruns = overruns.min(self.overruns_max);
+    }
+
+    pub fn has_ready_tasks(&self) -> bool {
+        !self.state.lock().ready.is_empty()
+    }
+
+    /// Starts a thread for each task that waits, as far as the bounds allow.
+    pub fn start_threads(&'static self) {
+        let wanted = {
+            let mut state = self.state.lock();
+            let wanted = self.threads_wanted(&state);
+            state.starting += wanted;
+            wanted
+        };
+        for _ in 0..wanted {
+            let name = format!("{:?}", self.priority).to_lowercase();
+            if let Err(error) = std::thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(|| self.work()) {
+                tracing::warn!(%error, "could not start a thread, so tasks wait for those that there are");
+                self.state.lock().starting -= 1;
+            }
+        }
+    }
+
+    fn work(&self) {
+        let worker = Arc::new(Worker {
+            thread: OsThread::current(),
+            polls: AtomicU64::new(0),
+            running: Mutex::new(Running { account: None, priority: self.priority }),
+            is_idle: AtomicBool::new(false),
+        });
+        worker.thread.set_niceness(self.priority.niceness());
+        WORKER.with(|own| _ = own.set(worker.clone()));
+        {
+            let mut state = self.state.lock();
+            state.starting -= 1;
+            state.workers.push(worker.clone());
+        }
+        while let Some((task, runtime)) = self.next_task(&worker) {
+            worker.polls.fetch_add(1, SeqCst);
+            watchdog::wake_if_asleep();
+            let _runtime = runtime.enter();
+            task.run();
+            worker.polls.fetch_add(1, SeqCst);
+        }
+    }
+
+    /// Waits for a task. Gives none if the thread is to end.
+    fn next_task(&self, worker: &Arc<Worker>) -> Option<(Runnable, Handle)> {
+        let is_demoted = worker.running.lock().priority != self.priority;
+        loop {
+            let mut state = self.state.lock();
+            let is_surplus = state.ready.is_empty() && state.workers.len() > self.threads_max + state.overruns;
+            if is_demoted || is_surplus {
+                state.workers.retain(|other| !Arc::ptr_eq(other, worker));
+                return None;
+            }
+            if let Some(task) = state.ready.pop_front() {
+                return Some(task);
+            }
+            worker.is_idle.store(true, Relaxed);
+            state.idle.push(worker.clone());
+            drop(state);
+            while worker.is_idle.load(Acquire) {
+                std::thread::park();
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Permits, by which only so many jobs run at once.
+//!
+//! Two rules keep one statement from holding up the rest.
+//!
+//! - **Statements take turns.** A statement's first waiting job joins the present round, its second the next round, and
+//!   so on. So a newcomer waits for one job of each other statement, and not for all their shards.
+//! - **A permit that has been used for a whole quantum is overdue.** It still counts against its own statement, but no
+//!   longer against others, whose jobs then share the cores with it. Jobs of the usual length never get that far, so they
+//!   run one after another, in little memory.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use exact::{Code, Error, Result};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::Account;
+
+/// How often in a quantum a queue with waiters looks for overdue permits.
+const LOOKS_A_QUANTUM: u32 = 4;
+
+/// Lets some jobs in, keeps some waiting, and turns the rest away.
+#[derive(Clone)]
+pub struct Queue(Arc<Shared>);
+
+struct Shared {
+    what: &'static str,
+    running_max: usize,
+    waiting_max: usize,
+    quantum: Duration,
+    state: Mutex<State>,
+    /// Held by the one waiter that looks for overdue permits on behalf of all.
+    lookout: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    holders: Vec<Holder>,
+    /// By round, and within a round by arrival.
+    waiters: Vec<Waiter>,
+    round: u64,
+    permits_given: u64,
+}
+
+struct Holder {
+    number: u64,
+    account: Arc<Account>,
+    since: Instant,
+    cpu_time_before: Duration,
+}
+
+struct Waiter {
+    account: Arc<Account>,
+    round: u64,
+    permit: oneshot::Sender<Permit>,
+}
+
+/// The right to run. Dropping its last clone lets the next job in.
+#[derive(Clone)]
+pub struct Permit {
+    _lease: Arc<Lease>,
+}
+
+struct Lease {
+    queue: Queue,
+    number: u64,
+}
+
+impl Queue {
+    /// `what` is the waiters' name in the error for too many.
+    pub fn new(what: &'static str, running_max: usize, waiting_max: usize, quantum: Duration) -> Queue {
+        let state = Mutex::default();
+        Queue(Arc::new(Shared { what, running_max, waiting_max, quantum, state, lookout: Default::default() }))
+    }
+
+    /// Waits for the [current](Account::current) statement's turn.
+    pub async fn permit(&self) -> Result<Permit> {
+        let permit = self.join(Account::current())?;
+        self.admit();
+        tokio::select! {
+            biased;
+            permit = permit => permit.map_err(Error::internal),
+            never = self.look_out() => never,
+        }
+    }
+
+    fn join(&self, account: Arc<Account>) -> Result<oneshot::Receiver<Permit>> {
+        let mut state = self.0.state.lock();
+        state.waiters.retain(|waiter| !waiter.permit.is_closed());
+        if state.waiters.len() >= self.0.waiting_max {
+            return Err(Error::new(Code::OVERLOADED, format!("too many {} are waiting on this node", self.0.what))
+                .with_hint("Nothing was changed. Try again shortly."));
+        }
+        let own_last = state.waiters.iter().rfind(|waiter| Arc::ptr_eq(&waiter.account, &account));
+        let round = own_last.map_or(state.round, |waiter| waiter.round) + 1;
+        let place = state.waiters.partition_point(|waiter| waiter.round <= round);
+        let (sender, receiver) = oneshot::channel();
+        state.waiters.insert(place, Waiter { account, round, permit: sender });
+        Ok(receiver)
+    }
+
+    async fn look_out<T>(&self) -> T {
+        let _lookout = self.0.lookout.lock().await;
+        loop {
+            tokio::time::sleep(self.0.quantum / LOOKS_A_QUANTUM).await;
+            self.admit();
+        }
+    }
+
+    /// Gives a permit to each waiter that may run now.
+    fn admit(&self) {
+        while let Some((waiter, permit)) = self.next_to_run() {
+            // If the waiter has just left, the permit is dropped, and so goes to the next.
+            waiter.permit.send(permit).ok();
+        }
+    }
+
+    fn next_to_run(&self) -> Option<(Waiter, Permit)> {
+        let mut state = self.0.state.lock();
+        state.waiters.retain(|waiter| !waiter.permit.is_closed());
+        state.waiters.first()?;
+        let overdue: Vec<_> = state.holders.iter().filter(|holder| holder.is_overdue(self.0.quantum)).collect();
+        let free = self.0.running_max.checked_sub(state.holders.len() - overdue.len()).filter(|free| *free > 0)?;
+        let own_overdue =
+            |waiter: &Waiter| overdue.iter().filter(|holder| Arc::ptr_eq(&holder.account, &waiter.account)).count();
+        let place = state.waiters.iter().position(|waiter| own_overdue(waiter) < free)?;
+
+        let waiter = state.waiters.remove(place);
+        state.round = state.round.max(waiter.round);
+        state.permits_given += 1;
+        let number = state.permits_given;
+        let account = waiter.account.clone();
+        state.holders.push(Holder { number, since: Instant::now(), cpu_time_before: account.cpu_time(), account });
+        Some((waiter, Permit { _lease: Arc::new(Lease { queue: self.clone(), number }) }))
+    }
+}
+
+impl Holder {
+    /// The clock alone would blame a job that is starved, and processor time alone one whose statement has many cores.
+    fn is_overdue(&self, quantum: Duration) -> bool {
+        self.account.cpu_time() >= self.cpu_time_before + quantum && self.since.elapsed() >= quantum
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.queue.0.state.lock().holders.retain(|holder| holder.number != self.number);
+        self.queue.admit();
+    }
+}

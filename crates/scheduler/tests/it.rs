@@ -1,0 +1,120 @@
+//! Endless work beside short work. No test here measures time: each would hang if what it tests were broken.
+
+use std::time::Duration;
+
+use exact::{Code, Result};
+use futures::FutureExt;
+use futures::future::{join_all, select_all};
+use scheduler::{Account, Priority, Queue, spawn};
+use tokio::sync::{mpsc, oneshot};
+
+const NEVER: Duration = Duration::from_secs(3600);
+
+fn spin() -> Result<()> {
+    loop {
+        governor::checkpoint();
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_is_abandoned_leaves_its_loop() {
+    let (holding, mut held) = mpsc::channel(1);
+    let job = spawn(Priority::Bulk, async move {
+        holding.send(()).await.unwrap();
+        spin()
+    });
+    held.recv().await;
+    drop(job);
+    assert_eq!(held.recv().await, None);
+}
+
+#[tokio::test]
+async fn a_timeout_ends_a_statement_whether_it_computes_or_waits() {
+    for work in [async { spin() }.boxed(), std::future::pending().boxed()] {
+        let account = Account::current();
+        account.set_timeout(Duration::from_millis(20));
+        let outcome = spawn(Priority::Interactive, account.govern(work)).await;
+        assert_eq!(outcome.unwrap_err().code, Code::CANCELED);
+    }
+}
+
+#[tokio::test]
+async fn a_statement_either_commits_or_is_stopped() {
+    let reason = exact::Error::new(Code::CANCELED, "stop");
+    let stopped = Account::current();
+    stopped.stop(reason.clone());
+    assert_eq!(stopped.begin_commit(), Err(reason.clone()));
+
+    let committing = Account::current();
+    committing.begin_commit().unwrap();
+    committing.stop(reason);
+    assert_eq!(committing.spawn(Priority::Interactive, async { Ok(7) }).await, Ok(7));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_statement_that_outlasts_its_priority_is_demoted() {
+    // SAFETY: the call takes no pointers.
+    let niceness = || unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+    let usual = niceness();
+    let long = async move {
+        while niceness() == usual && usual < 19 {}
+        spawn(Priority::Interactive, async move { Ok(niceness()) }).await
+    };
+    assert!(spawn(Priority::Interactive, long).await.unwrap() >= (usual + 1).min(19));
+    assert_eq!(spawn(Priority::Interactive, async move { Ok(niceness()) }).await, Ok(usual));
+}
+
+#[tokio::test]
+async fn a_panic_is_an_error() {
+    assert_eq!(spawn::<()>(Priority::Bulk, async { panic!("broken") }).await.unwrap_err().code, Code::INTERNAL);
+}
+
+#[tokio::test]
+async fn a_full_queue_refuses_with_class_53() {
+    let queue = Queue::new("tests", 1, 1, NEVER);
+    let running = queue.permit().await.unwrap();
+    let mut waiting = queue.permit().boxed();
+    assert!((&mut waiting).now_or_never().is_none());
+    assert!(queue.permit().await.is_err_and(|error| error.code == Code::OVERLOADED));
+    drop(running);
+    assert!(waiting.await.is_ok());
+}
+
+#[tokio::test]
+async fn statements_take_turns() {
+    let queue = Queue::new("tests", 1, 10, NEVER);
+    let running = queue.permit().await.unwrap();
+    let order = std::sync::Mutex::new(String::new());
+    let accounts = [Account::current(), Account::current()];
+    let job = |statement: usize| {
+        let (queue, order) = (&queue, &order);
+        accounts[statement]
+            .govern(async move { queue.permit().await.map(|_| order.lock().unwrap().push_str(&statement.to_string())) })
+    };
+    let mut jobs = join_all([0, 0, 0, 1, 1].map(job));
+    assert!((&mut jobs).now_or_never().is_none());
+    drop(running);
+    jobs.await;
+    assert_eq!(*order.lock().unwrap(), "01010");
+}
+
+#[tokio::test]
+async fn an_endless_job_keeps_out_only_its_own_statement() {
+    let queue = Queue::new("tests", 1, 10, Duration::from_millis(20));
+    let hog = Account::current();
+    let (started, has_started) = oneshot::channel();
+    let endless = hog.clone().spawn(Priority::Bulk, {
+        let queue = queue.clone();
+        async move {
+            let _permit = queue.permit().await?;
+            started.send(()).unwrap();
+            spin()
+        }
+    });
+    has_started.await.unwrap();
+    let second = hog.govern(queue.permit()).map(|_| "the same statement").boxed();
+    let other = queue.permit().map(|_| "another").boxed();
+    assert_eq!(select_all([second, other]).await.0, "another");
+    drop(endless);
+}
