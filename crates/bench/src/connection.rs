@@ -23,7 +23,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use crate::{Answer, Failure, Outcome};
 
-/// A server that says nothing for this long is taken for stuck, unless the caller sets its own patience.
+/// A server that says nothing for this long is taken for stuck, unless the caller sets its own timeout.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(600);
 const READ_BYTES: usize = 64 << 10;
 const COPY_CHUNK_BYTES: usize = 1 << 20;
@@ -59,24 +59,24 @@ impl Login {
 }
 
 trait Stream: Read + Write + Send {
-    fn set_patience(&self, patience: Duration) -> io::Result<()>;
+    fn set_timeout(&self, timeout: Duration) -> io::Result<()>;
 }
 
 impl Stream for TcpStream {
-    fn set_patience(&self, patience: Duration) -> io::Result<()> {
-        self.set_read_timeout(Some(patience)).and(self.set_write_timeout(Some(patience)))
+    fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
+        self.set_read_timeout(Some(timeout)).and(self.set_write_timeout(Some(timeout)))
     }
 }
 
 impl Stream for UnixStream {
-    fn set_patience(&self, patience: Duration) -> io::Result<()> {
-        self.set_read_timeout(Some(patience)).and(self.set_write_timeout(Some(patience)))
+    fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
+        self.set_read_timeout(Some(timeout)).and(self.set_write_timeout(Some(timeout)))
     }
 }
 
 impl Stream for StreamOwned<ClientConnection, TcpStream> {
-    fn set_patience(&self, patience: Duration) -> io::Result<()> {
-        self.sock.set_patience(patience)
+    fn set_timeout(&self, timeout: Duration) -> io::Result<()> {
+        self.sock.set_timeout(timeout)
     }
 }
 
@@ -112,8 +112,8 @@ impl Connection {
     }
 
     /// How long the server may stay silent before [`Connection::receive`] returns and [`Connection::run`] fails.
-    pub fn set_patience(&mut self, patience: Duration) -> Result<()> {
-        Ok(self.stream.set_patience(patience)?)
+    pub fn set_timeout(&mut self, timeout: Duration) -> Result<()> {
+        Ok(self.stream.set_timeout(timeout)?)
     }
 
     /// Runs statements and returns the last rows or the error. The outer error means that the connection is lost.
@@ -206,7 +206,7 @@ impl Connection {
                 _ => {}
             }
         }
-        this.set_patience(DEFAULT_PATIENCE)?;
+        this.set_timeout(DEFAULT_PATIENCE)?;
         Ok(this)
     }
 
@@ -237,7 +237,7 @@ fn dial(address: &str, timeout: Duration) -> Result<TcpStream> {
     let socket = address.to_socket_addrs()?.next().with_context(|| format!("{address} has no address"))?;
     let tcp = TcpStream::connect_timeout(&socket, timeout)?;
     tcp.set_nodelay(true)?;
-    tcp.set_patience(timeout)?;
+    tcp.set_timeout(timeout)?;
     Ok(tcp)
 }
 

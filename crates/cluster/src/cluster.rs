@@ -25,7 +25,10 @@ use crate::node::Node;
 use crate::placement::losses_survived;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
+use crate::transport::message::{Reply, Request};
 use crate::{Place, Result, Segment, Shard, Staged, WriteId};
+
+const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This node's handle on the cluster.
 #[derive(Clone)]
@@ -66,6 +69,20 @@ impl Cluster {
     /// Starts to take tasks from other nodes. Only the first handler counts.
     pub fn serve(&self, handler: Arc<dyn Handler>) {
         self.node.gatherer.handler.get_or_init(|| handler);
+    }
+
+    /// Starts to answer [`Cluster::broadcast`]s, on the network's threads. Only the first call counts.
+    pub fn on_broadcast(&self, answer: impl Fn(&[u8]) -> Option<Bytes> + Send + Sync + 'static) {
+        self.node.answerer.get_or_init(|| Box::new(answer));
+    }
+
+    /// Puts a question to every node that is up, this one too. Gives each one's peer address, and its answer unless it is silent.
+    pub async fn broadcast(&self, question: Bytes) -> Vec<(String, Option<Bytes>)> {
+        let view = self.node.catalog.view();
+        let requests = view.map.up().map(|node| (node, Request::Ask(question.clone()))).collect();
+        let mut replies = self.node.peers.broadcast(&view, requests, BROADCAST_PING_TIMEOUT).await;
+        let answer = |reply| if let Reply::Answer(answer) = reply { Some(answer) } else { None };
+        view.map.up().map(|node| (view.map.address(node).into(), replies.remove(&node).and_then(answer))).collect()
     }
 
     /// Serves more gRPC services on the peer port, if there is one. Only the first call counts.
@@ -245,8 +262,8 @@ impl Cluster {
         Ok(values.filter(|(key, _)| key.starts_with(prefix)).map(|(key, binding)| (key, binding.value)).collect())
     }
 
-    /// Sets or removes a value. Returns once no node can answer with the old one.
-    pub async fn set_value(&self, key: &str, value: Option<Bytes>) -> Result<()> {
-        self.timed(self.node.committer.set_value(key, value)).await
+    /// Sets or removes a small value. `decide` sees the present one, and is called again if another change comes between.
+    pub async fn update_value(&self, key: &str, decide: impl Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync) -> Result<()> {
+        self.timed(self.node.committer.update_value(key, &decide)).await
     }
 }

@@ -51,7 +51,6 @@ pub use commit::committer::WriteStatus;
 pub use commit::write::{Change, Write};
 pub use config::{Config, Peering};
 pub use control::health::NodeStatus;
-pub use disk::background::{BACKGROUND_NICENESS, lower_priority};
 pub use disk::folder::process_using;
 pub use error::{Error, Result};
 pub use file::SegmentFile;

@@ -3,9 +3,10 @@
 //! No part opens a socket or a file, draws a random number, iterates over a hash table or reads any clock but tokio's.
 //! That is what lets the simulation replay a node from a seed.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -38,7 +39,11 @@ pub(crate) struct Node {
     pub committer: Arc<Committer>,
     pub gatherer: Arc<Gatherer>,
     pub monitor: Monitor,
+    pub answerer: OnceLock<Box<Answerer>>,
 }
+
+/// Answers the questions of [`crate::Cluster::broadcast`].
+pub(crate) type Answerer = dyn Fn(&[u8]) -> Option<Bytes> + Send + Sync;
 
 impl Node {
     pub fn new(
@@ -59,7 +64,20 @@ impl Node {
             let committer = Committer::new(&context, &catalog, &peers, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&context, &disk, &catalog, &peers, &manifests, &repair);
-            Node { context, disk, catalog, peers, fetcher, manifests, repair, replicator, committer, gatherer, monitor }
+            Node {
+                context,
+                disk,
+                catalog,
+                peers,
+                fetcher,
+                manifests,
+                repair,
+                replicator,
+                committer,
+                gatherer,
+                monitor,
+                answerer: OnceLock::new(),
+            }
         })
     }
 
@@ -99,6 +117,9 @@ impl Node {
                 self.replicator.keep(segment, sources, content).await.map(|()| Reply::Done)?
             }
             Request::Audit { map } => Reply::Audit(self.monitor.audit(map).await?),
+            Request::Ask(question) => {
+                self.answerer.get().and_then(|answer| answer(&question)).map_or(Reply::Declined, Reply::Answer)
+            }
             Request::Health => Reply::Health(self.monitor.health().await?),
             Request::Retire(address) => self.monitor.retire(&address).await.map(|()| Reply::Done)?,
         })

@@ -10,7 +10,7 @@ use term_executor::{Batch, Dictionary};
 
 use crate::budget::Held;
 use crate::input::{Input, statistics};
-use crate::lanes::Turn;
+use crate::pools::Permit;
 use crate::step::{Executor, Step};
 
 /// The most rows of a join's side that one run numbers in advance.
@@ -18,8 +18,8 @@ pub(crate) const LOOKUP_ROWS_MAX: usize = 500_000;
 
 impl Step {
     /// The same step, with the small sides of its joins in memory.
-    pub(crate) async fn with_sides_at_hand(&self, shards: &[Shard], turn: &Turn) -> Result<Step> {
-        Ok(self.deferred(&[], shards, turn).await?.0)
+    pub(crate) async fn with_sides_at_hand(&self, shards: &[Shard], permit: &Permit) -> Result<Step> {
+        Ok(self.deferred(&[], shards, permit).await?.0)
     }
 
     /// A step that gives numbers in place of some of these columns, and the dictionaries for those numbers.
@@ -27,7 +27,7 @@ impl Step {
         &self,
         deferrable: &[Column],
         shards: &[Shard],
-        turn: &Turn,
+        permit: &Permit,
     ) -> Result<(Step, Vec<Dictionary>)> {
         // The term executor keeps a join's side factored by itself.
         if self.executor == Executor::Terms || self.waits_for_others() {
@@ -43,7 +43,7 @@ impl Step {
         let (mut inputs, mut dictionaries) = ((*self.inputs).clone(), vec![]);
         for Lookup { plan, source, positions } in lookups {
             let side = Step::new(self.dataflow.clone(), plan, &self.inputs, self.executor);
-            let (types, batches) = (side.types(), side.batches(side.start(shards, Some(turn)).await?));
+            let (types, batches) = (side.types(), side.batches(side.start(shards, Some(permit)).await?));
             let numbering = async move {
                 let batches: Vec<Batch> = batches.try_collect().await?;
                 let column = |(at, ty): (usize, _)| {
@@ -59,7 +59,7 @@ impl Step {
                 columns.push(numbers);
                 Ok((Some(dictionary), Batch { rows, columns }))
             };
-            let (dictionary, rows) = self.lane().spawn(numbering).await?;
+            let (dictionary, rows) = self.pool().spawn(numbering).await?;
             inputs.insert(source, Input::Rows(Arc::new(Held::uncounted(vec![rows]))));
             dictionaries.extend(dictionary);
         }

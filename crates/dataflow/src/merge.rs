@@ -55,19 +55,19 @@ impl MergeTask {
             }
             Ok(held)
         };
-        task.step.lane().spawn(unpacking).await
+        task.step.pool().spawn(unpacking).await
     }
 
     /// A shard at a time, since the term executor holds all that it makes.
     async fn run_together(&self, shards: &[Shard]) -> Result<Parts> {
-        let (turn, mut merging) = (self.step.lane().turn(false).await?, self.merging());
+        let (permit, mut merging) = (self.step.pool().permit(false).await?, self.merging());
         for shard in shards.chunks(1) {
-            let step = self.step.with_sides_at_hand(shard, &turn).await?;
-            let batches = step.batches(step.start(shard, Some(&turn)).await?);
-            merging = self.step.lane().spawn(merging.add(batches)).await?;
+            let step = self.step.with_sides_at_hand(shard, &permit).await?;
+            let batches = step.batches(step.start(shard, Some(&permit)).await?);
+            merging = self.step.pool().spawn(merging.add(batches)).await?;
         }
         let release = Release::around(&self.step.inputs);
-        self.hold(self.step.lane().spawn(merging.finish().inspect(move |_| release.now())).await?)
+        self.hold(self.step.pool().spawn(merging.finish().inspect(move |_| release.now())).await?)
     }
 
     async fn merge_parts(&self, parts: Vec<Parts>) -> Result<Parts> {
@@ -75,9 +75,9 @@ impl MergeTask {
             Ok([only]) => return Ok(only),
             Err(parts) => parts,
         };
-        let _turn = self.step.lane().turn(false).await?;
+        let _permit = self.step.pool().permit(false).await?;
         let merging = self.merging().add(self.rows(parts));
-        self.hold(self.step.lane().spawn(merging.and_then(Merging::finish)).await?)
+        self.hold(self.step.pool().spawn(merging.and_then(Merging::finish)).await?)
     }
 
     fn rows(&self, parts: Vec<Parts>) -> Batches {
@@ -91,7 +91,7 @@ impl MergeTask {
     fn merging(&self) -> Merging {
         Merging {
             merger: Merger::new(&self.combine).expect("it was tried when the task was made"),
-            table_bytes_max: self.step.lane().job_bytes,
+            table_bytes_max: self.step.pool().job_bytes,
             encoder: Encoder::new(&self.step.types(), &Layout::Group(vec![])),
             segments: vec![],
         }

@@ -2,22 +2,23 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cluster::{Cluster, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
 use tables::from_io;
 use term_executor::Batch;
-use tokio::runtime::Handle;
 
 use crate::budget::Budget;
-use crate::lanes::{Lanes, Queue};
 use crate::open_terms::OpenTerms;
+use crate::pools::{PriorityPools, Queue};
 use crate::stand_in::StandIns;
 
 /// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
 const MAX_SHUFFLES: usize = 2;
 const MAX_WAITING_SHUFFLES: usize = 256;
+const SHUFFLE_QUANTUM: Duration = Duration::from_secs(30);
 
 /// Dropping the stream frees the work behind it, on every node. After an error it yields nothing more.
 pub type Batches = BoxStream<'static, Result<Batch>>;
@@ -34,9 +35,7 @@ pub struct Dataflow {
 /// What all statements on a node share.
 pub struct Node {
     pub cores: usize,
-    pub lanes: Lanes,
-    /// Whatever talks to other nodes is spawned here, where no computation can starve it.
-    pub network: Handle,
+    pub pools: PriorityPools,
     /// For the results of stages, between the stage that makes them and the one that reads them.
     pub transit: Arc<Budget>,
     pub(crate) table_executor: table_executor::Executor,
@@ -46,7 +45,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// To be called in the Tokio runtime that runs the network. Queries spill into `scratch`, which is emptied.
+    /// Queries spill into `scratch`, which is emptied.
     pub fn new(cores: usize, memory_bytes: usize, scratch: &Path) -> Result<Node> {
         // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms keep theirs filled.
         let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
@@ -56,12 +55,16 @@ impl Node {
         }
         Ok(Node {
             cores,
-            lanes: Lanes::new(cores)?,
-            network: Handle::current(),
+            pools: PriorityPools::new(cores),
             transit: Budget::new(share(4)),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),
-            shuffles: Queue::new("queries that move rows between shards", MAX_SHUFFLES, MAX_WAITING_SHUFFLES),
+            shuffles: Queue::new(
+                "queries that move rows between shards",
+                MAX_SHUFFLES,
+                MAX_WAITING_SHUFFLES,
+                SHUFFLE_QUANTUM,
+            ),
             stand_ins: StandIns::new(share(4)),
         })
     }

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tables::Format;
 use tokio::sync::mpsc;
 
-use crate::lanes::Turn;
 use crate::node::Batches;
+use crate::pools::Permit;
 use crate::step::{Executor, Started, Step, positions_read, scans};
 
 /// Reads the table, and must be polled beside the plans. If it fails, their rows are incomplete.
@@ -35,7 +35,7 @@ impl Step {
 }
 
 /// The rows of each step. Those whose largest table is that of the first are fed by the pass.
-pub(crate) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn) -> Result<(Pass, Vec<Batches>)> {
+pub(crate) async fn start_together(steps: &[Step], shards: &[Shard], permit: &Permit) -> Result<(Pass, Vec<Batches>)> {
     let is_fed = |step: &&Step| step.largest_table() == steps[0].largest_table();
     let table = steps[0].largest_table().filter(|_| steps.iter().filter(is_fed).count() > 1);
     let read = |table| steps.iter().filter(is_fed).flat_map(move |step| positions_read(&step.plan, table));
@@ -51,7 +51,7 @@ pub(crate) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn
                 feeds.push(feed);
                 step.start_fed(shards, table, scan(fed, positions.clone())).await?
             }
-            None => step.start(shards, Some(turn)).await?,
+            None => step.start(shards, Some(permit)).await?,
         };
         rows.push(step.batches(started));
     }
@@ -61,7 +61,7 @@ pub(crate) async fn start_together(steps: &[Step], shards: &[Shard], turn: &Turn
     let types = &inputs[table].relation().expect("a table is stored").types;
     let columns = positions.iter().map(|position| (*position, fresh.column(types[*position]))).collect();
     let reading = Step::new(dataflow.clone(), Plan::Scan { source: table.clone(), columns }, inputs, Executor::Tables);
-    let Started::Tables(batches) = reading.start(shards, Some(turn)).await? else {
+    let Started::Tables(batches) = reading.start(shards, Some(permit)).await? else {
         unreachable!("the table executor was asked for")
     };
     Ok((feed(batches, feeds).boxed(), rows))

@@ -14,8 +14,8 @@ use term_executor::{Part, Trace};
 
 use crate::budget::Held;
 use crate::input::{Input, Inputs, statistics};
-use crate::lanes::{Priority, spawn_on};
 use crate::node::Dataflow;
+use crate::pools::{Priority, coordinate};
 use crate::step::{Executor, Step, StepRequest, scan_part};
 use crate::tasks::Request;
 use crate::wire::Packed;
@@ -80,7 +80,7 @@ impl ShardTask {
             let (task, positions) = (self.clone(), positions.to_vec());
             let outputs = stream::iter(waves).then(move |wave| {
                 let gathering = task.clone();
-                spawn_on(&task.step.dataflow.node.network, async move { gathering.gather(&wave).await })
+                coordinate(async move { gathering.gather(&wave).await })
             });
             let batches = outputs.map_ok(move |(Output { mut rows, .. }, _)| {
                 let positions = positions.clone();

@@ -25,8 +25,8 @@ use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
 use crate::input::Input;
-use crate::lanes::Priority;
 use crate::node::Dataflow;
+use crate::pools::{Priority, coordinate};
 use crate::staging::{Staging, Written};
 use crate::step::{Step, StepRequest};
 use crate::tasks::{Job, JobTask, Request};
@@ -74,11 +74,11 @@ impl Dataflow {
 
     /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
     pub(crate) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
-        let _turn = self.node.shuffles.turn().await?;
+        let _permit = self.node.shuffles.permit().await?;
         let note = encode(&Note { kind: Kind::Table, owner: String::new() });
         let write = self.cluster.begin_scratch("a shuffle", note).await.map_err(from_cluster)?;
         let (id, types) = (write.id(), step.types());
-        let scratch = Arc::new(Scratch { write: Some(write), network: self.node.network.clone() });
+        let scratch = Arc::new(Scratch { write: Some(write), network: Handle::current() });
         let produce = encode(&Produce { step: step.request()?, key });
 
         let (mut attempts, mut first_failure) = (1, None);
@@ -169,23 +169,30 @@ impl Job for RollCall {
 #[async_trait]
 impl Ends for Dataflow {
     async fn produce(&self, request: Bytes, shard: Shard) -> Result<BoxStream<'static, Result<Addressed>>> {
-        let Produce { step, key } = decode(&request)?;
-        let step = step.resolve(self).await?;
-        let turn = step.lane().turn(false).await?;
-        let batches = step.batches(step.start(&[shard], Some(&turn)).await?);
-        let shards = self.cluster.shard_count();
-        let addressed = batches.map_ok(move |batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards)));
-        Ok(step.lane().stream(turn, addressed.boxed()))
+        let dataflow = self.clone();
+        coordinate(async move { dataflow.start_sender(request, shard).await }).await
     }
 
-    /// It takes no turn: the senders that have them are waiting for it.
+    /// It takes no permit: the senders that have them are waiting for it.
     async fn consume(&self, request: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
         let staging = stage(self.clone(), decode(&request)?, rows);
-        Ok(encode(&self.node.lanes.of(Priority::Bulk).spawn(staging).await?))
+        Ok(encode(&self.node.pools.of(Priority::Bulk).spawn(staging).await?))
     }
 
     fn channel(&self, address: &str) -> Result<Channel> {
         self.cluster.channel(address).map_err(from_cluster)
+    }
+}
+
+impl Dataflow {
+    async fn start_sender(&self, request: Bytes, shard: Shard) -> Result<BoxStream<'static, Result<Addressed>>> {
+        let Produce { step, key } = decode(&request)?;
+        let step = step.resolve(self).await?;
+        let permit = step.pool().permit(false).await?;
+        let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
+        let shards = self.cluster.shard_count();
+        let addressed = batches.map_ok(move |batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards)));
+        Ok(step.pool().stream(permit, addressed.boxed()))
     }
 }
 

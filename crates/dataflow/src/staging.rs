@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tables::{Piece, from_cluster, from_io};
 use term_executor::Summary;
 
-use crate::lanes::spawn_on;
 use crate::node::Dataflow;
+use crate::pools::coordinate;
 
 /// Segments that are on this node's disk and not yet on all their holders'.
 const MAX_IN_FLIGHT: usize = 16;
@@ -40,7 +40,7 @@ impl Written {
     }
 }
 
-/// For use on a lane, where writing and hashing are done. The copying is left to the network's threads.
+/// For use in a job, which does the writing and hashing. The copying is done beside it.
 pub struct Staging {
     dataflow: Dataflow,
     write: WriteId,
@@ -64,7 +64,7 @@ impl Staging {
         let mut writer = cluster.writer().map_err(from_cluster)?;
         writer.write_all(content).map_err(from_io)?;
         let staging = async move { Ok((cluster.stage(write, place, writer).await.map_err(from_cluster)?, rows)) };
-        self.in_flight.push_back(spawn_on(&self.dataflow.node.network, staging).boxed());
+        self.in_flight.push_back(coordinate(staging).boxed());
         Ok(())
     }
 

@@ -15,9 +15,9 @@ use term_executor::{Answer, Batch, Limits, Part, Terms, Trace};
 use crate::budget::Held;
 use crate::deferred::LOOKUP_ROWS_MAX;
 use crate::input::{Input, Inputs, statistics};
-use crate::lanes::{Lane, Priority, Turn};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::read_terms;
+use crate::pools::{Permit, Priority, PriorityPool};
 use crate::table_file::TableFile;
 use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 
@@ -79,14 +79,14 @@ impl Step {
         if self.priority == Priority::Bulk { LatencyClass::Batch } else { LatencyClass::Interactive }
     }
 
-    pub fn lane(&self) -> &Lane {
-        self.dataflow.node.lanes.of(self.priority)
+    pub fn pool(&self) -> &PriorityPool {
+        self.dataflow.node.pools.of(self.priority)
     }
 
-    /// The lane for the table executor, to which what was little for the term executor may be much.
-    fn general_lane(&self) -> &Lane {
+    /// The pool for the table executor, to which what was little for the term executor may be much.
+    fn general_pool(&self) -> &PriorityPool {
         let nodes = self.dataflow.cluster.node_count();
-        self.dataflow.node.lanes.of(self.priority.max(priority(&self.plan, &self.inputs, Executor::Tables, nodes)))
+        self.dataflow.node.pools.of(self.priority.max(priority(&self.plan, &self.inputs, Executor::Tables, nodes)))
     }
 
     pub fn types(&self) -> Vec<Type> {
@@ -109,9 +109,9 @@ impl Step {
             }
             Ok((held, None))
         };
-        let lane = self.general_lane();
-        let _turn = lane.turn(self.waits_for_others()).await?;
-        lane.spawn(collecting).await
+        let pool = self.general_pool();
+        let _permit = pool.permit(self.waits_for_others()).await?;
+        pool.spawn(collecting).await
     }
 
     /// The rows of a stage that runs once, as they come.
@@ -124,10 +124,10 @@ impl Step {
                 Ok((slices(answer.batch).inspect(move |_| _ = &held).boxed(), Some(answer.trace)))
             }
             started => {
-                let lane = self.general_lane();
-                let open = lane.stream_turn().await?;
+                let pool = self.general_pool();
+                let open = pool.stream_permit().await?;
                 let batches = self.batches(started).inspect(move |_| _ = &open).boxed();
-                Ok((lane.stream(lane.turn(self.waits_for_others()).await?, batches), None))
+                Ok((pool.stream(pool.permit(self.waits_for_others()).await?, batches), None))
             }
         }
     }
@@ -166,7 +166,7 @@ impl Step {
         })
     }
 
-    /// The outputs of the runs for these shards, in order. A run holds its inputs from before it gets its turn, so only a
+    /// The outputs of the runs for these shards, in order. A run holds its inputs from before it gets its permit, so only a
     /// few are under way at once.
     pub async fn run_all<'a, T, E, F: Future<Output = Result<T, E>>>(
         &self,
@@ -202,8 +202,8 @@ impl Step {
         self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
     }
 
-    /// Opens the inputs and tries the term executor, which waits for a turn unless the caller has one.
-    pub async fn start(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<Started> {
+    /// Opens the inputs and tries the term executor, which waits for a permit unless the caller has one.
+    pub async fn start(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<Started> {
         let opened = self.open_all(shards).await?;
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
@@ -212,13 +212,13 @@ impl Step {
         if self.executor == Executor::Terms
             && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
         {
-            let (plan, memory_bytes) = (self.plan.clone(), self.lane().job_bytes);
-            let turn = match turn {
-                Some(turn) => turn.clone(),
-                None => self.lane().turn(false).await?,
+            let (plan, memory_bytes) = (self.plan.clone(), self.pool().job_bytes);
+            let permit = match permit {
+                Some(permit) => permit.clone(),
+                None => self.pool().permit(false).await?,
             };
-            let evaluating = move |cancel: &_| term_executor::run(&plan, &inputs, Limits { cancel, memory_bytes });
-            match self.lane().compute(turn, evaluating).await {
+            let evaluating = move || term_executor::run(&plan, &inputs, Limits { memory_bytes });
+            match self.pool().compute(permit, evaluating).await {
                 Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
                     tracing::debug!(%error, "the term executor leaves a stage to the table executor");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
@@ -369,9 +369,15 @@ pub(crate) fn scan_part(part: &Part, positions: &[usize]) -> stream::BoxStream<'
 }
 
 fn slices(batch: Batch) -> Batches {
-    let slices = (0..batch.rows).step_by(BATCH_ROWS).map(move |start| {
-        let rows = BATCH_ROWS.min(batch.rows - start);
-        Ok(Batch { rows, columns: batch.columns.iter().map(|column| column.slice(start, rows)).collect() })
+    let mut start = 0;
+    let slices = std::iter::from_fn(move || {
+        let slice =
+            |rows| Batch { rows, columns: batch.columns.iter().map(|column| column.slice(start, rows)).collect() };
+        let most_rows = Some(BATCH_ROWS.min(batch.rows - start)).filter(|rows| *rows > 0);
+        let mut candidates = std::iter::successors(most_rows, |rows| Some(rows / 2)).map(slice);
+        let next = candidates.find(|slice| slice.rows == 1 || slice.size_bytes() <= table_executor::BATCH_BYTES_MAX)?;
+        start += next.rows;
+        Some(Ok(next))
     });
     stream::iter(slices).boxed()
 }

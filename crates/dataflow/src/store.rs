@@ -163,19 +163,19 @@ impl Store {
 
     async fn write(&self, shard: Option<Shard>) -> Result<Vec<[Written; 2]>> {
         let Store { step, riders, storing, .. } = self;
-        // The turn comes first, so that shards that wait for theirs hold no rows.
-        let turn = step.lane().turn(step.waits_for_others()).await?;
+        // The permit comes first, so that shards that wait for theirs hold no rows.
+        let permit = step.pool().permit(step.waits_for_others()).await?;
         let riders = riders.iter().map(|(rider, layout)| (rider, layout, None));
         let (mut narrow_steps, mut sinks) = (vec![], vec![]);
         for (step, layout, rest) in [(step, &storing.layout, storing.rest.as_ref())].into_iter().chain(riders) {
             let mut deferrable = step.plan.columns();
             deferrable.truncate(deferrable.len() - rest.iter().len());
-            let (narrow, dictionaries) = step.deferred(&deferrable, shard.as_slice(), &turn).await?;
+            let (narrow, dictionaries) = step.deferred(&deferrable, shard.as_slice(), &permit).await?;
             let choice = rest.map(|_| narrow.types().len() - dictionaries.len() - 1);
             sinks.push(self.sink(step, shard, [layout, rest.unwrap_or(layout)], choice, &dictionaries));
             narrow_steps.push(narrow);
         }
-        let (pass, rows) = start_together(&narrow_steps, shard.as_slice(), &turn).await?;
+        let (pass, rows) = start_together(&narrow_steps, shard.as_slice(), &permit).await?;
         let release = Release::around(&step.inputs);
         let writing = async move {
             let draining = sinks.into_iter().zip(rows).map(|(sink, batches)| sink.drain(batches));
@@ -183,9 +183,9 @@ impl Store {
             release.now();
             Ok(drained)
         };
-        let drained = step.lane().spawn(writing).await?;
+        let drained = step.pool().spawn(writing).await?;
         // The next shard can be computed while this one's last segments are synced.
-        drop(turn);
+        drop(permit);
         try_join_all(drained.into_iter().map(Drained::finish)).await
     }
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Cluster, LatencyClass, Shard};
+use cluster::{AnyTask, Cluster, LatencyClass, Shard, StatementId};
 use exact::{Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use scheduler::{Account, Priority};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tables::{decode, encode, from_cluster, to_cluster};
@@ -63,6 +64,11 @@ impl cluster::Handler for Requests {
         let Envelope { kind, request } = decode(&task).map_err(to_cluster)?;
         let unknown = || to_cluster(Error::unsupported(format_args!("the request \"{kind}\" on this node's version")));
         self.0.get(kind.as_str()).ok_or_else(unknown)?(request).await.map_err(to_cluster)
+    }
+
+    async fn host(&self, statement: Option<StatementId>, work: BoxFuture<'static, ()>) -> cluster::Result<()> {
+        let account = statement.map_or_else(Account::current, |id| Account::of(id.0));
+        account.spawn(Priority::Interactive, work.map(Ok)).await.map_err(to_cluster)
     }
 }
 

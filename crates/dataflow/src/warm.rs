@@ -13,8 +13,8 @@ use exact::Result;
 use itertools::iproduct;
 use tables::{Entry, Kind, from_cluster};
 
-use crate::lanes::Priority;
 use crate::node::Dataflow;
+use crate::pools::Priority;
 
 const PASS_GAP: Duration = Duration::from_millis(200);
 /// For what failed, and what has fallen idle.
@@ -94,8 +94,8 @@ fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
 async fn open(dataflow: &Dataflow, segments: Vec<Segment>) -> Result<()> {
     for segment in segments {
         if let Some(terms) = dataflow.node.open_terms.get_if_room(&dataflow.cluster, segment).await? {
-            // Not on the bulk lane, where a scenario that needs the same terms would wait for a starved thread.
-            dataflow.node.lanes.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
+            // Not at the lowest priority, where a scenario that needs the same terms would wait for a starved thread.
+            dataflow.node.pools.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
         }
     }
     Ok(())

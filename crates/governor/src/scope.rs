@@ -19,6 +19,7 @@ thread_local! {
 pub struct Meter {
     pub(crate) bytes: AtomicIsize,
     is_stopped: AtomicBool,
+    has_unwound: AtomicBool,
 }
 
 impl Meter {
@@ -66,8 +67,7 @@ impl Scope {
         CURRENT.set(outer);
         match outcome {
             Ok(value) => Ok(value),
-            // The payload is not looked at. One thread's unwinding poisons what it shares with the scope's others, which
-            // then panic in their own words.
+            // Whatever the payload is, since a library may have passed another thread's unwinding on in its own words.
             Err(_) if self.must_stop() => Err(Stopped),
             Err(panic) => resume_unwind(panic),
         }
@@ -85,10 +85,10 @@ pub(crate) fn with_current<T>(look: impl FnOnce(&Scope) -> T) -> Option<T> {
     unsafe { CURRENT.get().as_ref() }.map(look)
 }
 
-/// Whether this thread's work has been told to stop. A panic in such work is no sign of a broken invariant.
-#[inline]
-pub fn is_stopping() -> bool {
-    with_current(Scope::must_stop).unwrap_or(false)
+/// Whether a checkpoint has unwound any work of this thread's statement. That poisons what the work shared with the
+/// statement's other threads, so a panic in one of those is no longer a sign of a broken invariant.
+pub fn has_unwound() -> bool {
+    with_current(|scope| scope.meter.has_unwound.load(Relaxed)).unwrap_or(false)
 }
 
 /// Unwinds to [`Scope::run`] if the work has been told to stop. It costs a few loads.
@@ -97,7 +97,7 @@ pub fn is_stopping() -> bool {
 /// that outlives the statement is half changed.
 #[inline]
 pub fn checkpoint() {
-    if is_stopping() {
+    if with_current(Scope::must_stop) == Some(true) {
         unwind();
     }
 }
@@ -106,6 +106,7 @@ pub fn checkpoint() {
 fn unwind() {
     // A destructor that unwinds while another unwinding is under way aborts the process.
     if !std::thread::panicking() {
+        with_current(|scope| scope.meter.has_unwound.store(true, Relaxed));
         resume_unwind(Box::new(Stopped));
     }
 }

@@ -111,6 +111,8 @@ pub struct UserChange {
     pub name: Name,
     pub password: Option<String>,
     pub is_administrator: Option<bool>,
+    /// `SET name = value`, or without a value `RESET name`: the most that the user may have of a setting.
+    pub quota: Option<(String, Option<String>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -65,7 +65,7 @@ impl Load {
         Ok((write, load))
     }
 
-    /// Routes and stages rows, to be run on a lane. `part` tells which of how many parts of a shared load they are.
+    /// Routes and stages rows, to be run as a job. `part` tells which of how many parts of a shared load they are.
     pub async fn absorb(self, loader: Loader, mut batches: Batches, part: Option<(u32, u32)>) -> Result<Loaded> {
         let shards = loader.dataflow.cluster.shard_count();
         let mut router = match self.distribution.clone() {

@@ -131,7 +131,7 @@ impl Job for Compaction {
     }
 
     async fn run(&self, loader: &Loader, shard: Shard) -> Result<(Shard, Written)> {
-        let _turn = loader.loads.parts.turn().await?;
+        let _permit = loader.loads.parts.permit().await?;
         let types: Arc<[Type]> = self.types.as_slice().into();
         let mut staging = Staging::new(loader.dataflow.clone(), self.write);
         for run in self.runs.iter().filter(|run| home(run) == shard) {
@@ -146,7 +146,7 @@ impl Job for Compaction {
                 let rows = batches.iter().map(|batch| batch.rows as u64).sum();
                 staging.push(place, &segment::encode(batches)?, rows).await.map(|()| staging)
             };
-            staging = loader.dataflow.node.lanes.of(Priority::Bulk).spawn(merging).await?;
+            staging = loader.dataflow.node.pools.of(Priority::Bulk).spawn(merging).await?;
         }
         Ok((shard, staging.finish(Summary::default()).await?))
     }

@@ -58,7 +58,7 @@ pub(crate) fn read(
     let (node, cores) = (loader.dataflow.node.clone(), loader.dataflow.node.cores.min(MAX_CORES));
     let parsed = chunks.map(move |chunk: Result<Chunk>| {
         let (dialect, target) = (dialect.clone(), target.clone());
-        node.lanes.of(Priority::Bulk).spawn(async move { chunk?.parse(&dialect, &target) })
+        node.pools.of(Priority::Bulk).spawn(async move { chunk?.parse(&dialect, &target) })
     });
     let batches = stream::try_unfold(Some(parsed.buffered(cores).boxed()), |parsed| async {
         let Some(mut parsed) = parsed else { return Ok(None) };

@@ -23,7 +23,6 @@ use parquet::schema::types::TypePtr;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::contain::contain;
 use crate::delimited::{self, Dialect};
 use crate::lake;
 use crate::loader::Loader;
@@ -233,4 +232,10 @@ fn allowed(loader: &Loader, path: &Path) -> Result<PathBuf> {
 /// Not an I/O error of ours: no other node would do better.
 pub(super) fn unreadable(cause: impl std::fmt::Display) -> Error {
     Error::new(NO_SUCH_FILE, format!("could not read the files to load: {cause}"))
+}
+
+/// The Parquet reader panics on some damaged files, and those are only bad input. What it has touched must be dropped after an error.
+async fn contain<T>(reading: impl Future<Output = parquet::errors::Result<T>>) -> parquet::errors::Result<T> {
+    let damaged = || Err(parquet::errors::ParquetError::General("the file is damaged".into()));
+    scheduler::contain_panics(reading).await.unwrap_or_else(damaged)
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use dataflow::{Dataflow, Queue};
 use object_store::aws::AmazonS3Builder;
@@ -15,6 +16,8 @@ use crate::generator::Generator;
 const MAX_LOADS: usize = 8;
 const MAX_WAITING_LOADS: usize = 64;
 const MAX_WAITING_PARTS: usize = 4096;
+/// A load always ends, and each that runs holds buffers for every shard. So one is overtaken only after a long time.
+const QUANTUM: Duration = Duration::from_secs(120);
 /// Beyond this a load gains little from more cores.
 pub(crate) const MAX_CORES: usize = 8;
 /// More only makes segments larger than they need be.
@@ -53,8 +56,8 @@ impl Loads {
     pub fn new(origins: Origins, cores: usize, buffer_bytes: usize) -> Loads {
         Loads {
             origins,
-            statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS),
-            parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS),
+            statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS, QUANTUM),
+            parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS, QUANTUM),
             buffer_bytes,
             routers: Arc::default(),
             compacting: Mutex::default(),

@@ -81,12 +81,12 @@ impl SharedLoad {
     }
 
     async fn load_part(&self, loader: &Loader, part: u32) -> Result<Loaded> {
-        let _turn = loader.loads.parts.turn().await?;
+        let _permit = loader.loads.parts.permit().await?;
         let (shared, reading) = (self.clone(), loader.clone());
         let batches = stream::iter(self.items_of(part)).then(move |item| shared.clone().read(reading.clone(), item));
         let absorbing =
             self.load.clone().absorb(loader.clone(), batches.try_flatten().boxed(), Some((part, self.parts)));
-        loader.dataflow.node.lanes.of(Priority::Bulk).spawn(absorbing).await
+        loader.dataflow.node.pools.of(Priority::Bulk).spawn(absorbing).await
     }
 
     async fn read(self, loader: Loader, item: u32) -> Result<Batches> {

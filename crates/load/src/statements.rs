@@ -32,7 +32,7 @@ pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert
     let priority = if batch.rows <= INTERACTIVE_INSERT_ROWS { Priority::Interactive } else { Priority::Bulk };
     let (write, load) = Load::begin(call, found, found.entry.table.positions(&[])?).await?;
     let absorbing = load.clone().absorb(loader.clone(), stream::iter([Ok(batch)]).boxed(), None);
-    let loaded = loader.dataflow.node.lanes.of(priority).spawn(absorbing).await?;
+    let loaded = loader.dataflow.node.pools.of(priority).spawn(absorbing).await?;
     load.commit(call, write, loaded).await.inspect(|_| compact::start(loader, &insert.table.text))
 }
 
@@ -41,7 +41,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     let found = scope.get(Kind::Table, &copy.table)?;
     let positions = found.entry.table.positions(&copy.columns)?;
     let dialect = Dialect::new(&copy.options);
-    let turn = loader.loads.statements.turn().await?;
+    let permit = loader.loads.statements.permit().await?;
     let (write, load) = Load::begin(call, found, positions).await?;
     let Some(path) = &copy.path else {
         let dialect = dialect.ok_or_else(|| {
@@ -53,7 +53,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
             write,
             load,
             dialect,
-            turn,
+            permit,
         ))));
     };
     let loaded = SharedLoad::plan(loader, load.clone(), path, dialect).await?.spread(loader).await?;

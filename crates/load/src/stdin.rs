@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cluster::Write;
-use dataflow::{Priority, Spawned, Turn};
+use dataflow::{Permit, Priority, Spawned};
 use exact::{Error, Result};
 use futures::StreamExt;
 use statement::Call;
@@ -30,17 +30,35 @@ pub struct CopyIn {
     absorbing: Spawned<Loaded>,
     /// The outcome of `absorbing`, which ends early on an error or an end marker.
     absorbed: Option<Result<Loaded>>,
-    _turn: Turn,
+    _permit: Permit,
 }
 
 impl CopyIn {
-    pub(crate) fn start(call: Call, loader: Loader, write: Write, load: Load, dialect: Dialect, turn: Turn) -> CopyIn {
+    pub(crate) fn start(
+        call: Call,
+        loader: Loader,
+        write: Write,
+        load: Load,
+        dialect: Dialect,
+        permit: Permit,
+    ) -> CopyIn {
         let (parcels, received) = mpsc::channel(PARCELS_AHEAD);
         let batches = delimited::read(&loader, ReceiverStream::new(received).boxed(), dialect, load.target.clone());
         let absorbing =
-            loader.dataflow.node.lanes.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
+            loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();
-        CopyIn { columns, call, loader, write, load, parcel: vec![], parcels, absorbing, absorbed: None, _turn: turn }
+        CopyIn {
+            columns,
+            call,
+            loader,
+            write,
+            load,
+            parcel: vec![],
+            parcels,
+            absorbing,
+            absorbed: None,
+            _permit: permit,
+        }
     }
 
     /// Takes the next bytes, cut anywhere. Waits while the load is behind.

@@ -24,7 +24,7 @@ pub struct Account {
     /// Decided once, so a statement that has begun to commit is never stopped, and one that was stopped never commits.
     fate: OnceLock<Fate>,
     pub(crate) stopped: CancellationToken,
-    deadline: OnceLock<Instant>,
+    deadline: Mutex<Option<Instant>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
@@ -46,7 +46,7 @@ impl Account {
             cpu_us: AtomicU64::new(0),
             fate: OnceLock::new(),
             stopped: CancellationToken::new(),
-            deadline: OnceLock::new(),
+            deadline: Mutex::default(),
             has_client_left: OnceLock::new(),
         });
         accounts.insert(id, Arc::downgrade(&account));
@@ -58,8 +58,14 @@ impl Account {
         Job::current().map_or_else(|| Account::of(rand::random()), |job| job.account.clone())
     }
 
-    pub(crate) fn all() -> Vec<Arc<Account>> {
+    /// Those of all statements that have work on this node.
+    pub fn all() -> Vec<Arc<Account>> {
         ACCOUNTS.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The statement's id, which is the same on every node.
+    pub fn id(&self) -> u64 {
+        self.id
     }
 
     /// Does the work on this account, in the caller's task. It ends with the reason if the statement is stopped.
@@ -79,9 +85,11 @@ impl Account {
         }
     }
 
-    /// Stops the statement this long from now. Only the first timeout counts.
+    /// Stops the statement this long from now. Of several timeouts, the one that ends first counts.
     pub fn set_timeout(&self, timeout: Duration) {
-        self.deadline.get_or_init(|| Instant::now() + timeout);
+        let new = Instant::now() + timeout;
+        let mut deadline = self.deadline.lock();
+        *deadline = Some(deadline.map_or(new, |old| old.min(new)));
     }
 
     /// Gives a test for whether the client has gone. It is made while the statement is too busy to notice by itself.
@@ -120,7 +128,7 @@ impl Account {
         self.cpu_us.fetch_add(cpu_time.as_micros() as u64, Relaxed);
     }
 
-    /// The highest priority that it may still have.
+    /// The highest priority at which it may still start to compute.
     pub(crate) fn ceiling(&self) -> Priority {
         Priority::after(self.cpu_time())
     }
@@ -133,8 +141,12 @@ impl Account {
         self.fate.get().is_none()
     }
 
+    fn deadline(&self) -> Option<Instant> {
+        *self.deadline.lock()
+    }
+
     pub(crate) fn stop_if_late(&self) {
-        if self.deadline.get().is_some_and(|deadline| Instant::now() >= *deadline) {
+        if self.deadline().is_some_and(|deadline| Instant::now() >= deadline) {
             self.stop(canceled("statement timeout"));
         }
     }
@@ -147,8 +159,8 @@ impl Account {
 
     /// The watchdog sees only statements that are computing. This is for one that is waiting.
     async fn stop_at_deadline<T>(&self) -> T {
-        if let Some(deadline) = self.deadline.get() {
-            tokio::time::sleep_until((*deadline).into()).await;
+        if let Some(deadline) = self.deadline() {
+            tokio::time::sleep_until(deadline.into()).await;
             self.stop(canceled("statement timeout"));
         }
         std::future::pending().await

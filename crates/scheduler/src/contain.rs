@@ -12,7 +12,12 @@ thread_local! {
 
 /// For a panic hook: whether the panic that this thread is in will become a statement's error.
 pub fn is_panic_contained() -> bool {
-    IS_CONTAINED.get() || governor::is_stopping()
+    IS_CONTAINED.get() || governor::has_unwound()
+}
+
+/// Whether the caller is within [`contain_panics`].
+pub(crate) fn is_containing() -> bool {
+    IS_CONTAINED.get()
 }
 
 /// Gives nothing if the work panics. Whatever it has touched must then be dropped.

@@ -5,12 +5,16 @@ use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use std::task::{Context, Poll};
 
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use governor::{Scope, Stopped};
 
+use crate::contain::{contain_panics, is_containing};
 use crate::{Account, Priority, pool};
 
 thread_local! {
@@ -20,15 +24,27 @@ thread_local! {
 pub(crate) struct Job {
     pub account: Arc<Account>,
     scope: Scope,
+    cpu_us: AtomicU64,
 }
 
 impl Job {
     pub fn new(account: Arc<Account>) -> Arc<Job> {
-        Arc::new(Job { scope: Scope::new(account.meter.clone()), account })
+        Arc::new(Job { scope: Scope::new(account.meter.clone()), account, cpu_us: AtomicU64::new(0) })
     }
 
     pub fn current() -> Option<Arc<Job>> {
         CURRENT.with_borrow(Clone::clone)
+    }
+
+    pub fn charge(&self, cpu_time: Duration) {
+        self.cpu_us.fetch_add(cpu_time.as_micros() as u64, Relaxed);
+        self.account.charge(cpu_time);
+    }
+
+    /// The highest priority that it may still have. That goes by its own time and not its statement's, so a job that only
+    /// coordinates others stays prompt. It holds locks and keeps timers on which other statements depend.
+    pub fn ceiling(&self) -> Priority {
+        Priority::after(Duration::from_micros(self.cpu_us.load(Relaxed)))
     }
 
     /// The work's output, or the reason why it was stopped.
@@ -41,7 +57,7 @@ impl Job {
             poll_fn(|context| match self.enter(|| work.as_mut().poll(context)) {
                 Ok(Poll::Ready(output)) => Poll::Ready(Ok(output)),
                 Ok(Poll::Pending) if stopped.as_mut().poll(context).is_pending() => {
-                    pool::resume_no_higher_than(self.account.ceiling());
+                    pool::resume_no_higher_than(self.ceiling());
                     Poll::Pending
                 }
                 Ok(Poll::Pending) | Err(Stopped) => Poll::Ready(Err(self.stop_reason())),
@@ -63,7 +79,7 @@ impl Job {
 
 /// Returns the job that was current before.
 fn make_current(job: Option<Arc<Job>>) -> Option<Arc<Job>> {
-    pool::show_to_watchdog(job.as_ref().map(|job| job.account.clone()));
+    pool::show_to_watchdog(job.clone());
     CURRENT.replace(job)
 }
 
@@ -79,38 +95,35 @@ impl Drop for Outer {
 /// A running job. Dropping it stops the job at its next checkpoint, and a panic in the job is an error here.
 pub struct Spawned<T> {
     task: async_task::Task<Result<T>>,
-    /// Absent once it has ended, since tasks that it has adopted may be wanted after that.
-    unfinished: Option<Arc<Job>>,
+    job: Arc<Job>,
 }
 
-/// Starts a job on the [current](Account::current) account. The caller has a permit, or bounds its jobs in some other way.
+/// Starts a job that computes, on the [current](Account::current) account, and at a lower priority if the statement has
+/// outlasted this one. The caller has a permit, or bounds its jobs in some other way.
 pub fn spawn<T: Send + 'static>(
     priority: Priority,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Spawned<T> {
-    Account::current().spawn(priority, work)
+    let account = Account::current();
+    let priority = priority.max(account.ceiling());
+    account.spawn(priority, work)
 }
 
 impl Account {
-    /// Starts a job on this account. To be called within a Tokio runtime, whose timers and sockets the job will use.
+    /// Starts a job on this account, at just this priority. To be called within a Tokio runtime, whose timers and sockets the job will use.
     pub fn spawn<T: Send + 'static>(
         self: Arc<Self>,
         priority: Priority,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Spawned<T> {
         let job = Job::new(self);
-        Spawned { task: start(job.clone(), priority, work), unfinished: Some(job) }
+        let outcome = AssertUnwindSafe(job.clone().run(work)).catch_unwind();
+        Spawned { task: pool::start(priority, outcome.map(|outcome| outcome.map_err(|_| crashed())??)), job }
     }
 }
 
-fn start<T: Send + 'static>(
-    job: Arc<Job>,
-    priority: Priority,
-    work: impl Future<Output = Result<T>> + Send + 'static,
-) -> async_task::Task<Result<T>> {
-    let priority = priority.max(job.account.ceiling());
-    let outcome = AssertUnwindSafe(job.run(work)).catch_unwind();
-    pool::start(priority, outcome.map(|outcome| outcome.map_err(|_| Error::internal("a job has crashed"))??))
+fn crashed() -> Error {
+    Error::internal("a job has crashed")
 }
 
 /// Starts a task that is no statement itself but [governs](Account::govern) them, such as a client's connection.
@@ -118,31 +131,30 @@ pub fn spawn_detached(work: impl Future<Output = ()> + Send + 'static) {
     pool::start(Priority::Interactive, work).detach();
 }
 
-/// For a future that a library is about to give to Tokio. It runs here instead, as a part of the caller's job, and Tokio
-/// only waits for it. Outside any job it is left as it is.
+/// For a future that a library is about to give to Tokio. It becomes a job like the caller's instead, and Tokio only waits
+/// for it. Outside any job it is left as it is.
 pub fn adopt<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> impl Future<Output = Result<T>> + Send + 'static {
-    match Job::current() {
-        Some(job) => start(job, pool::current_priority(), work.map(Ok)).left_future(),
-        None => work.map(Ok).right_future(),
+    if Job::current().is_none() {
+        return work.map(Ok).left_future();
     }
+    let is_contained = is_containing();
+    let work =
+        async move { if is_contained { contain_panics(work).await.ok_or_else(crashed) } else { Ok(work.await) } };
+    spawn(pool::current_priority(), work).right_future()
 }
 
 impl<T> Future for Spawned<T> {
     type Output = Result<T>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
-        let outcome = std::task::ready!(self.task.poll_unpin(context));
-        self.unfinished = None;
-        Poll::Ready(outcome)
+        self.task.poll_unpin(context)
     }
 }
 
 impl<T> Drop for Spawned<T> {
     fn drop(&mut self) {
-        if let Some(job) = &self.unfinished {
-            job.scope.abandon();
-        }
+        self.job.scope.abandon();
     }
 }

@@ -3,7 +3,7 @@
 //! A task that is woken gets an idle thread, or else a new one. So a pool has about as many threads as it ever had polls
 //! running at once, and the kernel shares the cores among them. Only when a pool is at its bound do tasks wait in line.
 //!
-//! A thread that *overruns*, by staying in one poll for long, does not count towards that bound but towards a second
+//! A thread that *overruns*, by being demoted or staying in one poll for long, does not count towards that bound but towards a second
 //! one. A thread that has been demoted ends after its poll, since only root may make a thread less nice again.
 
 use std::cell::{Cell, OnceCell};
@@ -13,12 +13,13 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, LazyLock};
 
-use async_task::{Runnable, Task};
+use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use crate::job::Job;
 use crate::thread::OsThread;
-use crate::{Account, Priority, watchdog};
+use crate::{CORES, Priority, watchdog};
 
 /// Statements and plans are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
@@ -52,6 +53,7 @@ struct State {
 
 pub(crate) struct Worker {
     pub thread: OsThread,
+    pool: Priority,
     /// Counts the beginnings and the ends of polls, so it is odd during one.
     pub polls: AtomicU64,
     pub running: Mutex<Running>,
@@ -59,7 +61,7 @@ pub(crate) struct Worker {
 }
 
 pub(crate) struct Running {
-    pub account: Option<Arc<Account>>,
+    pub job: Option<Arc<Job>>,
     /// The thread's own, which is the pool's until it is demoted.
     pub priority: Priority,
 }
@@ -76,13 +78,21 @@ pub(crate) fn start<T: Send + 'static>(priority: Priority, work: impl Future<Out
         polled
     });
     let runtime = Handle::current();
-    let schedule = move |task| POOLS[usize::from(chosen_pool.load(Relaxed))].push(task, runtime.clone());
-    let (runnable, task) = async_task::spawn(future, schedule);
+    let schedule = move |task, info: ScheduleInfo| {
+        let pool = &POOLS[usize::from(chosen_pool.load(Relaxed))];
+        if info.woken_while_running && pool.has_this_thread() {
+            // The thread that has just polled it is about to look for work, so no other need be woken.
+            pool.state.lock().ready.push_back((task, runtime.clone()));
+        } else {
+            pool.push(task, runtime.clone());
+        }
+    };
+    let (runnable, task) = async_task::spawn(future, WithInfo(schedule));
     runnable.schedule();
     task
 }
 
-/// Says that the task that is being polled waits on behalf of a statement that has been demoted.
+/// Says that the task that is being polled waits on behalf of a job that has been demoted.
 pub(crate) fn resume_no_higher_than(priority: Priority) {
     RESUMES_AT.set(RESUMES_AT.get().max(priority));
 }
@@ -93,18 +103,24 @@ pub(crate) fn current_priority() -> Priority {
 }
 
 /// Says whose work this thread does from now on.
-pub(crate) fn show_to_watchdog(account: Option<Arc<Account>>) {
-    WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().account, account)));
+pub(crate) fn show_to_watchdog(job: Option<Arc<Job>>) {
+    WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().job, job)));
 }
 
 impl Pool {
     fn new(priority: Priority) -> Pool {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = *CORES;
         let (threads_max, overruns_max) = match priority {
             Priority::Interactive => (cores + 15, cores + 31),
             Priority::Scan | Priority::Bulk => (2 * cores + 6, cores + 15),
         };
         Pool { priority, threads_max, overruns_max, state: Mutex::default() }
+    }
+
+    fn has_this_thread(&self) -> bool {
+        let is_ours =
+            |worker: &Arc<Worker>| worker.pool == self.priority && worker.running.lock().priority == self.priority;
+        WORKER.with(|worker| worker.get().is_some_and(is_ours))
     }
 
     fn push(&self, task: Runnable, runtime: Handle) {
@@ -158,8 +174,9 @@ impl Pool {
     fn work(&self) {
         let worker = Arc::new(Worker {
             thread: OsThread::current(),
+            pool: self.priority,
             polls: AtomicU64::new(0),
-            running: Mutex::new(Running { account: None, priority: self.priority }),
+            running: Mutex::new(Running { job: None, priority: self.priority }),
             is_idle: AtomicBool::new(false),
         });
         worker.thread.set_niceness(self.priority.niceness());

@@ -16,8 +16,8 @@ use crate::pool::{POOLS, Pool, Worker};
 use crate::{Account, Priority, memory};
 
 const TICK: Duration = Duration::from_millis(10);
-/// A thread overruns when it has used this much in one poll.
-const OVERRUN: Duration = Duration::from_millis(20);
+/// A thread overruns when one poll has lasted this long, whether it computes or is blocked.
+const OVERRUN: Duration = Duration::from_millis(30);
 /// The watchdog stops ticking when it has seen no work for this long.
 const SLEEPS_AFTER: Duration = Duration::from_secs(1);
 
@@ -42,7 +42,7 @@ pub(crate) fn wake_if_asleep() {
 struct Sample {
     polls: u64,
     cpu_time: Duration,
-    /// The part of that which it has been seen to use in its present poll.
+    /// How long it has been seen in its present poll.
     in_this_poll: Duration,
 }
 
@@ -93,6 +93,7 @@ fn has_work() -> bool {
 fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
     let mut samples = Samples::new();
     let mut overruns = 0;
+    let mut demoted = 0;
     for worker in pool.workers() {
         let key = Arc::as_ptr(&worker);
         let last = before.get(&key).copied().unwrap_or_default();
@@ -104,19 +105,20 @@ fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
         }
         let cpu_time = worker.thread.cpu_time().unwrap_or(last.cpu_time + elapsed);
         let used = cpu_time.saturating_sub(last.cpu_time).min(elapsed);
-        let in_this_poll = if is_same_poll { last.in_this_poll + used } else { Duration::ZERO };
+        let in_this_poll = if is_same_poll { last.in_this_poll + elapsed } else { Duration::ZERO };
         samples.insert(key, Sample { polls, cpu_time, in_this_poll });
-        let Some(account) = charge_and_demote(&worker, used) else { continue };
+        let account = charge_and_demote(&worker, used);
+        let is_demoted = worker.running.lock().priority != pool.priority;
+        overruns += usize::from(is_demoted || in_this_poll >= OVERRUN);
+        let Some(account) = account else { continue };
         account.stop_if_late();
         if is_same_poll {
             account.stop_if_client_has_left();
         }
-        if in_this_poll >= OVERRUN {
-            overruns += 1;
-            // Long work can wait for a thread. What waits for this pool's must not.
-            if overruns > pool.overruns_max && pool.priority == Priority::Interactive {
-                account.stop(too_many_long_statements());
-            }
+        demoted += usize::from(is_demoted);
+        // Long work can wait for a thread. What waits for this pool's must not.
+        if is_demoted && demoted > pool.overruns_max && pool.priority == Priority::Interactive {
+            account.stop(too_many_long_statements());
         }
     }
     pool.set_overruns(overruns);
@@ -127,14 +129,14 @@ fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
 fn charge_and_demote(worker: &Worker, used: Duration) -> Option<Arc<Account>> {
     // The lock keeps the thread from going on to another statement meanwhile.
     let mut running = worker.running.lock();
-    let account = running.account.clone()?;
-    account.charge(used);
-    if account.ceiling() > running.priority {
-        running.priority = account.ceiling();
+    let job = running.job.clone()?;
+    job.charge(used);
+    if job.ceiling() > running.priority {
+        running.priority = job.ceiling();
         worker.thread.set_niceness(running.priority.niceness());
         metrics::counter!("whatif_demotions_total").increment(1);
     }
-    Some(account)
+    Some(job.account.clone())
 }
 
 fn too_many_long_statements() -> Error {

@@ -29,6 +29,19 @@ async fn a_job_that_is_abandoned_leaves_its_loop() {
 }
 
 #[tokio::test]
+async fn an_adopted_task_leaves_its_loop_although_its_parent_has_ended() {
+    let (holding, mut held) = mpsc::channel(1);
+    let endless = async move {
+        holding.send(()).await.unwrap();
+        spin()
+    };
+    let adopted = spawn(Priority::Bulk, async { Ok(scheduler::adopt(endless)) }).await.unwrap();
+    held.recv().await;
+    drop(adopted);
+    assert_eq!(held.recv().await, None);
+}
+
+#[tokio::test]
 async fn a_timeout_ends_a_statement_whether_it_computes_or_waits() {
     for work in [async { spin() }.boxed(), std::future::pending().boxed()] {
         let account = Account::current();

@@ -7,24 +7,27 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cluster::Cluster;
-use exact::{Code, Error, Result};
+use exact::Result;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use session::User;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 
-use crate::users::{self, ADMINISTRATOR, Account};
+use crate::throttle::Throttle;
+use crate::users::{self, ADMINISTRATOR, Account, Identity};
 use crate::verifier::Verifier;
 
+/// The only database.
 pub const DATABASE: &str = "whatif";
 
 /// A client's socket, with TLS or without.
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for S {}
 
+/// What a node demands of those who connect.
 pub struct Access {
     pub(crate) tls: Option<Tls>,
+    pub(crate) throttle: Throttle,
     is_loopback: bool,
     first_password: Option<Verifier>,
     /// Makes up salts for users that do not exist, so that they look like those that do.
@@ -38,6 +41,7 @@ pub struct Tls {
 }
 
 impl Tls {
+    /// From a chain of certificates and its private key.
     pub fn new(certificate_pem: Vec<u8>, key_pem: &[u8]) -> std::io::Result<Tls> {
         use std::io::Error;
         let chain = CertificateDer::pem_slice_iter(&certificate_pem).collect::<Result<_, _>>().map_err(Error::other)?;
@@ -58,31 +62,31 @@ impl Access {
     pub fn new(listeners: &[SocketAddr], tls: Option<Tls>, first_password: Option<&str>) -> Option<Access> {
         let is_loopback = listeners.iter().all(|address| address.ip().to_canonical().is_loopback());
         let first_password = first_password.map(Verifier::new);
-        (is_loopback || tls.is_some()).then(|| Access { tls, is_loopback, first_password, decoy_key: rand::random() })
+        (is_loopback || tls.is_some()).then(|| Access {
+            tls,
+            throttle: Throttle::default(),
+            is_loopback,
+            first_password,
+            decoy_key: rand::random(),
+        })
     }
 
+    /// Whether only this machine can connect.
     pub fn is_loopback(&self) -> bool {
         self.is_loopback
     }
 
     /// The user, if they need no password.
-    pub(crate) fn trusted(&self, name: &str) -> Option<User> {
-        (self.is_loopback && name == ADMINISTRATOR).then(users::administrator)
+    pub(crate) fn trusted(&self, name: &str) -> Option<Identity> {
+        (self.is_loopback && name == ADMINISTRATOR).then(Identity::administrator)
     }
 
     /// What a user must prove. For a name that has no account, it is something that nobody can.
     pub(crate) async fn account(&self, cluster: &Cluster, name: &str) -> Result<Account> {
         let first = self.first_password.clone().filter(|_| name == ADMINISTRATOR);
         Ok(users::find(cluster, name).await?.unwrap_or_else(|| match first {
-            Some(verifier) => Account { is_administrator: true, verifier },
-            None => Account { is_administrator: false, verifier: Verifier::decoy(&self.decoy_key, name) },
+            Some(verifier) => Account::new(true, verifier),
+            None => Account::new(false, Verifier::decoy(&self.decoy_key, name)),
         }))
     }
-}
-
-pub fn refuse(name: &str, client: SocketAddr) -> Error {
-    // Not the name: people type their passwords there by mistake.
-    tracing::warn!(target: "audit", %client, "sign-in refused");
-    metrics::counter!("whatif_sign_ins_refused_total").increment(1);
-    Error::new(Code::new(b"28P01"), format!("password authentication failed for user \"{name}\""))
 }

@@ -1,11 +1,14 @@
 //! The record of who asked what: one log line for each statement when it ends, and its share of the metrics.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
 use cluster::StatementId;
 use exact::{Code, Error, Result};
 use language::{Command, Statement};
+use scheduler::Account;
 use tracing::Span;
 
 use crate::users;
@@ -15,11 +18,12 @@ const LOGGED_BYTES_MAX: usize = 4096;
 
 /// An id for one of a client's statements, and the span that names it in the log.
 pub struct Label {
-    id: StatementId,
+    pub id: StatementId,
     span: Span,
 }
 
 impl Label {
+    /// Draws the id.
     pub fn new(user: &str, client: SocketAddr) -> Label {
         let id = StatementId(rand::random());
         // The highest level, so that whatever is logged on the statement's behalf carries its id.
@@ -30,16 +34,24 @@ impl Label {
 /// A statement that is running. If it is dropped before it ends, its client has left.
 pub struct Entry {
     label: Label,
+    /// What it uses is charged here.
+    pub account: Arc<Account>,
     kind: &'static str,
-    text: String,
+    /// Its text, without secrets, and perhaps cut short.
+    pub text: String,
+    /// In full, since whatever the text is padded with, the line must tell what was read.
+    relations: BTreeSet<String>,
     started: Instant,
     rows: u64,
     outcome: Code,
 }
 
 impl Entry {
+    /// Starts the clock.
     pub fn begin(label: Label, statement: &Statement) -> Entry {
-        Entry::new(label, kind(&statement.command), loggable(statement))
+        let mut entry = Entry::new(label, kind(&statement.command), loggable(statement));
+        entry.relations = statement.relations();
+        entry
     }
 
     /// Text that did not parse is never logged: nobody can tell which part of it is a password.
@@ -49,18 +61,34 @@ impl Entry {
 
     fn new(label: Label, kind: &'static str, text: String) -> Entry {
         metrics::gauge!("whatif_statements_running").increment(1);
-        Entry { label, kind, text, started: Instant::now(), rows: 0, outcome: Code::new(b"08006") }
+        Entry {
+            account: Account::of(label.id.0),
+            label,
+            kind,
+            text,
+            relations: BTreeSet::new(),
+            started: Instant::now(),
+            rows: 0,
+            outcome: Code::new(b"08006"),
+        }
     }
 
-    /// The work, with the statement's id on all that it logs, on any node.
-    pub fn cover<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
-        StatementId::attach(Some(self.label.id), self.label.span.clone(), work)
+    /// The work, done on the statement's account and with its id on all that it logs, on any node.
+    pub fn cover<T, E, F>(&self, work: F) -> impl Future<Output = Result<T, E>> + use<T, E, F>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
+        StatementId::attach(Some(self.label.id), self.label.span.clone(), self.account.govern(work))
     }
 
     /// Takes the count of rows that were sent or loaded, or the error. It is logged when it is dropped.
     pub fn end(&mut self, outcome: Result<u64, &Error>) {
         match outcome {
-            Ok(rows) => (self.rows, self.outcome) = (rows, Code::new(b"00000")),
+            Ok(rows) => {
+                self.rows = rows;
+                self.outcome = Code::new(b"00000");
+            }
             Err(error) => {
                 self.outcome = error.code;
                 if error.code == Code::INTERNAL {
@@ -73,9 +101,20 @@ impl Entry {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        let (kind, sqlstate, elapsed) = (self.kind, self.outcome.as_str(), self.started.elapsed());
-        let (rows, elapsed_us) = (self.rows, elapsed.as_micros() as u64);
-        tracing::info!(target: TARGET, parent: &self.label.span, kind, sqlstate, rows, elapsed_us, sql = self.text);
+        let kind = self.kind;
+        let sqlstate = self.outcome.as_str();
+        let elapsed = self.started.elapsed();
+        let relations: Vec<_> = self.relations.iter().map(|name| language::quote(name)).collect();
+        tracing::info!(
+            target: TARGET,
+            parent: &self.label.span,
+            kind,
+            sqlstate,
+            rows = self.rows,
+            elapsed_us = elapsed.as_micros() as u64,
+            relations = relations.join(", "),
+            sql = self.text,
+        );
         metrics::gauge!("whatif_statements_running").decrement(1);
         metrics::counter!("whatif_statements_total", "kind" => kind, "sqlstate" => sqlstate.to_owned()).increment(1);
         metrics::histogram!("whatif_statement_seconds", "kind" => kind).record(elapsed);
@@ -99,7 +138,12 @@ fn loggable(statement: &Statement) -> String {
         Command::User(change) => {
             let role = change.is_administrator.map_or("", |is| if is { " ADMINISTRATOR" } else { " ANALYST" });
             let password = if change.password.is_some() { " PASSWORD (withheld)" } else { "" };
-            format!("{} {}{role}{password}", users::tag(change.action), change.name.text)
+            let quota = match &change.quota {
+                Some((setting, Some(value))) => format!(" SET {setting} = '{value}'"),
+                Some((setting, None)) => format!(" RESET {setting}"),
+                None => String::new(),
+            };
+            format!("{} {}{role}{password}{quota}", users::tag(change.action), change.name.text)
         }
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)

@@ -2,20 +2,51 @@
 //! server itself.
 
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use exact::{Result, Type, Value};
 use language::{Argument, Command, Statement};
-use session::{Description, Notices, Outcome, Rows, Session, User};
+use scheduler::Account;
+use session::{Description, Notices, Outcome, Rows, Session};
+use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::{Entry, Label};
+use crate::backend::{self, Backend};
+use crate::limits::PARSED_BYTES_SMALL;
 use crate::pg_catalog::{self, Contents, Mention};
-use crate::ration::Room;
-use crate::{Server, users};
+use crate::quota::Reservation;
+use crate::users::{self, Identity};
+use crate::{Server, activity};
 
+/// Tells whether a client has closed its socket. Once we have closed it too, the answer means nothing.
+#[derive(Clone, Copy)]
+pub struct HangUpTest(RawFd);
+
+impl HangUpTest {
+    /// For this socket, whatever is later layered on it.
+    pub fn of(stream: &TcpStream) -> HangUpTest {
+        HangUpTest(stream.as_raw_fd())
+    }
+
+    fn has_hung_up(self) -> bool {
+        #[cfg(target_os = "linux")]
+        const HUNG_UP: i16 = nix::libc::POLLRDHUP;
+        #[cfg(not(target_os = "linux"))]
+        const HUNG_UP: i16 = nix::libc::POLLHUP;
+        let mut asked = nix::libc::pollfd { fd: self.0, events: HUNG_UP, revents: 0 };
+        // SAFETY: the pointer is to one local, and the call only looks at the descriptor, without waiting.
+        unsafe { nix::libc::poll(&mut asked, 1, 0) > 0 }
+    }
+}
+
+/// A session, and its place among the node's clients.
 pub struct Conversation {
     pub session: Session,
+    pub backend: Arc<Backend>,
+    /// Nobody reads the socket while a statement computes, so the scheduler has to ask.
+    hang_up_test: HangUpTest,
     server: Arc<Server>,
     client: SocketAddr,
     next_label: Option<Label>,
@@ -25,93 +56,180 @@ pub struct Conversation {
 /// Statements, and the room that their syntax trees take.
 pub struct Parsed {
     pub statements: Vec<Statement>,
-    pub room: Room,
+    pub reservation: Reservation,
 }
 
 impl Conversation {
-    pub fn open(server: &Arc<Server>, user: User, client: SocketAddr) -> Result<Conversation> {
+    /// Fails if the node has all the clients that it may.
+    pub fn open(
+        server: &Arc<Server>,
+        identity: Identity,
+        client: SocketAddr,
+        hang_up_test: HangUpTest,
+    ) -> Result<Conversation> {
         let place = server.admit_client()?;
         metrics::gauge!("whatif_connections").increment(1);
-        let session = server.engine.session(user);
-        Ok(Conversation { session, server: server.clone(), client, next_label: None, _place: place })
+        let mut session = server.engine.session(identity.user.clone());
+        session.set_rights(identity.user.role, identity.quotas.clone());
+        let backend = server.backends.register(identity, client, session.canceller());
+        let server = server.clone();
+        Ok(Conversation { session, backend, hang_up_test, server, client, next_label: None, _place: place })
     }
 
+    /// Waits for room if the text is long.
     pub async fn parse(&self, text: &str) -> Result<Parsed> {
-        let parsed = self.server.parsed.take(text.len()).await.and_then(|room| {
-            let parse = || language::parse(text);
-            let statements = if room.is_free() { parse() } else { tokio::task::block_in_place(parse) }?;
-            Ok(Parsed { statements, room })
-        });
+        let parsing = async {
+            let reservation = self.server.parsed.reserve(text.len()).await?;
+            Ok(Parsed { statements: language::parse(text)?, reservation })
+        };
+        // A short text takes no time to speak of.
+        let parsed = if text.len() <= PARSED_BYTES_SMALL { parsing.await } else { self.govern(parsing).await };
         parsed.inspect_err(|error| Entry::unparsed(self.label(), error))
     }
 
     /// The protocol ends the entry, since a statement lasts until its last row is sent.
     pub fn record(&mut self, statement: &Statement) -> Entry {
-        Entry::begin(self.next_label.take().unwrap_or_else(|| self.label()), statement)
+        let label = self.next_label.take().unwrap_or_else(|| self.label());
+        let id = label.id;
+        let entry = Entry::begin(label, statement);
+        self.backend.begin(id, &entry.text);
+        self.make_stoppable(&entry.account);
+        entry
+    }
+
+    /// Has a cancel request, or the client's leaving, stop this statement.
+    fn make_stoppable(&self, account: &Arc<Account>) {
+        self.backend.canceller.aim_at(account);
+        let test = self.hang_up_test;
+        account.watch_client(move || test.has_hung_up());
+    }
+
+    /// Work that comes before a statement runs, and can be stopped like one.
+    async fn govern<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let account = Account::of(rand::random());
+        self.make_stoppable(&account);
+        self.apply_timeout(&account);
+        account.govern(work).await
+    }
+
+    /// The session does this itself for the statements that it runs.
+    fn apply_timeout(&self, account: &Account) {
+        if let Some(timeout) = self.session.statement_timeout() {
+            account.set_timeout(timeout);
+        }
     }
 
     /// Does for the next statement what can be done while nobody waits.
     pub fn expect_statement(&mut self) {
         self.next_label = self.next_label.take().or_else(|| Some(self.label()));
+        self.backend.rest(self.session.transaction(), self.session.setting("application_name").unwrap_or_default());
     }
 
     fn label(&self) -> Label {
         Label::new(&self.session.user().name, self.client)
     }
 
+    /// The types of a statement's parameters and columns. `declared` has those that the client gave.
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
-        if !self.is_for_pg_catalog(statement).await {
-            return self.session.describe(statement, declared).await;
-        }
-        let declared = (0..statement.placeholders).map(|index| declared.get(index).copied().flatten());
-        let parameters: Vec<_> = declared.map(|ty| ty.unwrap_or(Type::Text)).collect();
-        let rows = self
-            .ask_pg_catalog(statement, parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect())
-            .await?;
-        Ok(Description { parameters, fields: Some(rows.fields) })
+        self.govern(async {
+            if !self.is_for_pg_catalog(statement).await {
+                return self.session.describe(statement, declared).await;
+            }
+            let declared = (0..statement.placeholders).map(|index| declared.get(index).copied().flatten());
+            let parameters: Vec<_> = declared.map(|ty| ty.unwrap_or(Type::Text)).collect();
+            let nulls = parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect();
+            let query = self.catalog_query(statement, nulls).await?;
+            let answer = self.server.pg_catalog.answer(query).await?;
+            Ok(Description { parameters, fields: Some(answer.rows.fields) })
+        })
+        .await
     }
 
+    /// Runs a statement, within its entry's [`cover`](Entry::cover).
     pub async fn execute(
         &mut self,
         statement: &Statement,
         arguments: &[Argument],
         notices: &Notices,
     ) -> Result<Outcome> {
+        self.renew_rights().await?;
         if let Command::User(change) = &statement.command {
             self.session.admit(&statement.command)?;
-            users::change(self.server.engine.cluster(), self.session.user(), change).await?;
+            let identity = self.backend.identity.lock().clone();
+            users::change(self.server.engine.cluster(), &identity, change).await?;
             Ok(Outcome::Done(users::tag(change.action).to_owned()))
         } else if self.is_for_pg_catalog(statement).await {
-            self.ask_pg_catalog(statement, arguments.to_vec()).await.map(Outcome::Rows)
+            Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
         } else {
             self.session.execute(statement, arguments, notices).await
         }
     }
 
-    async fn ask_pg_catalog(&self, statement: &Statement, arguments: Vec<Argument>) -> Result<Rows> {
+    /// Brings the session's rights up to date, so that a change to its user holds from the next statement.
+    async fn renew_rights(&mut self) -> Result<()> {
+        let before = self.backend.identity.lock().clone();
+        match before.renewed(self.server.engine.cluster()).await? {
+            None => self.backend.terminate(),
+            Some(now) if now != before => {
+                if backend::is_demotion(&before, &now) {
+                    // It may hold writes that the user can no longer make.
+                    self.session.fail();
+                }
+                self.session.set_rights(now.user.role, now.quotas.clone());
+                *self.backend.identity.lock() = now;
+            }
+            Some(_) => {}
+        }
+        if self.backend.terminated.is_cancelled() { Err(backend::terminated()) } else { Ok(()) }
+    }
+
+    async fn ask_pg_catalog(&self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Rows> {
+        let cluster = self.server.engine.cluster();
+        let mut query = self.catalog_query(statement, arguments.to_vec()).await?;
+        if pg_catalog::needs_sessions(statement) {
+            let (sessions, silent) = activity::survey(cluster).await?;
+            query.sessions = sessions;
+            if !silent.is_empty() {
+                notices(format!("sessions are left out of the nodes that do not answer: {}", silent.join(", ")));
+            }
+        }
+        let answer = self.server.pg_catalog.answer(query).await?;
+        activity::deliver(cluster, answer.signals).await;
+        Ok(answer.rows)
+    }
+
+    async fn catalog_query(&self, statement: &Statement, arguments: Vec<Argument>) -> Result<pg_catalog::Query> {
         self.session.admit(&statement.command)?;
+        Account::current().set_timeout(pg_catalog::QUERY_TIMEOUT);
+        self.apply_timeout(&Account::current());
         let engine = &self.server.engine;
-        let query = pg_catalog::Query {
+        Ok(pg_catalog::Query {
             text: statement.text.clone(),
             arguments,
-            user: self.session.user().name.clone(),
+            user: self.session.user().clone(),
+            pid: self.backend.pid,
             settings: self.session.settings(),
             contents: Contents { listing: engine.listing().await?, users: users::list(engine.cluster()).await? },
-        };
-        self.server.pg_catalog.answer(query).await
+            sessions: vec![],
+        })
     }
 
     async fn is_for_pg_catalog(&self, statement: &Statement) -> bool {
         match pg_catalog::mention(statement) {
             Mention::None => false,
             Mention::Relations => true,
-            Mention::Word => self.session.describe(statement, &[]).await.is_err(),
+            Mention::Word => {
+                // Describing folds constants, which can take for ever.
+                self.apply_timeout(&Account::current());
+                self.session.describe(statement, &[]).await.is_err()
+            }
         }
     }
 }
 
 impl Drop for Conversation {
     fn drop(&mut self) {
+        self.server.backends.remove(self.backend.pid);
         metrics::gauge!("whatif_connections").decrement(1);
     }
 }

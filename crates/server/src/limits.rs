@@ -5,8 +5,8 @@ use std::time::Duration;
 use exact::{Code, Error};
 
 pub const CONNECTIONS_DEFAULT: usize = 1000;
-/// Sockets beyond the limit on connections, which may still bring a cancel request or be told why they are refused.
-pub const CONNECTIONS_SPARE: usize = 256;
+/// Open sockets that have not signed in. One more closes the least promising of them.
+pub const LOBBY_SOCKETS_MAX: usize = 1024;
 pub const SIGN_IN_TIMEOUT: Duration = Duration::from_secs(30);
 pub const SIGN_IN_MESSAGE_BYTES_MAX: usize = 10_000;
 
@@ -18,7 +18,7 @@ pub const MESSAGE_BYTES_SMALL: usize = 64 << 10;
 pub const PARSED_BYTES_MAX: usize = STATEMENT_BYTES_MAX + (1 << 20);
 pub const PARSED_BYTES_SMALL: usize = 8 << 10;
 /// How long a statement waits for room under those two.
-pub const RATION_WAIT: Duration = Duration::from_secs(30);
+pub const QUOTA_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// For each connection.
 pub const PREPARED_MAX: usize = 2000;

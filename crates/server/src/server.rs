@@ -12,49 +12,66 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::limits::{CONNECTIONS_SPARE, MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL};
+use crate::backend::Backends;
+use crate::limits::{MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL};
+use crate::lobby::{Lobby, Ticket};
 use crate::pg_catalog::PgCatalog;
-use crate::ration::Ration;
-use crate::wire::{self, Cancellers};
-use crate::{Access, http};
+use crate::quota::Quota;
+use crate::{Access, activity, http, wire};
 
 /// How long to wait after `accept` fails, which it does when files run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A client whose machine has died says nothing. Probes find that out, and so free its place and its work.
 const KEEPALIVE: Duration = Duration::from_secs(15);
 
+/// How a node treats its clients.
 pub struct Options {
+    /// Who gets in.
     pub access: Access,
+    /// The most clients at a time, counting requests over HTTP.
     pub connections_max: usize,
 }
 
+/// A node, as its clients see it.
 pub struct Server {
     pub(crate) engine: Engine,
     pub(crate) access: Access,
     pub(crate) pg_catalog: PgCatalog,
-    pub(crate) cancellers: Cancellers,
+    pub(crate) backends: Backends,
     pub(crate) draining: CancellationToken,
-    pub(crate) messages: Ration,
-    pub(crate) parsed: Ration,
+    pub(crate) messages: Quota,
+    pub(crate) parsed: Quota,
     connections_max: usize,
     connections: Arc<Semaphore>,
-    sockets: Arc<Semaphore>,
+    lobby: Lobby,
     tasks: TaskTracker,
 }
 
+/// A socket that has just been accepted.
+pub(crate) struct Arrival {
+    pub stream: TcpStream,
+    pub client: SocketAddr,
+    pub ticket: Ticket,
+}
+
 impl Server {
+    /// Listens nowhere yet. To be called in the Tokio runtime that runs the network.
     pub fn new(engine: Engine, options: Options) -> Arc<Server> {
+        let backends = Backends::default();
+        tokio::spawn(backends.clone().enforce_rights(engine.cluster().clone()));
+        let asked = backends.clone();
+        engine.cluster().on_broadcast(move |question| activity::answer(&asked, question));
         Arc::new(Server {
             engine,
             access: options.access,
             pg_catalog: PgCatalog::default(),
-            cancellers: Cancellers::default(),
+            backends,
             draining: CancellationToken::new(),
             connections_max: options.connections_max,
             connections: Arc::new(Semaphore::new(options.connections_max)),
-            sockets: Arc::new(Semaphore::new(options.connections_max + CONNECTIONS_SPARE)),
-            messages: Ration::new(MESSAGES_BYTES_MAX, MESSAGE_BYTES_SMALL),
-            parsed: Ration::new(PARSED_BYTES_MAX, PARSED_BYTES_SMALL),
+            lobby: Lobby::default(),
+            messages: Quota::new(MESSAGES_BYTES_MAX, MESSAGE_BYTES_SMALL),
+            parsed: Quota::new(PARSED_BYTES_MAX, PARSED_BYTES_SMALL),
             tasks: TaskTracker::new(),
         })
     }
@@ -67,31 +84,25 @@ impl Server {
     /// Speaks HTTP on the listener from now on: HTTPS, unless the node is on loopback alone.
     pub fn serve_http(self: &Arc<Self>, listener: TcpListener) {
         let routes = http::routes(self);
-        let serve = move |server, stream, client| http::serve(server, routes.clone(), stream, client);
+        let serve = move |server, arrival| http::serve(server, routes.clone(), arrival);
         tokio::spawn(self.clone().accept(listener, serve));
     }
 
     /// Takes no more statements, and waits for the running ones. Says whether they all ended in time.
-    pub async fn drain(&self, patience: Duration) -> bool {
+    pub async fn drain(&self, timeout: Duration) -> bool {
         self.draining.cancel();
         self.tasks.close();
-        tokio::time::timeout(patience, self.tasks.wait()).await.is_ok()
+        tokio::time::timeout(timeout, self.tasks.wait()).await.is_ok()
     }
 
     async fn accept<F: Future<Output = ()> + Send + 'static>(
         self: Arc<Self>,
         listener: TcpListener,
-        serve: impl Fn(Arc<Server>, TcpStream, SocketAddr) -> F,
+        serve: impl Fn(Arc<Server>, Arrival) -> F,
     ) {
         while let Some(accepted) = self.draining.run_until_cancelled(self.next_socket(&listener)).await {
             match accepted {
-                Ok((socket, stream, client)) => {
-                    let serving = serve(self.clone(), stream, client);
-                    self.tasks.spawn(async move {
-                        serving.await;
-                        drop(socket);
-                    });
-                }
+                Ok(arrival) => scheduler::spawn_detached(self.tasks.track_future(serve(self.clone(), arrival))),
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
                     tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -100,15 +111,11 @@ impl Server {
         }
     }
 
-    async fn next_socket(
-        &self,
-        listener: &TcpListener,
-    ) -> std::io::Result<(OwnedSemaphorePermit, TcpStream, SocketAddr)> {
-        let socket = self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed");
+    async fn next_socket(&self, listener: &TcpListener) -> std::io::Result<Arrival> {
         let (stream, client) = listener.accept().await?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
-        Ok((socket, stream, client))
+        Ok(Arrival { stream, client, ticket: self.lobby.enter(client) })
     }
 
     /// One of the places for clients, for as long as the permit lives.
@@ -120,6 +127,7 @@ impl Server {
     }
 }
 
+/// What an idle client is told when the node drains.
 pub(crate) fn shutting_down() -> Error {
     Error::new(Code::new(b"57P01"), "this node is shutting down").with_hint("Connect to another node.")
 }

@@ -1,10 +1,11 @@
 //! Accounts, which live in the catalog, and the statements that change them.
 
+use bytes::Bytes;
 use cluster::Cluster;
 use exact::{Code, Error, Result};
 use language::{UserAction, UserChange};
 use serde::{Deserialize, Serialize};
-use session::{Role, User, from_cluster};
+use session::{Quotas, Role, User, from_cluster, to_cluster};
 
 use crate::limits;
 use crate::verifier::Verifier;
@@ -14,39 +15,79 @@ pub const ADMINISTRATOR: &str = "whatif";
 const KEY_PREFIX: &str = "user/";
 const NAME_BYTES_MAX: usize = 63;
 
+/// What the catalog has on a user.
 #[derive(Serialize, Deserialize)]
 pub struct Account {
-    pub is_administrator: bool,
+    /// Tells it from an earlier account of the same name.
+    id: u64,
+    is_administrator: bool,
     pub verifier: Verifier,
+    quotas: Quotas,
+}
+
+/// Who has signed in, and what they may do.
+#[derive(Clone, PartialEq)]
+pub struct Identity {
+    pub user: User,
+    pub quotas: Quotas,
+    account_id: u64,
 }
 
 impl Account {
-    pub fn user(&self, name: &str) -> User {
-        User { name: name.to_owned(), role: if self.is_administrator { Role::Administrator } else { Role::Analyst } }
+    /// One that has never existed before.
+    pub fn new(is_administrator: bool, verifier: Verifier) -> Account {
+        Account { id: rand::random(), is_administrator, verifier, quotas: Quotas::default() }
+    }
+
+    /// What signing in to it under this name gives.
+    pub fn identity(&self, name: &str) -> Identity {
+        let role = if self.is_administrator { Role::Administrator } else { Role::Analyst };
+        Identity { user: User { name: name.to_owned(), role }, quotas: self.quotas.clone(), account_id: self.id }
     }
 }
 
+impl Identity {
+    /// That of the user that every cluster has.
+    pub fn administrator() -> Identity {
+        Identity { user: administrator(), quotas: Quotas::default(), account_id: 0 }
+    }
+
+    /// The same user's, as the catalog has it now; or nothing if the user has been dropped. Usually no I/O.
+    pub async fn renewed(&self, cluster: &Cluster) -> Result<Option<Identity>> {
+        let name = &self.user.name;
+        if name == ADMINISTRATOR {
+            return Ok(Some(self.clone()));
+        }
+        let account = find(cluster, name).await?.filter(|account| account.id == self.account_id);
+        Ok(account.map(|account| account.identity(name)))
+    }
+}
+
+/// The user that every cluster has, who can be neither dropped nor limited.
 pub fn administrator() -> User {
     User { name: ADMINISTRATOR.to_owned(), role: Role::Administrator }
 }
 
+/// The account of this name.
 pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
     stored.map(|bytes| format::decode(&bytes).map_err(Error::internal)).transpose()
 }
 
+/// Every user.
 pub async fn list(cluster: &Cluster) -> Result<Vec<User>> {
     let mut users = vec![administrator()];
     for (key, bytes) in cluster.values(KEY_PREFIX).await.map_err(from_cluster)? {
         let name = key.strip_prefix(KEY_PREFIX).unwrap_or(&key);
         match format::decode::<Account>(&bytes) {
-            Ok(account) => users.extend((name != ADMINISTRATOR).then(|| account.user(name))),
+            Ok(account) => users.extend((name != ADMINISTRATOR).then(|| account.identity(name).user)),
             Err(error) => tracing::warn!(user = name, %error, "an account cannot be read"),
         }
     }
     Ok(users)
 }
 
+/// The command tag.
 pub fn tag(action: UserAction) -> &'static str {
     match action {
         UserAction::Create => "CREATE USER",
@@ -55,34 +96,45 @@ pub fn tag(action: UserAction) -> &'static str {
     }
 }
 
-pub async fn change(cluster: &Cluster, by: &User, change: &UserChange) -> Result<()> {
-    permit(by, change)?;
+/// Carries out `CREATE USER`, `ALTER USER` or `DROP USER`.
+pub async fn change(cluster: &Cluster, by: &Identity, change: &UserChange) -> Result<()> {
+    permit(&by.user, change)?;
+    scheduler::Account::current().begin_commit()?;
+    let decide = |stored: Option<&Bytes>| decide(stored, by, change).map_err(to_cluster);
+    cluster.update_value(&format!("{KEY_PREFIX}{}", change.name.text), decide).await.map_err(from_cluster)
+}
+
+/// What is to be stored in the place of `stored`. It is asked again if another change comes between.
+fn decide(stored: Option<&Bytes>, by: &Identity, change: &UserChange) -> Result<Option<Bytes>> {
     let name = &change.name.text;
-    let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
-    // An account that cannot be read can still be dropped, or be given a new password.
-    let current = stored.as_ref().and_then(|bytes| format::decode(bytes).ok());
-    let account = match (change.action, stored.is_some() || name == ADMINISTRATOR) {
-        (UserAction::Create, true) => {
-            return Err(Error::new(Code::new(b"42710"), format!("user \"{name}\" already exists")));
-        }
-        (UserAction::Create, false) | (UserAction::Alter, true) => Some(changed(current, change)?),
-        (UserAction::Drop { .. }, true) => None,
-        (UserAction::Drop { if_exists: true }, false) => return Ok(()),
-        (_, false) => return Err(Error::new(Code::UNKNOWN_OBJECT, format!("user \"{name}\" does not exist"))),
-    };
-    let bytes = account.map(|account| format::encode(&account));
-    cluster.set_value(&format!("{KEY_PREFIX}{name}"), bytes).await.map_err(from_cluster)
+    // An account that cannot be read can still be dropped, or given a new password.
+    let current: Option<Account> = stored.and_then(|bytes| format::decode(bytes).ok());
+    if *name == by.user.name && name != ADMINISTRATOR {
+        // Or a statement that was under way could undo its own user's demotion.
+        let own = current.as_ref().filter(|account| account.id == by.account_id);
+        let dropped = || Error::new(Code::NOT_PERMITTED, format!("user \"{name}\" has been dropped"));
+        permit(&own.ok_or_else(dropped)?.identity(name).user, change)?;
+    }
+    match (change.action, stored.is_some() || name == ADMINISTRATOR) {
+        (UserAction::Create, true) => Err(Error::new(Code::new(b"42710"), format!("user \"{name}\" already exists"))),
+        (UserAction::Create, false) | (UserAction::Alter, true) => Ok(Some(format::encode(&changed(current, change)?))),
+        (UserAction::Drop { .. }, true) | (UserAction::Drop { if_exists: true }, false) => Ok(None),
+        (_, false) => Err(Error::new(Code::UNKNOWN_OBJECT, format!("user \"{name}\" does not exist"))),
+    }
 }
 
 fn permit(by: &User, change: &UserChange) -> Result<()> {
     let name = &change.name.text;
-    let is_own_password = change.action == UserAction::Alter && *name == by.name && change.is_administrator.is_none();
-    let removes_rights = matches!(change.action, UserAction::Drop { .. }) || change.is_administrator == Some(false);
+    let keeps_rights = change.is_administrator.is_none() && change.quota.is_none();
+    let is_own_password = change.action == UserAction::Alter && *name == by.name && keeps_rights;
+    let removes_rights = matches!(change.action, UserAction::Drop { .. })
+        || change.is_administrator == Some(false)
+        || change.quota.is_some();
     if by.role != Role::Administrator && !is_own_password {
         Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a user")
             .with_hint("Anyone can change their own password."))
     } else if name == ADMINISTRATOR && removes_rights {
-        Err(Error::new(Code::NOT_PERMITTED, format!("\"{ADMINISTRATOR}\" is always an administrator")))
+        Err(Error::new(Code::NOT_PERMITTED, format!("\"{ADMINISTRATOR}\" is always an administrator, without quotas")))
     } else if name.len() > NAME_BYTES_MAX {
         Err(limits::exceeded(format!("a user's name can have at most {NAME_BYTES_MAX} bytes")))
     } else {
@@ -91,16 +143,17 @@ fn permit(by: &User, change: &UserChange) -> Result<()> {
 }
 
 fn changed(current: Option<Account>, change: &UserChange) -> Result<Account> {
-    let was_administrator =
-        current.as_ref().map_or(change.name.text == ADMINISTRATOR, |account| account.is_administrator);
-    let verifier = match change.password.as_deref() {
-        None => current.map(|account| account.verifier),
-        Some("") => None,
-        Some(password) => Some(Verifier::from_statement(password)?),
+    let mut account = match (current, change.password.as_deref()) {
+        (_, Some("")) | (None, None) => {
+            return Err(Error::new(Code::BAD_ARGUMENT, "a user needs a password").with_hint("Add PASSWORD '…'."));
+        }
+        (None, Some(password)) => Account::new(change.name.text == ADMINISTRATOR, Verifier::from_statement(password)?),
+        (Some(current), Some(password)) => Account { verifier: Verifier::from_statement(password)?, ..current },
+        (Some(current), None) => current,
     };
-    let needed = || Error::new(Code::BAD_ARGUMENT, "a user needs a password").with_hint("Add PASSWORD '…'.");
-    Ok(Account {
-        is_administrator: change.is_administrator.unwrap_or(was_administrator),
-        verifier: verifier.ok_or_else(needed)?,
-    })
+    account.is_administrator = change.is_administrator.unwrap_or(account.is_administrator);
+    if let Some((setting, value)) = &change.quota {
+        account.quotas.set(setting, value.as_deref())?;
+    }
+    Ok(account)
 }

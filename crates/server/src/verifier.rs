@@ -19,6 +19,7 @@ pub struct Verifier {
 }
 
 impl Verifier {
+    /// With a fresh salt.
     pub fn new(password: &str) -> Verifier {
         Verifier::derive(password, rand::random::<[u8; SALT_BYTES]>().to_vec(), SCRAM_ITERATIONS)
     }
@@ -49,6 +50,7 @@ impl Verifier {
         Verifier { salt, iterations: SCRAM_ITERATIONS, stored_key: random(), server_key: random() }
     }
 
+    /// Whether this is the password.
     pub fn matches(&self, password: &str) -> bool {
         let tried = Verifier::derive(password, self.salt.clone(), self.iterations);
         // These hashes compare in constant time.
@@ -65,6 +67,7 @@ impl Verifier {
         }
     }
 
+    /// In the form in which `pgwire` checks a SCRAM proof.
     pub fn into_secret(self) -> ScramSecret {
         let Verifier { salt, iterations, stored_key, server_key } = self;
         ScramSecret::Verifier { salt, iterations, stored_key, server_key }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
 use load::{Copying, Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
-use statement::{Call, Canceller, Interrupt, Notices, Role, Rows, Scope, User};
+use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Scope, User};
 use tables::Kind;
 
 use crate::outcome::{Description, Outcome};
@@ -32,6 +32,17 @@ impl Session {
 
     pub fn user(&self) -> &User {
         &self.user
+    }
+
+    /// Gives the session the rights that its user has now.
+    pub fn set_rights(&mut self, role: Role, quotas: Quotas) {
+        Arc::make_mut(&mut self.user).role = role;
+        self.state.set_quotas(&quotas);
+    }
+
+    /// How long a statement may take, within the user's quota.
+    pub fn statement_timeout(&self) -> Option<std::time::Duration> {
+        self.state.settings().statement_timeout()
     }
 
     pub fn canceller(&self) -> Canceller {

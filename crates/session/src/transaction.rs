@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use language::{Transaction as Control, TransactionMode};
-use statement::{Notices, Settings, TRANSACTION_MODES};
+use statement::{Notices, Quotas, Settings, TRANSACTION_MODES};
 
 const MAX_SAVEPOINTS: usize = 1024;
 
@@ -49,6 +49,14 @@ impl State {
 
     pub fn fail(&mut self) {
         self.failed = !self.marks.is_empty();
+    }
+
+    /// Also for the settings that it can go back to, so that no rollback lifts a quota.
+    pub fn set_quotas(&mut self, quotas: &Quotas) {
+        let layers = self.marks.iter_mut().map(|(_, layer)| layer).chain([&mut self.current]);
+        for settings in layers.flat_map(|layer| [&mut layer.now, &mut layer.lasting]).chain([&mut self.initial]) {
+            Arc::make_mut(settings).quotas = quotas.clone();
+        }
     }
 
     /// Sets what a session starts with.

@@ -1,18 +1,16 @@
 //! One statement's surroundings, and what can stop it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cluster::{Change, Snapshot, Staged, Write};
 use dataflow::Dataflow;
-use exact::{Code, Error, Result};
+use exact::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate};
+use scheduler::{Account, Canceller};
 use tables::{Entry, Kind, Note, encode, from_cluster, to_cluster};
-use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::rows::Notices;
 use crate::scope::Scope;
@@ -61,69 +59,32 @@ impl Call {
     }
 }
 
-/// Stops the statement that a session is running, if there is one and it has not begun to commit.
-#[derive(Clone, Default)]
-pub struct Canceller(watch::Sender<()>);
-
-impl Canceller {
-    pub fn cancel(&self) {
-        self.0.send_replace(());
-    }
-}
-
-/// An error from a write means that it takes no effect. So once a commit has begun, nothing interrupts it.
+/// What can stop a statement: a cancel request, its timeout, or the node's running short of memory.
 #[derive(Clone)]
-pub struct Interrupt {
-    cancels: watch::Receiver<()>,
-    deadline: Option<Instant>,
-    committing: Arc<AtomicBool>,
-}
+pub struct Interrupt(Arc<Account>);
 
 impl Interrupt {
+    /// For the statement that the caller is working for, which the canceller stops from now on.
     pub fn new(canceller: &Canceller, timeout: Option<Duration>) -> Interrupt {
-        let deadline = timeout.map(|timeout| Instant::now() + timeout);
-        Interrupt { cancels: canceller.0.subscribe(), deadline, committing: Arc::default() }
+        let account = Account::current();
+        canceller.aim_at(&account);
+        if let Some(timeout) = timeout {
+            account.set_timeout(timeout);
+        }
+        Interrupt(account)
     }
 
-    /// To be called from within the future that is guarded.
+    /// An error from a write means that it takes no effect. So once a commit has begun, nothing interrupts it.
     pub fn pass_point_of_no_return(&self) -> Result<()> {
-        if !self.committing.load(Ordering::Relaxed) {
-            self.check()?;
-            self.committing.store(true, Ordering::Relaxed);
-        }
-        Ok(())
+        self.0.begin_commit()
     }
 
-    fn check(&self) -> Result<()> {
-        let reason = match self.deadline {
-            _ if self.cancels.has_changed().unwrap_or(true) => "user request",
-            Some(deadline) if Instant::now() >= deadline => "statement timeout",
-            _ => return Ok(()),
-        };
-        Err(Error::new(Code::CANCELED, format!("canceling statement due to {reason}")))
+    /// The work's outcome, or the reason why the statement was stopped first.
+    pub fn guard<T, F: Future<Output = Result<T>>>(&self, work: F) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.0.govern(work)
     }
 
-    async fn raised(&self) -> Error {
-        let mut cancels = self.cancels.clone();
-        match self.deadline {
-            Some(deadline) => _ = tokio::time::timeout_at(deadline, cancels.changed()).await,
-            None => _ = cancels.changed().await,
-        }
-        match self.check() {
-            Err(error) if !self.committing.load(Ordering::Relaxed) => error,
-            _ => std::future::pending().await,
-        }
-    }
-
-    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        self.check()?;
-        tokio::select! {
-            biased;
-            done = work => done,
-            error = self.raised() => Err(error),
-        }
-    }
-
+    /// The same for each item.
     pub fn guard_stream<T: Send + 'static>(
         self,
         items: BoxStream<'static, Result<T>>,

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use exact::{Code, Error, Result};
+use serde::{Deserialize, Serialize};
 
 /// Names with a dot are the client's own, as in PostgreSQL. This many may be set at once.
 const MAX_SETTINGS: usize = 256;
@@ -80,8 +81,41 @@ const TIME_UNITS: &[(&str, u64)] = &[("ms", 1), ("s", 1000), ("min", 60_000), ("
 const COUNT_UNITS: &[(&str, u64)] = &[("k", 1000), ("M", 1_000_000)];
 const SIZE_UNITS: &[(&str, u64)] = &[("B", 1), ("kB", 1 << 10), ("MB", 1 << 20), ("GB", 1 << 30), ("TB", 1 << 40)];
 
+/// The settings of which an administrator can give a user a quota, with their units. In each, 0 means no limit.
+const LIMITABLE: [(&str, &[(&str, u64)]); 2] = [("capture_budget", SIZE_UNITS), ("statement_timeout", TIME_UNITS)];
+
+/// The most that a user may have of some settings, by name. It is also what they have unless they ask for less.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Quotas(BTreeMap<String, String>);
+
+impl Quotas {
+    /// Without a value, or with 0, takes the quota away.
+    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        if !LIMITABLE.iter().any(|(limitable, _)| *limitable == name) {
+            return Err(Error::unsupported(format_args!("setting {name} for a user"))
+                .with_hint("A user can be given a statement_timeout and a capture_budget."));
+        }
+        let mut checked = Settings::default();
+        checked.set(name, value.unwrap_or("0"))?;
+        match checked.get(name)? {
+            "0" => self.0.remove(name),
+            shown => self.0.insert(name.to_owned(), shown.to_owned()),
+        };
+        Ok(())
+    }
+
+    /// The quota, if there is one and the value is above it.
+    fn exceeded_by(&self, name: &str, value: &str) -> Option<&str> {
+        let quota = self.0.get(name)?;
+        let (_, units) = LIMITABLE.iter().find(|(limitable, _)| *limitable == name)?;
+        (value == "0" || amount(value, units) > amount(quota, units)).then_some(quota)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
+    /// Those of the session's user. They hold over whatever was set before they came.
+    pub quotas: Quotas,
     /// Those that differ from the default, by lower-case name.
     changed: BTreeMap<String, String>,
 }
@@ -89,11 +123,12 @@ pub struct Settings {
 impl Settings {
     pub fn get(&self, name: &str) -> Result<&str> {
         let name = name.to_ascii_lowercase();
-        match self.changed.get(&name) {
-            Some(value) => Ok(value),
-            None if TRANSACTION_MODES.contains(&name.as_str()) => self.get(&format!("default_{name}")),
-            None => known(&name).map(|(default, _)| default),
-        }
+        let value = match self.changed.get(&name) {
+            Some(value) => value,
+            None if TRANSACTION_MODES.contains(&name.as_str()) => self.get(&format!("default_{name}"))?,
+            None => known(&name)?.0,
+        };
+        Ok(self.quotas.exceeded_by(&name, value).unwrap_or(value))
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
@@ -151,6 +186,10 @@ impl Settings {
                 return Err(Error::new(Code::new(b"55P02"), format!("parameter \"{name}\" cannot be changed")));
             }
         };
+        if let Some(quota) = self.quotas.exceeded_by(&name, &shown) {
+            return Err(Error::new(Code::NOT_PERMITTED, format!("{name} is limited to {quota} for this user"))
+                .with_hint(format!("An administrator can change that: ALTER USER … SET {name} = ….")));
+        }
         self.changed.insert(name, shown);
         Ok(())
     }

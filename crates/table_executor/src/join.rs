@@ -14,7 +14,7 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
 use datafusion::physical_plan::joins::{HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode};
 use exact::{Column, Expr, Function, Result, Type};
 
-use crate::abandon::{self, Pause};
+use crate::bounds::Pause;
 use crate::failure::{ours, theirs};
 use crate::frame::Frame;
 use crate::lower::{Lowering, Rows, Wanted, among, one_partition, position, reference};
@@ -150,7 +150,6 @@ impl PhysicalExpr for Condition {
     }
 
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue, DataFusionError> {
-        abandon::check().map_err(theirs)?;
         let truths = Frame::new(batch, &self.columns).evaluate(&self.expr).map_err(theirs)?.truths();
         Ok(ColumnarValue::Array(Arc::new(BooleanArray::new(truths, None))))
     }

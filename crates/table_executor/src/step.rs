@@ -15,6 +15,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Par
 use futures::{StreamExt, TryStreamExt};
 
 use crate::Batches;
+use crate::bounds::bounded;
 use crate::failure::{ours, theirs};
 
 pub(crate) type Operator = Arc<dyn ExecutionPlan>;
@@ -83,9 +84,9 @@ impl ExecutionPlan for StepExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let start = |input: &Operator| Ok(input.execute(partition, context.clone())?.map_err(ours).boxed());
+        let start = |input: &Operator| Ok(bounded(input.execute(partition, context.clone())?.map_err(ours).boxed()));
         let inputs = self.inputs.iter().map(start).collect::<Result<_>>()?;
-        let batches = self.step.clone().start(inputs, context).map_err(theirs)?;
+        let batches = bounded(self.step.clone().start(inputs, context).map_err(theirs)?);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.map_err(theirs))))
     }
 }

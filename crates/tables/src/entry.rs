@@ -14,6 +14,11 @@ use crate::encoded::Encoded;
 use crate::errors::{decode, encode, from_cluster};
 use crate::relation::Relation;
 
+/// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
+/// one may have this much, besides an allowance for each file that it lists.
+const MANIFEST_BYTES_MAX: usize = 4 << 20;
+const MANIFEST_BYTES_A_FILE: usize = 512;
+
 /// The body of a manifest.
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -75,6 +80,19 @@ impl Entry {
 
     pub fn encode(&self) -> Bytes {
         encode(self)
+    }
+
+    /// Fails if an encoding of this many bytes is too large for every node to keep.
+    pub fn check_size(&self, encoded_bytes: usize) -> Result<()> {
+        let files: usize = self.relations.iter().map(|relation| relation.pieces().len()).sum();
+        if encoded_bytes <= MANIFEST_BYTES_MAX + files * MANIFEST_BYTES_A_FILE {
+            return Ok(());
+        }
+        let Entry { table, .. } = self;
+        let limit_mib = MANIFEST_BYTES_MAX >> 20;
+        let message = format!("the definition of {} \"{}\" takes more than {limit_mib} MiB", self.kind(), table.name);
+        Err(Error::new(Code::LIMIT_EXCEEDED, message)
+            .with_hint("Put long constants and lists into a table, and join it."))
     }
 
     pub fn kind(&self) -> Kind {

@@ -2,7 +2,6 @@
 //!
 //! `--sorted` stores each shard's calls by customer and month instead of in the order in which they were made.
 
-use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use algebra::{Fresh, JoinKind, Plan, Source};
@@ -176,8 +175,7 @@ impl Bench {
     }
 
     fn answer(&self, plan: &Plan) -> term_executor::Answer {
-        term_executor::run(plan, &self.inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: usize::MAX })
-            .unwrap()
+        term_executor::run(plan, &self.inputs, Limits { memory_bytes: usize::MAX }).unwrap()
     }
 
     fn run(&self, plan: &Plan) -> Batch {

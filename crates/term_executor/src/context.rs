@@ -1,7 +1,6 @@
 //! What all operators of one run share.
 
 use std::fmt;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use algebra::{Fresh, Plan};
 use exact::{Code, Error, Result};
@@ -13,9 +12,7 @@ use crate::table::{Columns, Table};
 const VALUE_BYTES: usize = 16;
 
 #[derive(Clone, Copy)]
-pub struct Limits<'a> {
-    /// Looked at every few thousand rows.
-    pub cancel: &'a AtomicBool,
+pub struct Limits {
     pub memory_bytes: usize,
 }
 
@@ -64,23 +61,22 @@ impl fmt::Display for Trace {
     }
 }
 
-pub struct Context<'a> {
+pub struct Context {
     pub fresh: Fresh,
     pub trace: Trace,
-    limits: Limits<'a>,
+    limits: Limits,
     claimed_bytes: usize,
     held_bytes: usize,
 }
 
-impl<'a> Context<'a> {
-    pub fn new(plan: &Plan, limits: Limits<'a>) -> Context<'a> {
+impl Context {
+    pub fn new(plan: &Plan, limits: Limits) -> Context {
         Context { fresh: Fresh::after([plan]), trace: Trace::default(), limits, claimed_bytes: 0, held_bytes: 0 }
     }
 
+    /// Leaves the run if its statement has been stopped.
     pub fn check_cancel(&self) -> Result<()> {
-        if self.limits.cancel.load(Ordering::Relaxed) {
-            return Err(Error::new(Code::CANCELED, "the statement was canceled"));
-        }
+        governor::checkpoint();
         Ok(())
     }
 
@@ -92,7 +88,8 @@ impl<'a> Context<'a> {
         if self.claimed_bytes.saturating_add(self.held_bytes) > self.limits.memory_bytes.min(u32::MAX as usize) {
             return Err(Error::new(Code::OUT_OF_MEMORY, "the plan is too large to evaluate in memory"));
         }
-        self.check_cancel()
+        governor::checkpoint();
+        Ok(())
     }
 
     /// Does the work for one segment. What that claims is given back afterwards, unless it is [held](Context::hold).

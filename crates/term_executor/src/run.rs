@@ -56,7 +56,7 @@ pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Answer> {
 
 struct Run<'a> {
     inputs: &'a Inputs,
-    context: Context<'a>,
+    context: Context,
 }
 
 /// Those of `columns` that a plan has.
@@ -79,7 +79,7 @@ type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
 impl Run<'_> {
     /// Yields the plan's rows, with at least the `needed` columns.
     fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
-        self.context.check_cancel()?;
+        governor::checkpoint();
         let and_reads = || needed | &plan.reads();
         let table = match plan {
             Plan::Scan { source, columns } => return self.scan(source, columns, needed, sink),

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: governor::Counting<mimalloc::MiMalloc> = governor::Counting(mimalloc::MiMalloc);
 
 /// Exact what-if answers over all the data, without a rerun. Clients connect as to PostgreSQL.
 #[derive(Parser)]

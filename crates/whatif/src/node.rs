@@ -63,10 +63,13 @@ pub struct Node {
 
 impl Node {
     pub async fn start(flags: &NodeFlags, larkspur: Larkspur) -> Result<Node> {
-        let (sql, http) = (resolve(Some(&flags.sql)).await?, resolve(flags.http.as_ref()).await?);
+        let sql = resolve(Some(&flags.sql)).await?;
+        let http = resolve(flags.http.as_ref()).await?;
         let access = access(flags, &[&sql[..], &http].concat())?;
         let cluster = Cluster::open(clustering::config(flags)).await?;
-        let engine = Engine::open(cluster, engine_options(flags, larkspur))?;
+        let options = engine_options(flags, larkspur);
+        scheduler::limit_memory(options.memory_bytes);
+        let engine = Engine::open(cluster, options)?;
         let options = server::Options { access, connections_max: flags.connections };
         let server = Server::new(engine.clone(), options);
         // Last, because a port that accepts is taken for a node that serves.

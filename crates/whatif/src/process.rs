@@ -1,14 +1,22 @@
 //! What belongs to the process as a whole: its log, its threads, its signals, and how it dies.
 
 use std::io::IsTerminal;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// Statements are parsed and checked, recursively, on the threads that serve the network.
+/// Stored plans are decoded recursively.
 const STACK_BYTES: usize = 16 << 20;
+/// Threads that wait for the disk, besides one for each core.
+const SPARE_DISK_THREADS: usize = 11;
+
+static IS_EXITING: AtomicBool = AtomicBool::new(false);
 
 /// Runs the program's main task. `log_filter` holds unless `WHATIF_LOG` gives another.
 pub fn run(log_filter: &str, main: impl Future<Output = Result<()>>) -> Result<()> {
@@ -18,11 +26,30 @@ pub fn run(log_filter: &str, main: impl Future<Output = Result<()>>) -> Result<(
     if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max) {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().thread_stack_size(STACK_BYTES).build()?;
+    let runtime = start_runtime()?;
     let outcome = runtime.block_on(main);
     // Whatever still runs has had its time to finish, and was never acknowledged.
+    IS_EXITING.store(true, Ordering::SeqCst);
     runtime.shutdown_background();
     outcome
+}
+
+/// The runtime that moves bytes, keeps timers and waits for the disk. Statements run elsewhere, in the [`scheduler`].
+fn start_runtime() -> Result<Runtime> {
+    let disk_threads = std::thread::available_parallelism()?.get() + SPARE_DISK_THREADS;
+    let runtime = Builder::new_multi_thread()
+        .enable_all()
+        .thread_stack_size(STACK_BYTES)
+        .max_blocking_threads(disk_threads)
+        .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
+        .build()?;
+    // All are started now, and kept. One that a capture's thread started would inherit its niceness, and then serve everyone.
+    let all_started = Arc::new(Barrier::new(disk_threads));
+    for _ in 0..disk_threads {
+        let all_started = all_started.clone();
+        runtime.spawn_blocking(move || all_started.wait());
+    }
+    Ok(runtime)
 }
 
 /// Text for a person at a terminal, and otherwise a JSON object a line.
@@ -41,8 +68,12 @@ fn start_log(default_filter: &str) {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // A job that is still running finds the runtime's timers gone.
+        if IS_EXITING.load(Ordering::SeqCst) {
+            return;
+        }
         report(panic);
-        if std::thread::current().name() != Some(server::PG_CATALOG_THREAD) && !session::is_panic_contained() {
+        if !scheduler::is_panic_contained() {
             std::process::abort();
         }
     }));

@@ -12,7 +12,7 @@ use super::reference::{Expected, Reference};
 use crate::{Connection, Failure, Outcome, Service};
 
 /// Cases are small, so a node that takes this long is stuck.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
 pub const WAYS: [&str; 5] = ["Read directly", "Factorised", "Corrected", "term executor", "table executor"];
 
@@ -138,6 +138,6 @@ impl Trial {
 fn start(binary: &Path, nodes: usize) -> Result<(Service, Vec<Connection>)> {
     let service = Service::start(binary, nodes)?;
     let mut connections = (0..nodes).map(|node| service.connect(node)).collect::<Result<Vec<_>>>()?;
-    connections.iter_mut().try_for_each(|connection| connection.set_patience(PATIENCE))?;
+    connections.iter_mut().try_for_each(|connection| connection.set_timeout(TIMEOUT))?;
     Ok((service, connections))
 }

@@ -188,7 +188,7 @@ impl<'a> Analyst<'a> {
     fn connection(&mut self) -> Result<&mut Connection> {
         if self.connection.is_none() {
             let (place, mut connection) = self.target.connect_from(self.place)?;
-            connection.set_patience(SILENCE)?;
+            connection.set_timeout(SILENCE)?;
             (self.place, self.connection) = (place, Some(connection));
         }
         Ok(self.connection.as_mut().expect("just connected"))

@@ -9,7 +9,7 @@ use super::{Target, copy_name};
 use crate::{Answer, Connection};
 
 /// Billions of rows take a while, and a plain query sends no notices meanwhile.
-const PATIENCE: Duration = Duration::from_secs(3600);
+const TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Replaces the tables.
 pub fn fill_tables(target: &Target, generator: &Generator, mut say: impl FnMut(String)) -> Result<()> {
@@ -48,7 +48,7 @@ pub fn capture_all(target: &Target, copies: usize, only: &[String], mut say: imp
 
 pub(super) fn connect(target: &Target) -> Result<Connection> {
     let mut connection = target.connect_any()?;
-    connection.set_patience(PATIENCE)?;
+    connection.set_timeout(TIMEOUT)?;
     Ok(connection)
 }
 

@@ -57,8 +57,12 @@ pub async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Resul
     };
     let (relations, staged): (Vec<_>, Vec<_>) = kept.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
-    let body =
-        Entry { owner: call.user.name.clone(), table, relations, body: Body::Capture(Encoded::new(&capture)) }.encode();
+    let entry = Entry { owner: call.user.name.clone(), table, relations, body: Body::Capture(Encoded::new(&capture)) };
+    let body = entry.encode();
+    if let Err(error) = entry.check_size(body.len()) {
+        write.fail(&error.message).await;
+        return Err(error);
+    }
     let decide =
         |current: Option<Arc<Entry>>| may_take_name(current.as_deref()).map(|()| Change::Replace(body.clone()));
     call.commit(write, staged.concat(), decide).await?;

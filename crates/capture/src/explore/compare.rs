@@ -118,7 +118,7 @@ pub(super) async fn answer(
                 let rows: Vec<_> = pairs.map(|pair| roles.pair(pair, head.clone())).collect();
                 Ok(Some((batch_of(&types, &rows), (steps, after))))
             };
-            subject.call.dataflow.node.lanes.of(Priority::Scan).spawn(pairing).await
+            subject.call.dataflow.node.pools.of(Priority::Scan).spawn(pairing).await
         }
     };
     Ok(stream::try_unfold((steps.into_iter(), baseline), next).into_stream().boxed())
@@ -132,7 +132,7 @@ async fn side(subject: &Subject, roles: &Roles, count: usize) -> Result<Vec<Row>
     };
     let rows = subject.ask(&subject.what_if.first(count), &subject.select, vec![]).await?;
     let (rows, roles) = (collect(rows, VALUES_MAX, too_many).await?, roles.clone());
-    subject.call.dataflow.node.lanes.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
+    subject.call.dataflow.node.pools.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
 }
 
 fn text(text: &str) -> Value {

@@ -134,12 +134,14 @@ impl Committer {
         Err(contended(name))
     }
 
-    /// Sets or removes one of the small values.
-    pub async fn set_value(&self, key: &str, value: Option<Bytes>) -> Result<()> {
-        check_size(key, value.as_deref().unwrap_or_default())?;
+    /// Sets or removes one of the small values, as `decide` says on seeing the present one.
+    pub async fn update_value(&self, key: &str, decide: &(dyn Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync)) -> Result<()> {
         let full_key = format!("{}{key}", record::VALUES);
-        let mut stamp = self.catalog.fresh_binding(&full_key).await?.map_or(0, |binding| binding.stamp);
+        let binding = self.catalog.fresh_binding(&full_key).await?;
+        let mut stamp = binding.as_ref().map_or(0, |binding| binding.stamp);
+        let mut value = decide(binding.as_ref().map(|binding| &binding.value))?;
         for swaps in 0..SWAPS_MAX {
+            check_size(key, value.as_deref().unwrap_or_default())?;
             // The condition keeps a delayed copy of this transaction from undoing a later one.
             let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
             let swap = swap.read(Read::Key, &full_key).read(Read::Stamp, record::MAP);
@@ -150,6 +152,8 @@ impl Committer {
                 return self.catalog.await_margin().await.map_err(unknown);
             }
             stamp = outcome.stamp(&full_key);
+            // A swap that seems lost may have been made, and overwritten since.
+            value = decide(outcome.found.get(&full_key).map(|stored| &stored.value)).map_err(unknown)?;
         }
         Err(unknown(contended(key)))
     }

@@ -9,16 +9,21 @@ use std::sync::LazyLock;
 use tokio::runtime::{Builder, Runtime};
 
 /// For all work that no analyst waits for.
-pub const BACKGROUND_NICENESS: i32 = 15;
+const BACKGROUND_NICENESS: i32 = 15;
+
+const THREADS_MAX: usize = 16;
 
 pub(crate) static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
-    builder.thread_name("background").on_thread_start(|| lower_priority(BACKGROUND_NICENESS));
+    builder
+        .thread_name("background")
+        .max_blocking_threads(THREADS_MAX)
+        .on_thread_start(|| lower_priority(BACKGROUND_NICENESS));
     builder.build().expect("a runtime without drivers needs nothing that could be refused")
 });
 
 /// Of the calling thread. Only on Linux does each have a niceness of its own.
-pub fn lower_priority(niceness: i32) {
+fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") && niceness > 0 {
         // SAFETY: the call takes no pointers.
         let failed = unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, niceness) } != 0;

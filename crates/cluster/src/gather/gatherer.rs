@@ -109,11 +109,19 @@ impl Gatherer {
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
         let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
         let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
-        let work = UNREACHABLE_TIMEOUT.scope(request.timeout, self.clone().run(handler.clone(), request));
+        let work = self.clone().run_hosted(handler.clone(), request);
         Ok(Reply::Ran(match retained_for {
             Some(key) => self.retention.run_once(key, latency, StatementId::inherit(work).boxed()).await?,
             None => work.await?,
         }))
+    }
+
+    async fn run_hosted(self: Arc<Self>, handler: Arc<dyn Handler>, request: TaskRequest) -> Result<TaskResult> {
+        let statement = request.statement;
+        let work = UNREACHABLE_TIMEOUT.scope(request.timeout, self.run(handler.clone(), request));
+        let (sender, result) = tokio::sync::oneshot::channel();
+        handler.host(statement, StatementId::inherit(work).map(|outcome| drop(sender.send(outcome))).boxed()).await?;
+        result.await.expect("a host runs the work to its end, or fails")
     }
 
     async fn run(self: Arc<Self>, handler: Arc<dyn Handler>, request: TaskRequest) -> Result<TaskResult> {

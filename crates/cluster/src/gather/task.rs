@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 
+use crate::StatementId;
 use crate::{Result, Shard};
 
 /// Work to do once for each of some shards.
@@ -47,6 +48,13 @@ pub trait Task: Send + Sync + 'static {
 pub trait Handler: Send + Sync + 'static {
     /// The reverse of [`Task::encode`].
     async fn decode(&self, task: Bytes) -> Result<Arc<dyn AnyTask>>;
+
+    /// Runs all that this node does for another's request, from decoding the task to encoding its outputs. It is called on
+    /// the network's threads, and may move the work off them. An error means that the work was stopped.
+    async fn host(&self, _statement: Option<StatementId>, work: BoxFuture<'static, ()>) -> Result<()> {
+        work.await;
+        Ok(())
+    }
 }
 
 pub(crate) type AnyOutput = Box<dyn Any + Send>;

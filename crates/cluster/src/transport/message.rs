@@ -65,6 +65,8 @@ pub(crate) enum Request {
     Health,
     /// Begin to retire the node at this address.
     Retire(String),
+    /// Put a question to the layers above, and answer with their `Answer` or with `Declined`.
+    Ask(Bytes),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,6 +81,7 @@ pub(crate) enum Reply {
     Audit(Audit),
     FreeBytes(u64),
     Health(Health),
+    Answer(Bytes),
 }
 
 impl Reply {

@@ -26,7 +26,7 @@ async fn commits_and_values_outlive_a_restart_and_a_running_write_fails() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = open(folder.path()).await;
     futures::future::try_join_all((1..=10).map(|number| append(&cluster, "numbers", number))).await.unwrap();
-    cluster.set_value("users/ada", Some("secret".into())).await.unwrap();
+    cluster.update_value("users/ada", |_| Ok(Some("secret".into()))).await.unwrap();
     let _running = cluster.begin("unfinished", Bytes::new()).await.unwrap();
     cluster.close().await;
 

@@ -41,7 +41,7 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Option<Ve
         (Greatest | Least, [first, rest @ ..]) => {
             rest.iter().try_fold(first.clone(), |best, next| extreme(function, &best, next))
         }
-        (Concat, _) => Some(Vector { ty, len, data: Data::Text(text::written(args)), nulls: None }),
+        (Concat, _) => Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls: None }),
         _ if !function.is_strict() => None,
         _ if args.iter().any(Vector::is_all_null) => Some(Vector::constant(Value::Null, ty, len)),
         _ => strict(function, args, ty, nulls_of(args)),
@@ -75,7 +75,7 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
         (Cast, [Vector { data: Data::Text(texts), .. }]) => return Builder::parse_all(texts, nulls, ty).ok(),
         // A boolean's cast spells out what its output function abbreviates.
         (Append | Cast, _) if ty == Type::Text && args[0].ty != Type::Bool => {
-            return Some(Vector { ty, len, data: Data::Text(text::written(args)), nulls });
+            return Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls });
         }
         _ if ty.is_number() || ty.is_moment() => {
             let number = arithmetic(function, args, ty, nulls.as_ref())?;

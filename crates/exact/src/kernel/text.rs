@@ -7,6 +7,7 @@ use arrow::array::{Array, ByteView, StringViewArray, StringViewBuilder};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 
 use super::lanes::{self, Lane};
+use crate::scalar::text::MAX_TEXT_BYTES;
 use crate::{Data, Function, Value, Vector};
 
 pub(crate) const MAX_INLINE: usize = 12;
@@ -57,18 +58,21 @@ pub(crate) fn distinct(array: &StringViewArray, most: usize) -> Option<(StringVi
     Some((take(array, &first_rows), codes))
 }
 
-/// Each row's values, written one after another.
-pub(crate) fn written(parts: &[Vector]) -> StringViewArray {
+/// Each row's values, written one after another. Nothing if that makes a text too long.
+pub(crate) fn written(parts: &[Vector]) -> Option<StringViewArray> {
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(parts[0].len), Vec::new());
     for row in 0..parts[0].len {
         text.clear();
         governor::checkpoint();
         for part in parts {
             part.write_text(row, &mut text);
+            if text.len() > MAX_TEXT_BYTES {
+                return None;
+            }
         }
         texts.append_value(std::str::from_utf8(&text).expect("values are written in UTF-8"));
     }
-    texts.finish()
+    Some(texts.finish())
 }
 
 pub(crate) fn with_nulls(array: &StringViewArray, nulls: Option<NullBuffer>) -> StringViewArray {

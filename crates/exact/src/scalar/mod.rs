@@ -2,7 +2,7 @@
 //! vector that a kernel declines comes here, so this is also the only place where errors are raised.
 
 pub(crate) mod like;
-mod text;
+pub(crate) mod text;
 pub(crate) mod to_char;
 
 use std::cmp::Ordering;

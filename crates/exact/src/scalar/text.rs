@@ -5,7 +5,7 @@ use super::mistyped;
 use crate::{Code, Error, Function, Result, Type, Value};
 
 /// The longest text that a function makes. PostgreSQL's limit is a gigabyte, which a node could not spare.
-const MAX_TEXT_BYTES: usize = 1 << 24;
+pub(crate) const MAX_TEXT_BYTES: usize = 1 << 24;
 
 pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
     use Function::*;

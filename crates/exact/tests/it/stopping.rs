@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use exact::{Code, Expr, Function, Type, Value};
+use exact::{Code, Column, Expr, Function, Type, Value, Vector};
 use governor::Scope;
 
 fn repeated(text: &str, count: usize) -> Expr {
@@ -46,4 +46,8 @@ fn values_do_not_grow_without_bound() {
         let made = Expr::call(function, args).unwrap().evaluate_row(&|_| Value::Null);
         assert_eq!(made.err().map(|error| error.code), Some(Code::new(b"54000")));
     }
+    let column = Expr::Column(Column { id: 0, ty: Type::Text });
+    let texts = Vector::from_values(&[long().literal().unwrap().clone()], Type::Text);
+    let made = Expr::call(Function::Append, vec![column.clone(), column]).unwrap().evaluate(1, &|_| texts.clone());
+    assert_eq!(made.err().map(|error| error.code), Some(Code::new(b"54000")));
 }

@@ -70,7 +70,7 @@ impl Reader<'_> {
         Ok(modes)
     }
 
-    fn set(&mut self) -> Result<Command> {
+    pub(super) fn set(&mut self) -> Result<Command> {
         let for_session = self.words(&["session", "characteristics", "as", "transaction"]);
         if for_session || self.word("transaction") {
             return Ok(Command::SetTransaction { modes: self.transaction_modes()?, for_session });
@@ -90,7 +90,7 @@ impl Reader<'_> {
         Ok(Command::Set { name, value, local })
     }
 
-    fn setting(&mut self) -> Result<String> {
+    pub(super) fn setting(&mut self) -> Result<String> {
         const WORDED: [(&[&str], &str); 5] = [
             (&["time", "zone"], "timezone"),
             (&["transaction", "isolation", "level"], "transaction_isolation"),

@@ -17,8 +17,15 @@ impl Reader<'_> {
         } else {
             return Ok(None);
         };
-        let mut change = UserChange { action, name: self.name()?, password: None, is_administrator: None };
-        if !matches!(action, UserAction::Drop { .. }) {
+        let mut change = UserChange { action, name: self.name()?, password: None, is_administrator: None, quota: None };
+        if action == UserAction::Alter && self.word("reset") {
+            change.quota = Some((self.setting()?, None));
+        } else if action == UserAction::Alter && self.word("set") {
+            let Command::Set { name, value, local: false } = self.set()? else {
+                return Err(self.unexpected("a setting"));
+            };
+            change.quota = Some((name, value));
+        } else if !matches!(action, UserAction::Drop { .. }) {
             self.word("with");
             while !self.at_end() {
                 match self.one_of(&["password", "administrator", "superuser", "analyst", "nosuperuser"]) {

@@ -21,10 +21,13 @@ use serde_json::json;
 use tokio::net::TcpStream;
 use tower::Layer;
 
-use crate::Server;
 use crate::access::Stream;
+use crate::conversation::HangUpTest;
 use crate::limits::SIGN_IN_TIMEOUT;
+use crate::lobby::Ticket;
+use crate::server::{Arrival, Server};
 
+/// All that is served. To be called once in a process.
 pub fn routes(server: &Arc<Server>) -> Router {
     let metrics = monitoring::Metrics::install();
     Router::new()
@@ -37,7 +40,14 @@ pub fn routes(server: &Arc<Server>) -> Router {
         .with_state(server.clone())
 }
 
-pub async fn serve(server: Arc<Server>, routes: Router, stream: TcpStream, client: SocketAddr) {
+/// Answers one socket's requests. Each signs in anew, so the socket never leaves the lobby.
+pub async fn serve(server: Arc<Server>, routes: Router, Arrival { stream, client, ticket }: Arrival) {
+    let ticket = Arc::new(ticket);
+    ticket.unless_evicted(answer_all(server, routes, stream, client, ticket.clone())).await;
+}
+
+async fn answer_all(server: Arc<Server>, routes: Router, stream: TcpStream, client: SocketAddr, ticket: Arc<Ticket>) {
+    let routes = Extension(HangUpTest::of(&stream)).layer(routes);
     let stream: Box<dyn Stream> = match server.access.tls.as_ref().filter(|_| !server.access.is_loopback()) {
         None => Box::new(stream),
         Some(tls) => match tokio::time::timeout(SIGN_IN_TIMEOUT, tls.acceptor.accept(stream)).await {
@@ -45,7 +55,7 @@ pub async fn serve(server: Arc<Server>, routes: Router, stream: TcpStream, clien
             _ => return tracing::debug!(%client, "no TLS handshake"),
         },
     };
-    let service = TowerToHyperService::new(Extension(ConnectInfo(client)).layer(routes));
+    let service = TowerToHyperService::new(Extension(ConnectInfo(client)).layer(Extension(ticket).layer(routes)));
     let mut builder = Builder::new(TokioExecutor::new()).http1_only();
     builder.http1().timer(TokioTimer::new()).header_read_timeout(SIGN_IN_TIMEOUT);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));

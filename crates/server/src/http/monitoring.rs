@@ -18,6 +18,7 @@ const BUCKETS_S: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What the process has counted.
 #[derive(Clone)]
 pub struct Metrics(PrometheusHandle);
 
@@ -37,6 +38,7 @@ impl Metrics {
     }
 }
 
+/// `GET /metrics`.
 pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle)): Extension<Metrics>) -> String {
     let health = tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().health()).await.ok().and_then(Result::ok);
     metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
@@ -48,6 +50,7 @@ pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle
     if let Ok(time) = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID) {
         metrics::gauge!("process_cpu_seconds_total").set(Duration::from(time));
     }
+    metrics::gauge!("whatif_allocated_bytes").set(governor::allocated_bytes() as f64);
     if let Some(bytes) = resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(bytes);
     }

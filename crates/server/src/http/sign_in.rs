@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST};
@@ -11,35 +12,43 @@ use axum::middleware::Next;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use exact::{Code, Error, Result};
-use session::User;
 
 use super::Refusal;
-use crate::users::ADMINISTRATOR;
-use crate::{Server, access};
+use crate::Server;
+use crate::lobby::{Standing, Ticket};
+use crate::users::{ADMINISTRATOR, Identity};
 
-/// Gives the request its [`User`], or refuses it.
+/// Gives the request its [`Identity`], or refuses it.
 pub async fn require(
     State(server): State<Arc<Server>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Extension(ticket): Extension<Arc<Ticket>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let user = identify(&server, request.headers(), client).await?;
-    request.extensions_mut().insert(user);
-    Ok(next.run(request).await)
+    ticket.set_standing(Standing::Speaking);
+    let identity = identify(&server, request.headers(), client).await?;
+    request.extensions_mut().insert(identity);
+    ticket.set_standing(Standing::Served);
+    let response = next.run(request).await;
+    ticket.set_standing(Standing::Speaking);
+    Ok(response)
 }
 
-async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> Result<User> {
+async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> Result<Identity> {
     let credentials = credentials(headers);
     let name = credentials.as_ref().map_or(ADMINISTRATOR, |(name, _)| name);
-    if let Some(user) = server.access.trusted(name).filter(|_| is_addressed_to_loopback(headers)) {
-        return Ok(user);
+    if let Some(identity) = server.access.trusted(name).filter(|_| is_addressed_to_loopback(headers)) {
+        return Ok(identity);
     }
     let Some((name, password)) = credentials else {
         return Err(Error::new(Code::new(b"28000"), "sign in first").with_hint("Use HTTP's Basic authentication."));
     };
     let account = server.access.account(server.engine.cluster(), &name).await?;
-    if account.verifier.matches(&password) { Ok(account.user(&name)) } else { Err(access::refuse(&name, client)) }
+    server
+        .access
+        .throttle
+        .attempt(&name, client, || account.verifier.matches(&password).then(|| account.identity(&name)))
 }
 
 fn credentials(headers: &HeaderMap) -> Option<(String, String)> {

@@ -15,12 +15,13 @@ use futures::TryStreamExt;
 use language::{Argument, Command, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use session::{Notices, Outcome, Rows, User};
+use session::{Notices, Outcome, Rows};
 
 use super::Refusal;
 use crate::Server;
-use crate::conversation::Conversation;
+use crate::conversation::{Conversation, HangUpTest};
 use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, MESSAGE_BYTES_SMALL, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT};
+use crate::users::Identity;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +35,7 @@ struct Request {
     with_baseline: bool,
 }
 
+/// The body of a request that has succeeded.
 #[derive(Serialize)]
 pub struct Response {
     user: String,
@@ -63,17 +65,19 @@ struct Column {
     ty: &'static str,
 }
 
+/// Runs the request's statements, up to the first error.
 pub async fn run(
     State(server): State<Arc<Server>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
-    Extension(user): Extension<User>,
+    Extension(identity): Extension<Identity>,
+    Extension(hang_up_test): Extension<HangUpTest>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Response>, Refusal> {
-    let name = user.name.clone();
-    let mut conversation = Conversation::open(&server, user, client)?;
+    let name = identity.user.name.clone();
+    let mut conversation = Conversation::open(&server, identity, client, hang_up_test)?;
     let bytes_max = body.size_hint().exact().map_or(MESSAGE_BYTES_SMALL, |bytes| bytes as usize);
-    let _room = server.messages.take(bytes_max).await?;
+    let _reservation = server.messages.reserve(bytes_max).await?;
     let request = read(&headers, body, bytes_max).await?;
 
     let arguments: Vec<_> = request.parameters.into_iter().map(Argument::Untyped).collect();

@@ -12,6 +12,7 @@ use datafusion::config::Dialect;
 use datafusion::execution::context::SQLOptions;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
@@ -23,7 +24,8 @@ use session::{Kind, Listed, Role};
 
 use super::results::texts;
 use super::rewrite::rewrite;
-use super::{Contents, Query, functions};
+use super::sessions::{self, Signals};
+use super::{Contents, Query, bounds, functions};
 use crate::access::DATABASE;
 use crate::users::ADMINISTRATOR;
 
@@ -94,11 +96,13 @@ pub struct Identities {
 }
 
 impl Identities {
+    /// The name of the user with this id.
     pub fn owner(&self, oid: usize) -> &str {
         oid.checked_sub(FIRST_OWNER_OID).and_then(|index| self.owners.get(index)).map_or(ADMINISTRATOR, String::as_str)
     }
 }
 
+/// A DataFusion session that has the catalog's relations.
 pub struct Context {
     session: SessionContext,
     catalog: Arc<dyn CatalogProvider>,
@@ -110,10 +114,12 @@ pub struct Context {
 }
 
 impl Context {
+    /// With nothing listed yet.
     pub fn new() -> Result<Context> {
         let config = SessionConfig::new()
             .with_default_catalog_and_schema(DATABASE, "public")
             .with_target_partitions(1)
+            .with_batch_size(bounds::BATCH_ROWS)
             .set_bool("datafusion.execution.enable_recursive_ctes", false);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_limit(MEMORY_BYTES_MAX, 1.0)
@@ -123,23 +129,21 @@ impl Context {
         for name in functions::UNBOUNDED {
             session.deregister_udf(name);
         }
+        bounds::guard_functions(&session);
         let catalog = session.catalog(DATABASE).expect("it is the default catalog");
         let library = catalog.schema("pg_catalog").expect("it was just set up");
         let parser = PostgresCompatibilityParser::new();
         Ok(Context { session, catalog, library, parser, shown: None, identities: Arc::default() })
     }
 
+    /// Makes the relations describe these contents, unless they do already.
     pub async fn show(&mut self, contents: &Contents) -> Result<()> {
         if self.shown.as_ref() == Some(contents) {
             return Ok(());
         }
         let listing = &contents.listing;
         self.shown = None;
-        let [public, pg_catalog, _] = ["public", "pg_catalog", "information_schema"].map(|name| {
-            let schema = Arc::new(MemorySchemaProvider::new());
-            self.catalog.register_schema(name, schema.clone()).map(|_| schema)
-        });
-        let (public, pg_catalog) = (public?, pg_catalog?);
+        let [public, pg_catalog, information] = [(); 3].map(|()| Arc::new(MemorySchemaProvider::new()));
         for Listed { table, .. } in listing {
             let fields = table.columns.iter().map(|c| Field::new(&c.name, c.ty.arrow(), !c.not_null));
             let empty = MemTable::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), vec![vec![]])?;
@@ -150,6 +154,10 @@ impl Context {
                 pg_catalog.register_table(name, table)?;
             }
         }
+        // Only when they are full, since queries that are running may list them.
+        for (name, schema) in [("public", public), ("pg_catalog", pg_catalog), ("information_schema", information)] {
+            self.catalog.register_schema(name, schema)?;
+        }
         self.derive(contents).await?;
         self.identities = Arc::new(self.identify(listing).await?);
         self.shown = Some(contents.clone());
@@ -159,11 +167,16 @@ impl Context {
     async fn derive(&self, contents: &Contents) -> Result<()> {
         let declared = declared(contents);
         for (name, sql) in DERIVED {
-            let (schema, batches) = self.collect(&format!("{declared} {sql}"), Dialect::Generic).await?;
-            self.session.deregister_table(name)?;
-            self.session.register_table(name, Arc::new(MemTable::try_new(schema, vec![batches])?))?;
+            let (schema, batches) =
+                collect(self.plan_sql(&format!("{declared} {sql}"), Dialect::Generic).await?).await?;
+            self.replace_table(name, schema, batches)?;
         }
         Ok(())
+    }
+
+    fn replace_table(&self, name: &str, schema: SchemaRef, batches: Vec<RecordBatch>) -> Result<()> {
+        self.session.deregister_table(name)?;
+        self.session.register_table(name, Arc::new(MemTable::try_new(schema, vec![batches])?)).map(drop)
     }
 
     async fn identify(&self, listing: &[Listed]) -> Result<Identities> {
@@ -178,34 +191,49 @@ impl Context {
     }
 
     async fn pairs(&self, sql: &str) -> Result<HashMap<String, String>> {
-        let (_, batches) = self.collect(sql, Dialect::Generic).await?;
+        let (_, batches) = collect(self.plan_sql(sql, Dialect::Generic).await?).await?;
         let column = |batch: &RecordBatch, index| texts(batch.column(index)).into_iter().flatten().flatten();
         Ok(batches.iter().flat_map(|batch| column(batch, 0).zip(column(batch, 1))).collect())
     }
 
-    pub async fn run(&self, query: &Query) -> Result<(SchemaRef, Vec<RecordBatch>)> {
-        for function in functions::for_query(query, &self.identities) {
+    /// Looks up the query's names. When it runs, its calls that stop sessions are noted in `signals`.
+    pub async fn plan(&mut self, query: &Query, signals: &Signals) -> Result<DataFrame> {
+        for function in
+            functions::for_query(query, &self.identities).into_iter().chain(sessions::functions(query, signals))
+        {
             self.session.register_udf(function);
         }
-        self.collect(&rewrite(&self.parser, &query.text, &query.arguments)?, Dialect::PostgreSQL).await
+        let activity = sessions::view(query)?;
+        self.replace_table(&format!("pg_catalog.{}", sessions::VIEW), activity.schema(), vec![activity])?;
+        let sql = rewrite(&self.parser, &query.text, &query.arguments)?;
+        let planned = self.plan_sql(&sql, Dialect::PostgreSQL).await?;
+        bounds::check_size(&sql, planned.logical_plan())?;
+        Ok(planned)
     }
 
-    async fn collect(&self, sql: &str, dialect: Dialect) -> Result<(SchemaRef, Vec<RecordBatch>)> {
-        let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    async fn plan_sql(&self, sql: &str, dialect: Dialect) -> Result<DataFrame> {
         let state = self.session.state();
         let plan = state.statement_to_plan(state.sql_to_statement(sql, &dialect)?).await?;
-        read_only.verify_plan(&plan)?;
-        let mut stream = DataFrame::new(state, plan).execute_stream().await?;
-        let (mut batches, mut bytes) = (vec![], 0);
-        while let Some(batch) = stream.try_next().await? {
-            bytes += batch.get_array_memory_size();
-            if bytes > RESULT_BYTES_MAX {
-                return datafusion::common::resources_err!("the result is too large");
-            }
-            batches.push(batch);
-        }
-        Ok((stream.schema(), batches))
+        Ok(DataFrame::new(state, plan))
     }
+}
+
+/// All the rows of a query that only reads.
+pub async fn collect(planned: DataFrame) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    read_only.verify_plan(planned.logical_plan())?;
+    let operators = bounds::guard_operators(planned.create_physical_plan().await?)?;
+    let mut stream = execute_stream(operators, Arc::new(planned.task_ctx()))?;
+    let mut batches = vec![];
+    let mut bytes = 0;
+    while let Some(batch) = stream.try_next().await? {
+        bytes += batch.get_array_memory_size();
+        if bytes > RESULT_BYTES_MAX {
+            return datafusion::common::resources_err!("the result is too large");
+        }
+        batches.push(batch);
+    }
+    Ok((stream.schema(), batches))
 }
 
 /// As a `WITH` clause, since a table would list itself.

@@ -18,6 +18,7 @@ use super::results::texts;
 /// DataFusion's functions whose results can be of any size, and for which clients have no use here.
 pub const UNBOUNDED: [&str; 7] = ["array_repeat", "array_resize", "generate_series", "lpad", "range", "repeat", "rpad"];
 
+/// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
     let settings = query.settings.iter().map(|(name, value)| (name.to_lowercase(), value.clone()));
     let settings: HashMap<_, _> = settings.collect();
@@ -29,7 +30,8 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
     let [owners, comments, types] = [(); 3].map(|()| identities.clone());
     vec![
         constant("version", DataType::Utf8, Some(&version)),
-        constant("session_user", DataType::Utf8, Some(&query.user)),
+        constant("session_user", DataType::Utf8, Some(&query.user.name)),
+        constant("pg_backend_pid", DataType::Int32, Some(&query.pid.to_string())),
         constant("pg_encoding_to_char", DataType::Utf8, Some("UTF8")),
         constant("pg_is_in_recovery", DataType::Boolean, Some("false")),
         constant("pg_type_is_visible", DataType::Boolean, Some("true")),
@@ -58,11 +60,21 @@ fn lookup(
     returns: DataType,
     find: impl Fn(&str) -> Option<String> + Send + Sync + 'static,
 ) -> ScalarUDF {
-    let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
+    of_text(name, returns, Volatility::Stable, move |text| Ok(find(text)))
+}
+
+/// A function of the text of its first argument. Its result is given as text too.
+pub fn of_text(
+    name: &'static str,
+    returns: DataType,
+    volatility: Volatility,
+    find: impl Fn(&str) -> Result<Option<String>> + Send + Sync + 'static,
+) -> ScalarUDF {
+    let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility);
     ScalarUDF::new_from_impl(Lookup { name, returns, signature, find: Box::new(find) })
 }
 
-type Find = dyn Fn(&str) -> Option<String> + Send + Sync;
+type Find = dyn Fn(&str) -> Result<Option<String>> + Send + Sync;
 
 /// A function of the text of its first argument, which is empty if there is none.
 struct Lookup {
@@ -92,7 +104,8 @@ impl ScalarUDFImpl for Lookup {
             }
             None => vec![Some(String::new()); call.number_rows],
         };
-        let found: StringArray = keys.iter().map(|key| (self.find)(key.as_ref()?)).collect();
+        let found = keys.iter().map(|key| key.as_deref().map_or(Ok(None), &self.find));
+        let found: StringArray = found.collect::<Result<_>>()?;
         Ok(ColumnarValue::Array(arrow::compute::cast(&found, &self.returns)?))
     }
 }

@@ -4,35 +4,39 @@
 //! arithmetic. So they alone go to DataFusion's own SQL front end, with `datafusion-pg-catalog`. That context sees the
 //! names and types of tables and captures but never their rows, so no answer about data can come from it.
 //!
-//! It is made on first use, on a thread of its own, and answers one query at a time. It holds nothing that cannot be
-//! made again, so a panic in those libraries costs the query and the context, not the node.
+//! It is made on first use. A query changes nothing in it that the next does not set anew, so a panic in those libraries
+//! costs the query and not the node. They know nothing of our limits, which `bounds` adds.
 
 mod absent;
+mod bounds;
 mod context;
 mod functions;
 mod results;
 mod rewrite;
+mod sessions;
 
-use std::panic::AssertUnwindSafe;
-use std::sync::OnceLock;
+use std::future::poll_fn;
 use std::time::Duration;
 
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use exact::{Error, Result};
-use futures::FutureExt;
 use language::{Argument, Command, Statement};
+use scheduler::Queue;
 use session::{Listed, Rows, User};
-use tokio::sync::{mpsc, oneshot};
 
 use self::context::Context;
+use self::sessions::Signals;
+use crate::activity::{Activity, Signal};
 use crate::limits;
 
-/// Whoever turns panics into crashes should spare this thread.
-pub const THREAD_NAME: &str = "pg_catalog";
+/// The libraries recurse over a query without a bound of their own. Only the part that is used takes memory.
 const STACK_BYTES: usize = 256 << 20;
-const QUERIES_QUEUED_MAX: usize = 64;
+const QUERIES_RUNNING_MAX: usize = 2;
+const QUERIES_WAITING_MAX: usize = 1024;
+const QUANTUM: Duration = Duration::from_millis(200);
 const QUERY_BYTES_MAX: usize = 32 << 10;
-const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Whatever the session's `statement_timeout` is.
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Functions that tell about the session, besides those whose names begin with `pg_`.
 const SESSION_FUNCTIONS: [&str; 8] = [
@@ -55,13 +59,14 @@ pub enum Mention {
     Word,
 }
 
+/// Tells from the text and the names alone.
 pub fn mention(statement: &Statement) -> Mention {
     let Command::Select { explain: false, what_if: None, .. } = statement.command else {
         return Mention::None;
     };
     let is_catalog = |name: &String| match name.split_once('.') {
         Some((schema, _)) => ["pg_catalog", "information_schema"].contains(&schema),
-        None => PG_CATALOG_TABLES.contains(&name.as_str()),
+        None => PG_CATALOG_TABLES.contains(&name.as_str()) || name == sessions::VIEW,
     };
     let is_function =
         |word: &str| word.starts_with("pg_") || SESSION_FUNCTIONS.iter().any(|name| name.eq_ignore_ascii_case(word));
@@ -73,12 +78,23 @@ pub fn mention(statement: &Statement) -> Mention {
     }
 }
 
+/// Whether the query needs to know the cluster's sessions, which costs a message to every node.
+pub fn needs_sessions(statement: &Statement) -> bool {
+    let text = statement.text.to_ascii_lowercase();
+    [sessions::VIEW, sessions::CANCEL, sessions::TERMINATE].iter().any(|name| text.contains(name))
+}
+
+/// A query, with all that it may ask about.
 pub struct Query {
     pub text: String,
     pub arguments: Vec<Argument>,
-    pub user: String,
+    pub user: User,
+    /// The process id of the session that asks.
+    pub pid: i32,
     pub settings: Vec<(String, String)>,
     pub contents: Contents,
+    /// Empty unless it [needs them](needs_sessions).
+    pub sessions: Vec<Activity>,
 }
 
 /// What the catalog describes.
@@ -88,57 +104,53 @@ pub struct Contents {
     pub users: Vec<User>,
 }
 
-type Request = (Query, oneshot::Sender<Result<Rows>>);
+/// A query's rows, and what it wants done.
+pub struct Answer {
+    pub rows: Rows,
+    /// From its calls of `pg_cancel_backend` and `pg_terminate_backend`.
+    pub signals: Vec<Signal>,
+}
 
-#[derive(Default)]
-pub struct PgCatalog(OnceLock<mpsc::Sender<Request>>);
+/// A node's one context, and the line for it.
+pub struct PgCatalog {
+    /// Locked while a query's names are looked up, but not while it runs.
+    context: tokio::sync::Mutex<Option<Context>>,
+    queries: Queue,
+}
+
+impl Default for PgCatalog {
+    fn default() -> PgCatalog {
+        let queries = Queue::new("queries on pg_catalog", QUERIES_RUNNING_MAX, QUERIES_WAITING_MAX, QUANTUM);
+        PgCatalog { context: Default::default(), queries }
+    }
+}
 
 impl PgCatalog {
-    pub async fn answer(&self, query: Query) -> Result<Rows> {
+    /// Runs the query in the caller's task.
+    pub async fn answer(&self, query: Query) -> Result<Answer> {
         if query.text.len() > QUERY_BYTES_MAX {
             return Err(limits::exceeded(format!("a query on pg_catalog can have {} KiB", QUERY_BYTES_MAX >> 10)));
         }
-        let (reply, answer) = oneshot::channel();
-        self.0.get_or_init(start).send((query, reply)).await.map_err(Error::internal)?;
-        answer.await.map_err(Error::internal)?
+        let _permit = self.queries.permit().await?;
+        let mut answering = Box::pin(self.run(&query));
+        let answering = poll_fn(|context| stacker::grow(STACK_BYTES, || answering.as_mut().poll(context)));
+        let answer = scheduler::contain_panics(answering).await;
+        answer.unwrap_or_else(|| Err(Error::unsupported("this query on pg_catalog")))
     }
-}
 
-fn start() -> mpsc::Sender<Request> {
-    let (sender, requests) = mpsc::channel(QUERIES_QUEUED_MAX);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().expect("it needs no resources");
-    let thread = std::thread::Builder::new().name(THREAD_NAME.to_owned()).stack_size(STACK_BYTES);
-    thread.spawn(move || runtime.block_on(serve(requests))).expect("a thread can be started");
-    sender
-}
-
-async fn serve(mut requests: mpsc::Receiver<Request>) {
-    let mut context = None;
-    while let Some((query, mut reply)) = requests.recv().await {
-        let answering = AssertUnwindSafe(answer(&mut context, &query)).catch_unwind();
-        let outcome = tokio::select! {
-            outcome = tokio::time::timeout(QUERY_TIMEOUT, answering) => outcome,
-            () = reply.closed() => continue,
+    async fn run(&self, query: &Query) -> Result<Answer> {
+        let signals = Signals::default();
+        let planned = {
+            let mut context = self.context.lock().await;
+            let context = match &mut *context {
+                Some(context) => context,
+                absent => absent.insert(Context::new().map_err(Error::internal)?),
+            };
+            context.show(&query.contents).await.map_err(Error::internal)?;
+            context.plan(query, &signals).await.map_err(results::error)?
         };
-        let answer = match outcome {
-            Ok(Ok(answer)) => answer,
-            Ok(Err(_panic)) => {
-                context = None;
-                Err(Error::unsupported("this query on pg_catalog"))
-            }
-            Err(_) => Err(limits::exceeded("the query on pg_catalog took too long")),
-        };
-        // The client may have left just now.
-        reply.send(answer).ok();
+        let (schema, batches) = context::collect(planned).await.map_err(results::error)?;
+        let signals = std::mem::take(&mut *signals.lock());
+        Ok(Answer { rows: results::rows(&schema, &batches)?, signals })
     }
-}
-
-async fn answer(context: &mut Option<Context>, query: &Query) -> Result<Rows> {
-    let context = match context {
-        Some(context) => context,
-        None => context.insert(Context::new().map_err(Error::internal)?),
-    };
-    context.show(&query.contents).await.map_err(Error::internal)?;
-    let (schema, batches) = context.run(query).await.map_err(results::error)?;
-    results::rows(&schema, &batches)
 }

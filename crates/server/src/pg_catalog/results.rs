@@ -9,6 +9,7 @@ use futures::StreamExt;
 use language::Field;
 use session::{Batch, Rows};
 
+/// Whatever type we lack becomes text.
 pub fn rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Rows> {
     let fields = schema.fields().iter();
     let fields: Vec<_> = fields.map(|field| Field { name: name(field.name()), ty: ty(field.data_type()) }).collect();
@@ -32,6 +33,7 @@ fn ty(data_type: &DataType) -> Type {
         DataType::Int32 => Type::Int4,
         other if other.is_integer() => Type::Int8,
         DataType::Float32 | DataType::Float64 => Type::Float8,
+        DataType::Timestamp(..) => Type::Timestamptz,
         _ => Type::Text,
     }
 }
@@ -41,6 +43,7 @@ fn vector(array: &dyn Array, ty: Type) -> Result<Vector> {
     Ok(Vector::from_values(&values.collect::<Result<Vec<_>>>()?, ty))
 }
 
+/// Each value as text.
 pub fn texts(array: &dyn Array) -> Result<Vec<Option<String>>> {
     if let Some(lists) = array.as_list_opt::<i32>() {
         let braced = |list: &dyn Array| {
@@ -56,8 +59,14 @@ pub fn texts(array: &dyn Array) -> Result<Vec<Option<String>>> {
     (0..array.len()).map(text).collect()
 }
 
+/// With the nearest SQLSTATE.
 pub fn error(error: DataFusionError) -> Error {
     let root = error.find_root();
+    if let DataFusionError::External(cause) = root
+        && let Some(ours) = cause.downcast_ref::<Error>()
+    {
+        return ours.clone();
+    }
     let code = match root {
         DataFusionError::SQL(..) => Code::SYNTAX,
         DataFusionError::SchemaError(cause, _) if matches!(**cause, SchemaError::FieldNotFound { .. }) => {

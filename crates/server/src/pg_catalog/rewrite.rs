@@ -10,11 +10,14 @@ use sqlparser::ast::{self, Expr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::absent;
+use super::{absent, bounds, sessions};
 
+/// The query with its parameters filled in.
 pub fn rewrite(parser: &PostgresCompatibilityParser, text: &str, arguments: &[Argument]) -> Result<String> {
     let mut statements = parser.parse(text)?;
     absent::simplify(&mut statements)?;
+    sessions::qualify(&mut statements);
+    bounds::guard_operators_in_sql(&mut statements);
     let filled = visit_expressions_mut(&mut statements, |expr| {
         if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr {
             match parameter(name, arguments) {

@@ -13,12 +13,12 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
 use session::{CopyIn, CopyOut, Notices, Outcome, Transaction};
 
-use super::cancel::Registration;
 use super::extended::{Portal, PreparedStatements};
 use super::rows::{Cursor, Formats, write_description, write_message};
 use super::socket::{Received, Socket};
 use super::{Result, Stop, violation};
 use crate::audit::Entry;
+use crate::backend;
 use crate::conversation::Conversation;
 use crate::server::{Server, shutting_down};
 
@@ -35,6 +35,7 @@ const REPORTED: [&str; 9] = [
     "TimeZone",
 ];
 
+/// A client that speaks PostgreSQL's protocol, and has signed in.
 pub struct Connection {
     pub(super) socket: Socket,
     pub(super) conversation: Conversation,
@@ -49,7 +50,6 @@ pub struct Connection {
     is_skipping: bool,
     /// Of the last query, if its rows are all written. It is logged once they are sent, so that they do not wait.
     answered: Option<Entry>,
-    _registration: Registration,
 }
 
 /// A statement whose rows are yet to be sent.
@@ -68,8 +68,9 @@ pub(super) enum Preface {
 
 impl Connection {
     pub(super) fn new(server: Arc<Server>, mut socket: Socket, notices: Notices, conversation: Conversation) -> Self {
-        let registration = server.cancellers.register(conversation.session.canceller());
-        socket.send(BackendKeyData::new(registration.key.0, SecretKey::I32(registration.key.1)));
+        let backend = &conversation.backend;
+        socket.terminated = backend.terminated.clone();
+        socket.send(BackendKeyData::new(backend.pid, SecretKey::I32(backend.secret)));
         Connection {
             socket,
             conversation,
@@ -81,7 +82,6 @@ impl Connection {
             is_report_due: true,
             is_skipping: false,
             answered: None,
-            _registration: registration,
         }
     }
 
@@ -154,6 +154,9 @@ impl Connection {
     }
 
     async fn fail(&mut self, error: &Error) -> Result<()> {
+        if self.socket.terminated.is_cancelled() && error.code != Code::OUTCOME_UNKNOWN {
+            return Err(Stop::Fatal(backend::terminated()));
+        }
         self.conversation.session.fail();
         self.is_skipping = true;
         self.socket.send_error(error);
@@ -250,6 +253,7 @@ impl Connection {
     /// Sends at most `limit` rows, and gives the statement back if it may have more.
     pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
         let Running { mut cursor, mut entry } = running;
+        self.conversation.backend.canceller.aim_at(&entry.account);
         match entry.cover(cursor.send(&mut self.socket, formats, limit)).await {
             Ok(Some(tag)) => {
                 entry.end(Ok(cursor.sent));

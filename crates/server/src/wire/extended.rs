@@ -33,6 +33,7 @@ pub struct Prepared {
     description: OnceLock<Description>,
 }
 
+/// A connection's, by name.
 #[derive(Default)]
 pub struct PreparedStatements {
     by_name: HashMap<String, Arc<Prepared>>,
@@ -40,6 +41,7 @@ pub struct PreparedStatements {
     latest: Option<(Arc<Prepared>, Arc<Parsed>)>,
 }
 
+/// A prepared statement with its parameters' values.
 pub struct Portal {
     prepared: Arc<Prepared>,
     arguments: Vec<Argument>,
@@ -67,7 +69,7 @@ impl PreparedStatements {
 
     /// To be called before waiting for the client, so that others can have the room.
     pub fn forget_large_tree(&mut self) {
-        self.latest.take_if(|(_, parsed)| !parsed.room.is_free());
+        self.latest.take_if(|(_, parsed)| !parsed.reservation.is_free());
     }
 
     fn insert(&mut self, name: String, prepared: Arc<Prepared>) -> exact::Result<()> {
@@ -143,7 +145,8 @@ impl Connection {
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.portal_name.unwrap_or_default();
         let prepared = self.prepared.get(bind.statement_name.as_deref().unwrap_or_default())?;
-        let (given, needed) = (bind.parameters.len(), prepared.declared.len());
+        let given = bind.parameters.len();
+        let needed = prepared.declared.len();
         if given != needed {
             return Err(violation(format!("bind message supplies {given} parameters, but {needed} are needed")).into());
         }

@@ -7,21 +7,17 @@
 //! Replies gather in one buffer, into which rows are written straight from their vectors. It is sent when the client
 //! has to wait for it, or when it is large. So a small answer costs one read and one write.
 
-mod cancel;
 mod connection;
 mod extended;
 mod rows;
 mod socket;
 mod startup;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub use cancel::Cancellers;
 use exact::{Code, Error};
-use tokio::net::TcpStream;
 
-use crate::Server;
+use crate::server::{Arrival, Server};
 
 /// Why a message got no ordinary reply.
 enum Stop {
@@ -52,8 +48,9 @@ fn violation(what: impl ToString) -> Error {
     Error::new(Code::PROTOCOL, what.to_string())
 }
 
-pub async fn serve(server: Arc<Server>, stream: TcpStream, client: SocketAddr) {
-    if let Some(connection) = startup::greet(server, stream, client).await {
+/// Speaks with one client until it leaves.
+pub async fn serve(server: Arc<Server>, arrival: Arrival) {
+    if let Some(connection) = startup::greet(server, arrival).await {
         connection.converse().await;
     }
 }

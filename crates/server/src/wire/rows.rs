@@ -18,6 +18,7 @@ const FIELDS_MAX: usize = 1664;
 pub struct Formats(Vec<i16>);
 
 impl Formats {
+    /// From the codes of a `Bind` message.
     pub fn new(codes: Vec<i16>) -> exact::Result<Formats> {
         match codes.iter().find(|code| ![FORMAT_CODE_TEXT, FORMAT_CODE_BINARY].contains(code)) {
             Some(code) => Err(violation(format!("unsupported format code: {code}"))),
@@ -25,6 +26,7 @@ impl Formats {
         }
     }
 
+    /// Fails unless the codes fit this many values.
     pub fn check_count(&self, values: usize) -> exact::Result<()> {
         match self.0.len() {
             codes if codes <= 1 || codes == values => Ok(()),
@@ -32,11 +34,13 @@ impl Formats {
         }
     }
 
+    /// Whether the value at this place is.
     pub fn is_binary(&self, index: usize) -> bool {
         self.0.get(index).or(self.0.first()) == Some(&FORMAT_CODE_BINARY)
     }
 }
 
+/// Appends a `RowDescription`.
 pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>) -> exact::Result<()> {
     formats.check_count(fields.len())?;
     if fields.len() > FIELDS_MAX {
@@ -67,6 +71,7 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// Before the first row.
     pub fn new(rows: Rows) -> Cursor {
         Cursor { rows, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
     }
@@ -79,7 +84,8 @@ impl Cursor {
                 let Some(batch) = socket.attend(self.rows.batches.next()).await? else {
                     return Ok(Some(self.rows.tag.map_or_else(|| format!("SELECT {count}"), str::to_owned)));
                 };
-                (self.batch, self.next) = (batch?, 0);
+                self.batch = batch?;
+                self.next = 0;
                 continue;
             }
             write_row(&self.batch.columns, self.next, formats, &mut socket.output);
@@ -98,6 +104,7 @@ fn write_row(columns: &[Vector], row: usize, formats: &Formats, out: &mut Vec<u8
     write_message(b'D', out, |out| {
         out.extend((columns.len() as i16).to_be_bytes());
         for (index, column) in columns.iter().enumerate() {
+            governor::checkpoint();
             out.extend((-1i32).to_be_bytes());
             let start = out.len();
             let is_present = match formats.is_binary(index) {
@@ -112,11 +119,25 @@ fn write_row(columns: &[Vector], row: usize, formats: &Formats, out: &mut Vec<u8
     });
 }
 
+/// Appends a whole message; or nothing, if the statement is stopped while the body is written.
 pub fn write_message(tag: u8, out: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
-    out.push(tag);
     let start = out.len();
-    out.extend([0; 4]);
-    write_body(out);
-    let length = (out.len() - start) as i32;
-    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    let mut draft = Draft { out, whole_bytes: start };
+    draft.out.extend([tag, 0, 0, 0, 0]);
+    write_body(draft.out);
+    let length = (draft.out.len() - start - 1) as i32;
+    draft.out[start + 1..start + 5].copy_from_slice(&length.to_be_bytes());
+    draft.whole_bytes = draft.out.len();
+}
+
+/// Output that is cut back to its whole messages when this is dropped.
+struct Draft<'a> {
+    out: &'a mut Vec<u8>,
+    whole_bytes: usize,
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        self.out.truncate(self.whole_bytes);
+    }
 }

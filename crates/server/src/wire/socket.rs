@@ -11,12 +11,14 @@ use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request,
 use session::Notices;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 use super::{Result, Stop, violation};
 use crate::Server;
 use crate::access::Stream;
+use crate::backend;
 use crate::limits::{NOTICES_QUEUED_MAX, SIGN_IN_MESSAGE_BYTES_MAX};
-use crate::ration::Room;
+use crate::quota::Reservation;
 
 /// A message's type and length.
 const HEADER_BYTES: usize = 5;
@@ -25,6 +27,7 @@ const READ_BYTES: usize = 8 << 10;
 const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
 
+/// The client's next message.
 pub enum Received {
     Request(Request),
     /// A message that was skipped, and the reason. The next can be read as usual.
@@ -34,19 +37,26 @@ pub enum Received {
     },
 }
 
+/// A connection's bytes. A statement can be stopped at any `await` here, or while a message is written, and the
+/// connection goes on. So `output` only ever holds whole messages.
 pub struct Socket {
     pub output: Vec<u8>,
+    /// Once this is cancelled, the client is no longer waited for.
+    pub terminated: CancellationToken,
+    /// The start of `output` that has been sent already.
+    sent_bytes: usize,
     stream: Box<dyn Stream>,
     input: BytesMut,
     /// What is still to come of a `CopyData` message, which may be of any size.
     copy_bytes_left: usize,
     /// Held for a large message until the next is asked for, by when its statement has run.
-    room: Room,
+    reservation: Reservation,
     scratch: BytesMut,
     notices: mpsc::Receiver<String>,
 }
 
 impl Socket {
+    /// Also gives the means to send the client notices.
     pub fn new(stream: Box<dyn Stream>) -> (Socket, Notices) {
         let (sender, notices) = mpsc::channel(NOTICES_QUEUED_MAX);
         let notify = move |notice| {
@@ -54,19 +64,27 @@ impl Socket {
                 tracing::debug!("dropped a notice that the client was not reading");
             }
         };
-        let (input, scratch) = (BytesMut::new(), BytesMut::new());
-        (
-            Socket { output: vec![], stream, input, copy_bytes_left: 0, room: Room::default(), scratch, notices },
-            Arc::new(notify),
-        )
+        let socket = Socket {
+            output: vec![],
+            terminated: CancellationToken::new(),
+            sent_bytes: 0,
+            stream,
+            input: BytesMut::new(),
+            copy_bytes_left: 0,
+            reservation: Reservation::default(),
+            scratch: BytesMut::new(),
+            notices,
+        };
+        (socket, Arc::new(notify))
     }
 
     /// Waits until a message has begun to arrive. Can be abandoned without loss.
     pub async fn readable(&mut self) -> Result<()> {
-        self.room = Room::default();
+        self.reservation = Reservation::default();
         self.fill(1).await
     }
 
+    /// Waits for the next message. `COPY` data comes in pieces of bounded size.
     pub async fn receive(&mut self, server: &Server) -> Result<Received> {
         if self.copy_bytes_left == 0 {
             let (tag, body_bytes) = self.header().await?;
@@ -84,9 +102,9 @@ impl Socket {
 
     async fn receive_whole(&mut self, server: &Server, tag: u8, body_bytes: usize) -> Result<Received> {
         let refused = |error| Ok(Received::Refused { is_simple_query: tag == b'Q', error });
-        self.room = Room::default();
-        match server.messages.take(body_bytes).await {
-            Ok(room) => self.room = room,
+        self.reservation = Reservation::default();
+        match server.messages.reserve(body_bytes).await {
+            Ok(reservation) => self.reservation = reservation,
             Err(error) => {
                 self.skip(HEADER_BYTES + body_bytes).await?;
                 return refused(error);
@@ -148,7 +166,7 @@ impl Socket {
     async fn fill(&mut self, bytes: usize) -> Result<()> {
         while self.input.len() < bytes {
             self.input.reserve((bytes - self.input.len()).max(READ_BYTES));
-            if self.stream.read_buf(&mut self.input).await? == 0 {
+            if unless_terminated(&self.terminated, self.stream.read_buf(&mut self.input)).await? == 0 {
                 return Err(Stop::Gone);
             }
         }
@@ -175,7 +193,10 @@ impl Socket {
                 }
                 Some(notice) = self.notices.recv() => {
                     self.send_notice(notice);
-                    self.flush().await?;
+                    // A session that is terminated stops its work by itself, unless that is committing.
+                    if let Err(Stop::Gone) = self.flush().await {
+                        return Err(Stop::Gone);
+                    }
                 }
                 read = self.stream.read_buf(&mut self.input), if self.input.len() < READ_AHEAD_BYTES_MAX => {
                     if read? == 0 {
@@ -186,6 +207,7 @@ impl Socket {
         }
     }
 
+    /// Adds a message to the output, as do the next two.
     pub fn send(&mut self, message: impl Message) {
         self.scratch.clear();
         message.encode(&mut self.scratch).expect("callers keep their messages within the protocol's limits");
@@ -200,17 +222,26 @@ impl Socket {
         self.send(ErrorResponse::new(fields("ERROR", error)));
     }
 
+    /// Sends the output. Can be abandoned without loss.
     pub async fn flush(&mut self) -> Result<()> {
-        self.stream.write_all(&self.output).await?;
+        while self.sent_bytes < self.output.len() {
+            match unless_terminated(&self.terminated, self.stream.write(&self.output[self.sent_bytes..])).await? {
+                0 => return Err(Stop::Gone),
+                bytes => self.sent_bytes += bytes,
+            }
+        }
+        self.sent_bytes = 0;
         self.output.clear();
         self.output.shrink_to(2 * OUTPUT_BYTES_MAX);
-        Ok(self.stream.flush().await?)
+        unless_terminated(&self.terminated, self.stream.flush()).await
     }
 
+    /// Whether the output should be sent before more is added.
     pub fn is_full(&self) -> bool {
         self.output.len() >= OUTPUT_BYTES_MAX
     }
 
+    /// Tells the client why, if there is a reason to tell.
     pub async fn close(mut self, reason: Stop) {
         if let Stop::Failed(error) | Stop::Fatal(error) = reason {
             self.send(ErrorResponse::new(fields("FATAL", &error)));
@@ -221,13 +252,27 @@ impl Socket {
     }
 }
 
+/// Reads or writes, but does not wait for that once the session has been terminated.
+async fn unless_terminated<T>(
+    terminated: &CancellationToken,
+    io: impl Future<Output = std::io::Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        done = io => Ok(done?),
+        () = terminated.cancelled() => Err(Stop::Fatal(backend::terminated())),
+    }
+}
+
 fn decode(mut frame: BytesMut) -> Result<Request> {
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
-    (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+    context.awaiting_frontend_ssl = false;
+    context.awaiting_frontend_startup = false;
     let request = Request::decode(&mut frame, &context).map_err(|error| Stop::Fatal(violation(error)))?;
     Ok(request.expect("the frame is whole"))
 }
 
+/// The error for text in another encoding.
 pub fn not_utf8() -> Error {
     Error::new(Code::new(b"22021"), "invalid byte sequence for encoding \"UTF8\"")
 }

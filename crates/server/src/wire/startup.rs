@@ -9,7 +9,6 @@ use exact::{Code, Error};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::messages::startup::{Authentication, Startup};
 use pgwire::messages::{DecodeContext, Message};
-use session::User;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -17,10 +16,12 @@ use super::connection::Connection;
 use super::rows::write_message;
 use super::socket::Socket;
 use super::{Result, Stop, violation};
-use crate::Server;
-use crate::access::{self, DATABASE, Stream};
-use crate::conversation::Conversation;
+use crate::access::{DATABASE, Stream};
+use crate::conversation::{Conversation, HangUpTest};
 use crate::limits::{SIGN_IN_MESSAGE_BYTES_MAX, SIGN_IN_TIMEOUT};
+use crate::lobby::Standing;
+use crate::server::{Arrival, Server};
+use crate::users::Identity;
 
 // What the first packet has in the place of a protocol version.
 const CANCEL_REQUEST: u32 = 80877102;
@@ -32,11 +33,21 @@ const SCRAM_WITH_CHANNEL_BINDING: &str = "SCRAM-SHA-256-PLUS";
 /// Start-up parameters with this prefix ask for extensions of the protocol.
 const EXTENSION_PREFIX: &str = "_pq_.";
 
-pub async fn greet(server: Arc<Server>, stream: TcpStream, client: SocketAddr) -> Option<Connection> {
+/// A socket whose start-up packet has been read.
+struct Negotiated {
+    stream: Box<dyn Stream>,
+    is_encrypted: bool,
+    packet: Vec<u8>,
+}
+
+/// Gives nothing if the client does not get in.
+pub async fn greet(server: Arc<Server>, Arrival { stream, client, ticket }: Arrival) -> Option<Connection> {
+    let hang_up_test = HangUpTest::of(&stream);
     let greeting = async {
-        let (stream, is_encrypted, packet) = negotiate(&server, stream).await.ok().flatten()?;
+        let Negotiated { stream, is_encrypted, packet } = negotiate(&server, stream).await.ok().flatten()?;
+        ticket.set_standing(Standing::Speaking);
         let (mut socket, notices) = Socket::new(stream);
-        match sign_in(&server, &mut socket, packet, is_encrypted, client).await {
+        match sign_in(&server, &mut socket, packet, is_encrypted, client, hang_up_test).await {
             Ok(conversation) => Some(Connection::new(server.clone(), socket, notices, conversation)),
             Err(reason) => {
                 socket.close(reason).await;
@@ -44,13 +55,15 @@ pub async fn greet(server: Arc<Server>, stream: TcpStream, client: SocketAddr) -
             }
         }
     };
-    server.draining.run_until_cancelled(tokio::time::timeout(SIGN_IN_TIMEOUT, greeting)).await?.ok()?
+    let greeting = ticket.unless_evicted(tokio::time::timeout(SIGN_IN_TIMEOUT, Box::pin(greeting)));
+    server.draining.run_until_cancelled(greeting).await??.ok()?
 }
 
 /// Gives the start-up packet, unless the client only came to cancel or does not speak the protocol. Packets are read to
 /// the byte, so that nothing sent before TLS can pass for something sent under it.
-async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<(Box<dyn Stream>, bool, Vec<u8>)>> {
-    let (mut stream, mut is_encrypted): (Box<dyn Stream>, bool) = (Box::new(stream), false);
+async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<Negotiated>> {
+    let mut stream: Box<dyn Stream> = Box::new(stream);
+    let mut is_encrypted = false;
     loop {
         let length = stream.read_u32().await? as usize;
         if !(8..=SIGN_IN_MESSAGE_BYTES_MAX).contains(&length) {
@@ -62,14 +75,18 @@ async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<(Box<dyn
         match (&words[..], &server.access.tls) {
             ([TLS_REQUEST], Some(tls)) if !is_encrypted => {
                 stream.write_all(b"S").await?;
-                (stream, is_encrypted) = (Box::new(tls.acceptor.accept(stream).await?), true);
+                stream = Box::new(tls.acceptor.accept(stream).await?);
+                is_encrypted = true;
             }
             ([TLS_REQUEST | GSS_REQUEST], _) => stream.write_all(b"N").await?,
-            (&[CANCEL_REQUEST, id, secret], _) => {
-                server.cancellers.cancel((id as i32, secret as i32));
+            (&[CANCEL_REQUEST, pid, secret], _) => {
+                if let Some(backend) = server.backends.get(pid as i32).filter(|backend| backend.secret == secret as i32)
+                {
+                    backend.canceller.cancel();
+                }
                 return Ok(None);
             }
-            _ => return Ok(Some((stream, is_encrypted, packet))),
+            _ => return Ok(Some(Negotiated { stream, is_encrypted, packet })),
         }
     }
 }
@@ -80,6 +97,7 @@ async fn sign_in(
     packet: Vec<u8>,
     is_encrypted: bool,
     client: SocketAddr,
+    hang_up_test: HangUpTest,
 ) -> Result<Conversation> {
     let mut parameters = parameters(socket, &packet)?;
     let refusal = |message| Error::new(Code::new(b"28000"), message);
@@ -87,8 +105,8 @@ async fn sign_in(
     if !is_encrypted && !server.access.is_loopback() {
         return Err(refusal("this node demands TLS").with_hint("Connect with sslmode=verify-full.").into());
     }
-    let user = match server.access.trusted(&name) {
-        Some(user) => user,
+    let identity = match server.access.trusted(&name) {
+        Some(identity) => identity,
         None => authenticate(server, socket, &name, is_encrypted, client).await?,
     };
     socket.send(Authentication::Ok);
@@ -96,7 +114,7 @@ async fn sign_in(
         let error = Error::new(Code::new(b"3D000"), format!("database \"{database}\" does not exist"));
         return Err(error.with_hint(format!("The only database is \"{DATABASE}\".")).into());
     }
-    let mut conversation = Conversation::open(server, user, client)?;
+    let mut conversation = Conversation::open(server, identity, client, hang_up_test)?;
     let options = parameters.remove("options").unwrap_or_default();
     for (name, value) in command_line_settings(&options)?.into_iter().chain(parameters) {
         match conversation.session.configure(&name, &value) {
@@ -144,9 +162,9 @@ async fn authenticate(
     name: &str,
     is_encrypted: bool,
     client: SocketAddr,
-) -> Result<User> {
+) -> Result<Identity> {
     let account = server.access.account(server.engine.cluster(), name).await?;
-    let user = account.user(name);
+    let identity = account.identity(name);
     let mut scram = ScramServerAuth::new();
     // Some kinds of certificate have no hash to bind the channel with.
     let tls = server.access.tls.as_ref().filter(|_| is_encrypted);
@@ -161,7 +179,7 @@ async fn authenticate(
         .map_err(malformed)?;
     socket.send(Authentication::SASLContinue(challenge.into()));
     let proof = socket.ask_for_password().await?.into_sasl_response().map_err(malformed)?;
-    let signature = scram.on_client_final_message(&proof.data).map_err(|_| access::refuse(name, client))?;
+    let signature = server.access.throttle.attempt(name, client, || scram.on_client_final_message(&proof.data).ok())?;
     socket.send(Authentication::SASLFinal(signature.into()));
-    Ok(user)
+    Ok(identity)
 }

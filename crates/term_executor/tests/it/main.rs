@@ -6,8 +6,6 @@ mod random;
 mod segments;
 mod twin;
 
-use std::sync::atomic::AtomicBool;
-
 use algebra::Plan;
 use exact::{Expr, Function, Result, Type, Value, Vector};
 use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
@@ -42,7 +40,7 @@ fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
 }
 
 fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {
-    term_executor::run(plan, inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 30 })
+    term_executor::run(plan, inputs, Limits { memory_bytes: 1 << 30 })
 }
 
 fn group(positions: impl IntoIterator<Item = usize>) -> Layout {

@@ -1,7 +1,5 @@
 //! Each fast path gives the twin's answer, and the trace shows that it was taken.
 
-use std::sync::atomic::AtomicBool;
-
 use algebra::{Fresh, JoinKind, Plan, Source};
 use exact::{Aggregate, Code, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
 use rand::prelude::*;
@@ -228,15 +226,19 @@ fn memory_is_given_back_after_each_segment() {
     let plan = by_amount.aggregate(vec![], vec![(shop.fresh.column(Type::Int8), Aggregate::count_rows())]);
     let segment = shop.inputs[&Source::Terms(0)][0].clone();
     let inputs = Inputs::from([(Source::Terms(0), vec![segment; 50])]);
-    term_executor::run(&plan, &inputs, Limits { cancel: &AtomicBool::new(false), memory_bytes: 1 << 20 }).unwrap();
+    term_executor::run(&plan, &inputs, Limits { memory_bytes: 1 << 20 }).unwrap();
 }
 
 #[test]
 fn a_run_declines_when_too_large_and_stops_when_canceled() {
     let mut shop = Shop::new();
     let product = shop.orders().join(JoinKind::Inner, shop.orders().renumbered(&mut shop.fresh), vec![]);
-    for (cancel, code) in [(false, Code::OUT_OF_MEMORY), (true, Code::CANCELED)] {
-        let limits = Limits { cancel: &AtomicBool::new(cancel), memory_bytes: 32 << 20 };
-        assert_eq!(term_executor::run(&product, &shop.inputs, limits).unwrap_err().code, code);
-    }
+    let run = || term_executor::run(&product, &shop.inputs, Limits { memory_bytes: 32 << 20 });
+    assert_eq!(run().unwrap_err().code, Code::OUT_OF_MEMORY);
+    let scope = governor::Scope::new(Default::default());
+    let canceled = scope.run(|| {
+        scope.abandon();
+        run()
+    });
+    assert!(canceled.is_err());
 }

@@ -7,12 +7,12 @@ use bench::{Connection, Login, Service};
 use crate::WHATIF;
 use crate::clients::{client, output, prepared_service, python};
 use crate::http::Http;
-use crate::raw::PATIENCE;
+use crate::raw::TIMEOUT;
 
 fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<Connection, String> {
     let mut login = Login::default();
     (login.user, login.password) = (user.to_owned(), password.map(str::to_owned));
-    Connection::open(&service.addresses()[0], &login, PATIENCE).map_err(|error| error.to_string())
+    Connection::open(&service.addresses()[0], &login, TIMEOUT).map_err(|error| error.to_string())
 }
 
 fn refusal(connection: &mut Connection, sql: &str) -> String {

@@ -10,7 +10,7 @@ use nix::unistd::Pid;
 use rand::prelude::*;
 
 use crate::WHATIF;
-use crate::raw::PATIENCE;
+use crate::raw::TIMEOUT;
 
 #[test]
 fn the_demo_shows_its_answers_and_keeps_serving() {
@@ -18,7 +18,7 @@ fn the_demo_shows_its_answers_and_keeps_serving() {
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
     let shown: Vec<_> = lines.by_ref().take_while(|line| !line.contains("In a browser")).collect();
     let port = shown.last().and_then(|line| line.split_once("-p ")?.1.split(' ').next());
-    let connection = Connection::open(&format!("127.0.0.1:{}", port.unwrap_or("")), &Login::default(), PATIENCE);
+    let connection = Connection::open(&format!("127.0.0.1:{}", port.unwrap_or("")), &Login::default(), TIMEOUT);
     let count = connection.and_then(|mut connection| connection.execute("SELECT count(*) FROM calls"));
     kill(Pid::from_raw(demo.id() as i32), Signal::SIGINT).unwrap();
     assert!(demo.wait().unwrap().success(), "{}", shown.join("\n"));

@@ -145,7 +145,7 @@ fn messages() {
 /// Sends it all, and reads until the node has had its say.
 fn converse(address: &str, input: &[u8]) -> std::io::Result<()> {
     let stream = TcpStream::connect(address)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
     std::thread::scope(|scope| {
         // The node may hang up at any point.
         scope.spawn(|| (&stream).write_all(input).and_then(|()| stream.shutdown(Shutdown::Write)).ok());

@@ -11,10 +11,10 @@ use crate::WHATIF;
 use crate::clients::prepared_service;
 use crate::http::Http;
 use crate::protocol::{ENDLESS, prepare_endless};
-use crate::raw::{PATIENCE, Raw, message, query};
+use crate::raw::{Raw, TIMEOUT, message, query};
 
 fn wait_for_metric(http: &Http, line: &str) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !http.get("/metrics").1.lines().any(|found| found == line) {
         assert!(Instant::now() < deadline, "no {line} in:\n{}", http.get("/metrics").1);
         std::thread::sleep(Duration::from_millis(10));
@@ -43,7 +43,7 @@ fn a_log_that_cannot_be_written_does_not_stop_the_node() {
     let full_disk = File::options().write(true).open("/dev/full").unwrap();
     let mut node = Command::new(WHATIF);
     let mut node = node.args(["node", "--sql", &sql, "--data"]).arg(folder.path()).stderr(full_disk).spawn().unwrap();
-    let mut attempts = std::iter::repeat_with(|| Connection::open(&sql, &Login::default(), PATIENCE));
+    let mut attempts = std::iter::repeat_with(|| Connection::open(&sql, &Login::default(), TIMEOUT));
     let connection = attempts.find(|attempt| attempt.is_ok() || node.try_wait().unwrap().is_some()).unwrap();
     let answer = connection.and_then(|mut connection| connection.execute("SELECT 1; SELECT 2"));
     node.kill().unwrap();

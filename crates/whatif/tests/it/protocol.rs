@@ -160,7 +160,7 @@ fn connections_over_the_limit_are_told_so() {
     let mut service = Service::start(WHATIF, 1).unwrap();
     service.restart_with_flags(0, &["--connections", "2"]).unwrap();
     let mut connections = vec![service.connect(0).unwrap(), service.connect(0).unwrap()];
-    let refusal = Connection::open(&service.addresses()[0], &Login::default(), PATIENCE).err().unwrap();
+    let refusal = Connection::open(&service.addresses()[0], &Login::default(), TIMEOUT).err().unwrap();
     assert!(refusal.to_string().contains("53300"), "{refusal}");
     connections.pop();
     service.connect(0).unwrap();

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 /// A node that is silent for this long is stuck.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Raw<S> {
     pub stream: S,
@@ -16,7 +16,7 @@ pub struct Raw<S> {
 impl Raw<TcpStream> {
     pub fn connect(address: &str) -> Raw<TcpStream> {
         let stream = TcpStream::connect(address).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         Raw::sign_in(stream, "whatif", "whatif")
     }
 }

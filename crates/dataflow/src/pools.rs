@@ -1,0 +1,158 @@
+//! How many jobs of each priority a node runs at once.
+//!
+//! The [`scheduler`] shares out the cores. What is bounded here is memory: a job is at most a node's share of one stage,
+//! and needs a permit from the pool of its priority.
+
+use std::time::Duration;
+
+use cluster::StatementId;
+use scheduler::Account;
+use exact::{Code, Error, Result};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+pub use scheduler::{Permit, Priority, Queue, Spawned};
+use tokio::sync::mpsc;
+
+/// How far a stream runs ahead of its reader, in items.
+const READ_AHEAD: usize = 2;
+/// In each pool. A statement has a job for each of the node's shards.
+const MAX_WAITING_JOBS: usize = 4096;
+const MAX_WAITERS: usize = 3;
+/// Streams that a client has yet to read to the end. Each holds batches in every operator of its plan.
+const MAX_STREAMS: usize = 16;
+/// The wait for a stream has a limit, since the clients that hold them all may never read on.
+const MAX_STREAM_WAIT: Duration = Duration::from_secs(60);
+
+/// A node's pool for each priority.
+pub struct PriorityPools([PriorityPool; 3]);
+
+impl PriorityPools {
+    pub(crate) fn new(cores: usize) -> PriorityPools {
+        // Each quantum is well above what a job of that priority usually takes.
+        PriorityPools([
+            // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
+            PriorityPool::new(Priority::Interactive, cores + 15, 64 << 20, Duration::from_millis(10)),
+            PriorityPool::new(Priority::Scan, cores + 1, 256 << 20, Duration::from_millis(500)),
+            PriorityPool::new(Priority::Bulk, cores, 256 << 20, Duration::from_secs(2)),
+        ])
+    }
+
+    /// The pool for jobs of this priority.
+    pub fn of(&self, priority: Priority) -> &PriorityPool {
+        &self.0[priority as usize]
+    }
+}
+
+/// The permits of one priority.
+pub struct PriorityPool {
+    priority: Priority,
+    jobs: Queue,
+    /// Jobs that wait for other jobs. In the same queue they could take every permit, and wait for ever.
+    waiters: Queue,
+    streams: Queue,
+    /// What the term executor may hold in one job.
+    pub job_bytes: usize,
+}
+
+impl PriorityPool {
+    fn new(priority: Priority, max_jobs: usize, job_bytes: usize, quantum: Duration) -> PriorityPool {
+        let queue = |max_running| Queue::new("statements", max_running, MAX_WAITING_JOBS, quantum);
+        let streams = queue(MAX_STREAMS.max(max_jobs));
+        PriorityPool { priority, jobs: queue(max_jobs), waiters: queue(MAX_WAITERS), streams, job_bytes }
+    }
+
+    /// The right to run a job.
+    pub async fn permit(&self, waits_for_others: bool) -> Result<Permit> {
+        if waits_for_others { self.waiters.permit().await } else { self.jobs.permit().await }
+    }
+
+    /// The right to have a stream open to a client.
+    pub async fn stream_permit(&self) -> Result<Permit> {
+        tokio::time::timeout(MAX_STREAM_WAIT, self.streams.permit()).await.map_err(|_| {
+            Error::new(Code::OVERLOADED, "too many results on this node are waiting for their clients to read them")
+                .with_hint("Close the cursors that are not needed, or try another node.")
+        })?
+    }
+
+    /// Runs a computation. If the caller stops waiting, the permit ends when the computation has reached a checkpoint.
+    pub fn compute<T: Send + 'static>(
+        &self,
+        permit: Permit,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Spawned<T> {
+        self.spawn(async move {
+            let _permit = permit;
+            work()
+        })
+    }
+
+    /// Starts a job at this priority. The caller has a permit, or bounds the work in some other way.
+    pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Spawned<T> {
+        scheduler::spawn(self.priority, StatementId::inherit(work))
+    }
+
+    /// Drives a stream at this priority. The permit ends with the first item, since from then on a client sets the
+    /// speed, and one that reads slowly must hold up nobody.
+    pub fn stream<T: Send + 'static>(
+        &self,
+        permit: Permit,
+        mut items: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
+        let mut permit = Some(permit);
+        let (sender, receiver) = mpsc::channel(READ_AHEAD);
+        let job = self.spawn(async move {
+            while let Some(item) = items.next().await {
+                permit.take();
+                let last = item.is_err();
+                if sender.send(item).await.is_err() || last {
+                    break;
+                }
+            }
+            Ok(())
+        });
+        // A closed channel is the end only if the job says so: being stopped closes it too, and so does a panic.
+        let items = futures::stream::try_unfold((receiver, job), |(mut receiver, job)| async {
+            match receiver.recv().await {
+                Some(item) => Ok(Some((item?, (receiver, job)))),
+                None => job.await.map(|()| None),
+            }
+        });
+        items.boxed()
+    }
+}
+
+/// Starts a job that mostly waits for other nodes. It is not demoted with its statement, so that it keeps its timers.
+pub(crate) fn coordinate<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Spawned<T> {
+    Account::current().spawn(Priority::Interactive, StatementId::inherit(work))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_short_job_passes_an_endless_one_which_stops_when_abandoned() {
+        let pools = PriorityPools::new(1);
+        let interactive = pools.of(Priority::Interactive);
+        let bulk = pools.of(Priority::Bulk);
+        let endless = bulk.compute::<()>(bulk.permit(false).await.unwrap(), || {
+            loop {
+                governor::checkpoint()
+            }
+        });
+        assert_eq!(interactive.compute(interactive.permit(false).await.unwrap(), || Ok(7)).await, Ok(7));
+        drop(endless);
+        assert_eq!(bulk.compute(bulk.permit(false).await.unwrap(), || Ok(8)).await, Ok(8));
+    }
+
+    #[tokio::test]
+    async fn a_panic_is_not_the_end_of_a_stream() {
+        let pools = PriorityPools::new(1);
+        let items = futures::stream::iter([1, 0]).map(|divisor| Ok(1 / divisor)).boxed();
+        let bulk = pools.of(Priority::Bulk);
+        let read: Result<Vec<i32>> = bulk.stream(bulk.permit(false).await.unwrap(), items).try_collect().await;
+        assert_eq!(read.unwrap_err().code, Code::INTERNAL);
+    }
+}
