@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bench::load::{self, Pattern, Summary, Target};
-use bench::{Campaign, Login, Service, fuzz, tpch, why_not};
+use bench::{Campaign, Login, Service, fuzz, hostile, tpch, why_not};
 use clap::{Args, Parser};
 use larkspur::Generator;
 
@@ -22,6 +22,8 @@ enum Command {
     Setup(SetupFlags),
     /// Sends Larkspur's analysts to a service that is set up. By default, the working day.
     Load(LoadFlags),
+    /// Times everyday scenarios on five nodes of one core, beside statements that once stopped a cluster.
+    Hostile(HostileFlags),
     /// Summarises the CSV files of one or more senders together.
     Report { files: Vec<PathBuf> },
 }
@@ -177,6 +179,25 @@ struct LoadFlags {
     seed: Option<u64>,
 }
 
+#[derive(Args)]
+struct HostileFlags {
+    /// The program to start.
+    #[arg(long, default_value = "target/release/whatif")]
+    binary: PathBuf,
+    /// The nodes get this core and the next four.
+    #[arg(long, default_value_t = 0)]
+    first_core: usize,
+    /// The rows of the largest table.
+    #[arg(long, default_value_t = 15_000_000)]
+    calls: u64,
+    /// Of each episode.
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// Parts of episodes' names.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+}
+
 const DATA_SEED: u64 = 1;
 
 fn main() -> Result<()> {
@@ -186,6 +207,7 @@ fn main() -> Result<()> {
         Command::Tpch(flags) => run_tpch(flags),
         Command::Setup(flags) => set_up(flags),
         Command::Load(flags) => run_load(flags),
+        Command::Hostile(flags) => run_hostile(flags),
         Command::Report { files } => {
             let samples = files.iter().map(|file| load::read_csv(file)).collect::<Result<Vec<_>>>()?;
             println!("{}", Summary(&samples.concat()));
@@ -223,6 +245,12 @@ fn run_tpch(flags: TpchFlags) -> Result<()> {
     })?;
     ensure!(problems == 0, "{problems} outcomes differ from PostgreSQL's");
     Ok(())
+}
+
+fn run_hostile(HostileFlags { binary, first_core, calls, seconds, only }: HostileFlags) -> Result<()> {
+    let options = hostile::Options { first_core, calls, duration: Duration::from_secs(seconds), only };
+    println!("{}", hostile::HEADING);
+    hostile::run(&mut Service::start(binary, 5)?, &options, |report| println!("{report}"))
 }
 
 fn set_up(flags: SetupFlags) -> Result<()> {

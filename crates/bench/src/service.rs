@@ -167,6 +167,28 @@ impl Service {
         self.restart(node)
     }
 
+    /// [`Service::restart_with_flags`] on this one core, which it keeps to from then on. It needs Linux's `taskset`.
+    pub fn restart_on_core(&mut self, node: usize, core: usize, flags: &[&str]) -> Result<()> {
+        self.nodes[node].command.splice(..0, ["taskset", "--cpu-list", &core.to_string()].map(str::to_owned));
+        self.restart_with_flags(node, flags)
+    }
+
+    /// A number from Linux's status of the node's process, such as `VmHWM` in KiB, or `Threads`.
+    pub fn process_status(&self, node: usize, field: &str) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.nodes[node].pid?)).ok()?;
+        status.split_once(&format!("{field}:"))?.1.split_whitespace().next()?.parse().ok()
+    }
+
+    /// The processor time that the node's process has used, as Linux tells it.
+    pub fn cpu_time(&self, node: usize) -> Option<Duration> {
+        const TICK_MS: u64 = 10;
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.nodes[node].pid?)).ok()?;
+        let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        Some(Duration::from_millis(
+            TICK_MS * user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum::<u64>(),
+        ))
+    }
+
     /// For a node that [`Service::connect`] cannot sign in to.
     pub fn wait_until_listening(&self, node: usize) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;

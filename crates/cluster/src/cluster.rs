@@ -263,7 +263,11 @@ impl Cluster {
     }
 
     /// Sets or removes a small value. `decide` sees the present one, and is called again if another change comes between.
-    pub async fn update_value(&self, key: &str, decide: impl Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync) -> Result<()> {
+    pub async fn update_value(
+        &self,
+        key: &str,
+        decide: impl Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync,
+    ) -> Result<()> {
         self.timed(self.node.committer.update_value(key, &decide)).await
     }
 }

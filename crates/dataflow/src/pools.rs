@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use cluster::StatementId;
-use scheduler::Account;
 use exact::{Code, Error, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use scheduler::Account;
 pub use scheduler::{Permit, Priority, Queue, Spawned};
 use tokio::sync::mpsc;
 

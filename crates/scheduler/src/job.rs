@@ -7,8 +7,8 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use exact::{Code, Error, Result};
 use futures::FutureExt;

@@ -135,7 +135,11 @@ impl Committer {
     }
 
     /// Sets or removes one of the small values, as `decide` says on seeing the present one.
-    pub async fn update_value(&self, key: &str, decide: &(dyn Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync)) -> Result<()> {
+    pub async fn update_value(
+        &self,
+        key: &str,
+        decide: &(dyn Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync),
+    ) -> Result<()> {
         let full_key = format!("{}{key}", record::VALUES);
         let binding = self.catalog.fresh_binding(&full_key).await?;
         let mut stamp = binding.as_ref().map_or(0, |binding| binding.stamp);

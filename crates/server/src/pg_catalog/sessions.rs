@@ -6,7 +6,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
 use arrow::compute::nullif;
 use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
@@ -49,7 +51,8 @@ pub fn view(query: &Query) -> Result<RecordBatch> {
         Arc::new(TimestampMicrosecondArray::from_iter(micros).with_timezone_utc()) as ArrayRef
     };
     // As in PostgreSQL, others' sessions show little more than their users.
-    let is_hidden: BooleanArray = sessions().map(|session| Some(!has_say_over(&query.user, &session.status.user))).collect();
+    let is_hidden: BooleanArray =
+        sessions().map(|session| Some(!has_say_over(&query.user, &session.status.user))).collect();
     let private = |values: ArrayRef| nullif(&values, &is_hidden);
     let shown_query = |session: &Activity| match &session.status.query {
         _ if !has_say_over(&query.user, &session.status.user) => "<insufficient privilege>".to_owned(),

@@ -1,11 +1,14 @@
 //! Who gets in, and what they may do.
 
+use std::io::Read;
+use std::net::TcpStream;
 use std::process::Command;
 
 use bench::{Connection, Login, Service};
 
 use crate::WHATIF;
 use crate::clients::{client, output, prepared_service, python};
+use crate::governing::eventually;
 use crate::http::Http;
 use crate::raw::TIMEOUT;
 
@@ -60,6 +63,124 @@ fn an_analyst_can_ask_and_capture_but_not_load_or_drop_what_is_anothers() {
     assert_eq!(refusal(&mut administrator, "CREATE USER ada PASSWORD 'x'"), "42710");
     administrator.execute("ALTER USER ada ADMINISTRATOR").unwrap();
     sign_in(&service, "ada", Some("two")).unwrap().execute("DROP CAPTURE revenue").unwrap();
+}
+
+#[test]
+fn a_dropped_or_demoted_user_loses_her_rights_on_open_connections() {
+    let service = Service::start(WHATIF, 3).unwrap();
+    let mut administrator = service.connect(1).unwrap();
+    administrator.execute("CREATE USER eve PASSWORD 'x' ADMINISTRATOR; CREATE TABLE t (n integer)").unwrap();
+    let connect = || {
+        let mut eve = sign_in(&service, "eve", Some("x")).unwrap();
+        eve.set_timeout(TIMEOUT).unwrap();
+        eve
+    };
+    let mut idle = connect();
+    let mut busy = connect();
+    busy.send(bench::hostile::SLOW_CONSTANT.sql).unwrap();
+    let running = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'eve' AND state = 'active' AND cpu_ms > 0";
+    eventually("her statement runs", || administrator.execute(running).unwrap().scalar() == Some("1"));
+
+    administrator.execute("ALTER USER eve ANALYST").unwrap();
+    assert_eq!(refusal(&mut idle, "ALTER USER eve ADMINISTRATOR"), "42501");
+    assert_eq!(refusal(&mut idle, "DROP TABLE t"), "42501");
+    assert_eq!(busy.receive().unwrap().unwrap().unwrap_err().code, "42501");
+
+    administrator.execute("DROP USER eve; CREATE USER eve PASSWORD 'x' ADMINISTRATOR").unwrap();
+    assert!(!idle.run("ALTER USER whatif PASSWORD 'mine'").is_ok_and(|outcome| outcome.is_ok()));
+    assert!(busy.receive().is_err(), "an idle connection is closed too");
+    connect().execute("DROP TABLE t").unwrap();
+}
+
+#[test]
+fn a_user_cannot_undo_her_own_dropping_by_changing_herself_meanwhile() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    for _ in 0..10 {
+        administrator.execute("CREATE USER eve PASSWORD 'x' ADMINISTRATOR").unwrap();
+        let mut eve = sign_in(&service, "eve", Some("x")).unwrap();
+        eve.send(&"ALTER USER eve ADMINISTRATOR;".repeat(200)).unwrap();
+        eventually("she is dropped", || administrator.run("DROP USER eve").unwrap().is_ok());
+        eve.receive().ok();
+        assert_eq!(refusal(&mut administrator, "DROP USER eve"), "42704");
+    }
+}
+
+#[test]
+fn a_user_cannot_raise_her_quotas() {
+    let service = prepared_service();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    ada.execute("SET statement_timeout = '1h'; BEGIN").unwrap();
+    administrator
+        .execute("ALTER USER ada SET capture_budget TO '1B'; ALTER USER ada SET statement_timeout = '1min'")
+        .unwrap();
+    for undoing in ["ROLLBACK", "RESET statement_timeout", "RESET ALL", "DISCARD ALL"] {
+        assert_eq!(ada.execute(&format!("{undoing}; SHOW statement_timeout")).unwrap().scalar(), Some("1min"));
+    }
+    for sql in ["SET statement_timeout = 0", "SET capture_budget = '1GB'", "ALTER USER ada RESET capture_budget"] {
+        assert_eq!(refusal(&mut ada, sql), "42501", "{sql}");
+    }
+    ada.execute("SET statement_timeout = '50s'").unwrap();
+    let capture = "CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls)";
+    assert_eq!(refusal(&mut ada, capture), "WI003");
+    administrator.execute("ALTER USER ada RESET capture_budget").unwrap();
+    ada.execute(capture).unwrap();
+    administrator.execute("ALTER USER ada SET statement_timeout = 200").unwrap();
+    assert_eq!(refusal(&mut ada, bench::hostile::SLOW_CONSTANT.sql), "57014");
+}
+
+#[test]
+fn an_analyst_can_neither_read_nor_stop_anothers_statement() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    let pid = administrator
+        .execute("CREATE USER ada PASSWORD 'x'; SELECT pg_backend_pid()")
+        .unwrap()
+        .scalar()
+        .unwrap()
+        .to_owned();
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    let seen = ada
+        .execute(&format!("SELECT query FROM pg_stat_activity WHERE pid = {pid} AND now() - backend_start IS NULL"))
+        .unwrap();
+    assert_eq!(seen.scalar(), Some("<insufficient privilege>"));
+    assert_eq!(refusal(&mut ada, &format!("SELECT pg_terminate_backend({pid})")), "42501");
+    assert_eq!(ada.execute("SELECT pg_cancel_backend(0)").unwrap().scalar(), Some("f"));
+    administrator.describe(&format!("SELECT pg_terminate_backend({pid})")).unwrap();
+    administrator.execute("SELECT * FROM pg_catalog.pg_stat_activity").unwrap();
+}
+
+#[test]
+fn guessing_passwords_is_throttled_and_keeps_nobody_else_out() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE USER ada PASSWORD 'x'; CREATE USER grace PASSWORD 'y'").unwrap();
+    let guesses = (0..200).map(|guess| sign_in(&service, "ada", Some(&guess.to_string())).err().unwrap());
+    assert!(guesses.into_iter().any(|error| error.contains("53000")));
+    sign_in(&service, "grace", Some("y")).unwrap();
+}
+
+#[test]
+fn silent_sockets_do_not_crowd_out_signing_in() {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut silent: Vec<_> = (0..1500).map(|_| TcpStream::connect(&service.addresses()[0]).unwrap()).collect();
+    sign_in(&service, "whatif", None).unwrap().execute("SELECT 1").unwrap();
+    // Had it got in only because they timed out, the newest would be closed too, or soon.
+    assert_eq!(silent[0].read(&mut [0]).unwrap(), 0);
+    silent[1200].set_nonblocking(true).unwrap();
+    assert!(silent[1200].read(&mut [0]).is_err());
+}
+
+#[test]
+fn the_audit_line_names_what_was_read_however_the_text_is_padded() {
+    let service = prepared_service();
+    let padded = format!("SELECT /* {} */ count(*) FROM revenue JOIN plans USING (name); SELECT 1", "x".repeat(5000));
+    service.connect(0).unwrap().execute(&padded).unwrap();
+    assert!(service.log().contains(r#""relations":"plans, revenue""#), "{}", service.log_tail());
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod explore;
 mod formats;
 mod fuzz;
 mod golden;
+mod governing;
 mod hostile;
 mod http;
 mod load;
