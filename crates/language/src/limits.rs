@@ -14,6 +14,8 @@ pub const MAX_TRIES_PER_TOKEN: usize = 64;
 pub const MAX_SET_OPERATORS: usize = 128;
 /// Columns of a table or a result. The same as PostgreSQL's.
 pub const MAX_COLUMNS: usize = 1_600;
+/// Grouping sets of one `GROUP BY`. The same as PostgreSQL's.
+pub const MAX_GROUPING_SETS: usize = 4_096;
 /// Operators and calls inside one another. A run of `AND`s or of `OR`s counts once.
 pub const MAX_EXPRESSION_DEPTH: usize = 200;
 /// Items of `FROM` and subqueries in one statement.

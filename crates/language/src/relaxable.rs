@@ -115,6 +115,11 @@ impl VisitorMut for Editor<'_> {
             && matches!(**operand, Expr::UnaryOp { .. })
         {
             **operand = Expr::Nested(Box::new(std::mem::replace(operand, truth())));
+        } else if let Expr::Function(ast::Function { over: Some(over), .. }) = expr
+            && let ast::WindowType::WindowSpec(spec) = over
+            && let Some(text) = parse::with_exclusion_written(spec)
+        {
+            *over = ast::WindowType::NamedWindow(text);
         } else if let Expr::Value(literal) = expr {
             match &literal.value {
                 ast::Value::SingleQuotedString(text) => literal.value = ast::Value::Placeholder(string_literal(text)),
@@ -170,6 +175,13 @@ impl<'a> Editor<'a> {
     }
 
     fn edit_select(&self, select: &mut ast::Select) {
+        for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let ast::NamedWindowExpr::WindowSpec(spec) = window
+                && let Some(text) = parse::with_exclusion_written(spec)
+            {
+                *window = ast::NamedWindowExpr::NamedWindow(text);
+            }
+        }
         let mut conjuncts = self.remaining(select.selection.as_ref());
         for item in &mut select.from {
             self.edit_joins(item, &mut conjuncts);
@@ -262,6 +274,7 @@ fn selection(item: &ast::TableWithJoins, conjuncts: Vec<Expr>) -> Box<ast::Query
 fn has_lateral(item: &ast::TableWithJoins) -> bool {
     std::iter::once(&item.relation).chain(item.joins.iter().map(|join| &join.relation)).any(|source| match source {
         TableFactor::Derived { lateral, .. } => *lateral,
+        TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } => true,
         TableFactor::NestedJoin { table_with_joins, .. } => has_lateral(table_with_joins),
         _ => false,
     })

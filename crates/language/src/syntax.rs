@@ -213,7 +213,10 @@ impl Visitor for Mentions {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_relation(&mut self, relation: &ast::ObjectName) -> ControlFlow<Self::Break> {
+    fn pre_visit_table_factor(&mut self, source: &ast::TableFactor) -> ControlFlow<Self::Break> {
+        let ast::TableFactor::Table { name: relation, args: None, .. } = source else {
+            return ControlFlow::Continue(());
+        };
         let name = Name::of_relation(relation).text;
         let mut defined = self.withs.iter().flat_map(|(names, defined)| names.iter().take(*defined));
         if relation.0.len() > 1 || !defined.any(|cte| *cte == name) {

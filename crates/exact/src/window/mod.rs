@@ -166,6 +166,7 @@ impl WindowCall {
         use WindowFunction::*;
         match self.function {
             Rank | DenseRank | PercentRank | CumeDist => false,
+            Fold(crate::Fold::Sum) => self.frame.parts_peers() || self.ty.is_float(),
             Fold(_) => self.frame.parts_peers(),
             OrderedSet(aggregate) => matches!(aggregate, self::OrderedSet::StringAgg { .. }),
             RowNumber | Ntile | Lag | Lead | LastValue | NthValue | StringAgg => true,
@@ -218,7 +219,7 @@ impl WindowCall {
             StringAgg => {
                 let frames = self.frame.of(rows)?;
                 let joined = |row| ordered_set::joined(frames.rows(row), &arguments[0], &arguments[1]);
-                Vector::from_values(&(0..rows.len()).map(joined).collect::<Vec<_>>(), self.ty)
+                Vector::from_values(&(0..rows.len()).map(joined).collect::<Result<Vec<_>>>()?, self.ty)
             }
             OrderedSet(aggregate) => aggregate.evaluate(rows, &arguments, self.ty)?,
         })

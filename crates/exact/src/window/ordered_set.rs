@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{SortedRows, pick};
+use crate::scalar::text::MAX_TEXT_BYTES;
 use crate::{Code, Error, Result, Type, Value, Vector};
 
 /// The first argument is the value, by which the rows are sorted unless it is joined as text. NULLs are left out.
@@ -48,7 +49,7 @@ impl OrderedSet {
         match self {
             OrderedSet::StringAgg { distinct } => {
                 rows.dedup_by(|a, b| distinct && arguments.iter().all(|argument| are_equal(argument, *a, *b)));
-                Ok(joined(rows.into_iter(), values, &arguments[1]))
+                joined(rows.into_iter(), values, &arguments[1])
             }
             OrderedSet::Mode => {
                 // Of the longest runs, the first.
@@ -98,13 +99,18 @@ fn interpolated([low, high]: [Value; 2], share: f64, ty: Type) -> Result<Value> 
 }
 
 /// The texts of these rows, each but the first after its own row's separator.
-pub(super) fn joined(rows: impl Iterator<Item = u32>, texts: &Vector, separators: &Vector) -> Value {
+pub(super) fn joined(rows: impl Iterator<Item = u32>, texts: &Vector, separators: &Vector) -> Result<Value> {
     let mut joined: Option<Vec<u8>> = None;
     for row in rows.map(|row| row as usize).filter(|row| !texts.is_null(*row)) {
         if let Some(joined) = &mut joined {
             separators.write_text(row, joined);
         }
-        texts.write_text(row, joined.get_or_insert_default());
+        let joined = joined.get_or_insert_default();
+        texts.write_text(row, joined);
+        if joined.len() > MAX_TEXT_BYTES {
+            let message = format!("the result of string_agg is longer than {MAX_TEXT_BYTES} bytes");
+            return Err(Error::new(Code::new(b"54000"), message));
+        }
     }
-    joined.map_or(Value::Null, |bytes| Value::Text(String::from_utf8_lossy(&bytes).into()))
+    Ok(joined.map_or(Value::Null, |bytes| Value::Text(String::from_utf8_lossy(&bytes).into())))
 }

@@ -1,71 +1,84 @@
-//! Calls of aggregates, each in terms of the four folds.
+//! Calls of aggregates, and of `grouping`.
 
-use exact::{Aggregate, Code, Error, Expr, Fold, Function, Result, Type};
-use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
+use exact::{Code, Error, Expr, Fold, Function, OrderedSet, Result, Type, WindowCall, WindowFunction};
+use itertools::Itertools;
+use sqlparser::ast::{
+    self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+};
 
 use super::Binder;
-use super::call::arguments;
+use super::call::{argument_list, arguments, plain_arguments};
 use super::scope::Clause;
-use crate::build::expr::canonical;
-
-#[derive(Clone, Copy)]
-pub(super) enum AggregateFunction {
-    Plain(Fold),
-    Average,
-    /// `bool_and` is the least of its values, and `bool_or` the greatest.
-    Logical(Fold),
-    /// The variance, or its root.
-    Dispersion {
-        of_sample: bool,
-        is_root: bool,
-    },
-}
+use crate::build::aggregate::AggregateFunction;
+use crate::build::window::OrderItem;
 
 /// PostgreSQL's aggregates that we lack.
-const OTHERS: &str = "array_agg bit_and bit_or bit_xor corr covar_pop covar_samp grouping json_agg jsonb_agg mode \
-    percentile_cont percentile_disc regr_intercept regr_slope string_agg";
+const OTHERS: &str =
+    "array_agg bit_and bit_or bit_xor corr covar_pop covar_samp json_agg jsonb_agg regr_intercept regr_slope";
+
+/// The most arguments of `grouping`, whose result has a bit for each.
+const MAX_GROUPING_ARGUMENTS: usize = 31;
 
 /// Where an aggregate's own argument and filter stand.
-const ARGUMENT: Clause = Clause::Row("the argument of an aggregate");
+pub(super) const AGGREGATE_ARGUMENT: Clause = Clause::Row("the argument of an aggregate");
 
-impl AggregateFunction {
-    pub fn named(name: &str) -> Result<Option<AggregateFunction>> {
-        Ok(Some(match name {
-            "count" => AggregateFunction::Plain(Fold::Count),
-            "sum" => AggregateFunction::Plain(Fold::Sum),
-            "min" => AggregateFunction::Plain(Fold::Min),
-            "max" => AggregateFunction::Plain(Fold::Max),
-            "avg" => AggregateFunction::Average,
-            "bool_and" | "every" => AggregateFunction::Logical(Fold::Min),
-            "bool_or" => AggregateFunction::Logical(Fold::Max),
-            "variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop" => {
-                AggregateFunction::Dispersion { of_sample: !name.ends_with("pop"), is_root: name.starts_with("stddev") }
-            }
-            _ if OTHERS.split(' ').any(|other| other == name) => {
-                return Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(
-                    "The aggregates are count, sum, avg, min, max, variance, stddev, bool_and and bool_or.",
-                ));
-            }
-            _ => return Ok(None),
-        }))
-    }
+/// An aggregate that needs its values in order, by its name.
+pub(super) fn ordered_set_named(name: &str, call: &ast::Function) -> Option<OrderedSet> {
+    Some(match name {
+        "percentile_disc" => OrderedSet::PercentileDisc,
+        "percentile_cont" => OrderedSet::PercentileCont,
+        "mode" => OrderedSet::Mode,
+        "string_agg" => OrderedSet::StringAgg { distinct: is_distinct(call) },
+        _ => return None,
+    })
+}
 
-    fn takes(self, ty: Type) -> bool {
-        match self {
-            AggregateFunction::Plain(Fold::Min | Fold::Max) => ty != Type::Bool,
-            AggregateFunction::Logical(_) => ty == Type::Bool,
-            AggregateFunction::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,
-            AggregateFunction::Dispersion { .. } => ty.is_number() || ty.is_float(),
-            AggregateFunction::Plain(_) => true,
-        }
-    }
+pub(super) fn is_distinct(call: &ast::Function) -> bool {
+    matches!(&call.args, FunctionArguments::List(list) if list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
+}
+
+/// The error for a function that has no form with these arguments.
+pub(super) fn no_such_function(name: &str, arguments: &str) -> Error {
+    Error::new(Code::UNKNOWN_FUNCTION, format!("function {name}({arguments}) does not exist"))
 }
 
 impl Binder<'_> {
-    pub(super) fn aggregate(&mut self, function: AggregateFunction, name: &str, call: &ast::Function) -> Result<Expr> {
+    /// A call without `OVER`, if the name is an aggregate's.
+    pub(super) fn aggregate(&mut self, name: &str, call: &ast::Function) -> Result<Option<Expr>> {
+        if let Some(function) = AggregateFunction::named(name) {
+            let argument = self.inside_aggregate(|binder| binder.aggregate_argument(function, name, call))?;
+            let aggregates = &mut self.scopes.current().aggregates;
+            function
+                .over_folds(argument, is_distinct(call), &mut |fold| aggregates.fold(&mut self.builder, fold))
+                .map(Some)
+        } else if let Some(function) = ordered_set_named(name, call) {
+            let (order, call) = match function {
+                OrderedSet::StringAgg { .. } => self.inside_aggregate(|binder| binder.string_agg(function, call))?,
+                _ => self.within_group(function, name, call)?,
+            };
+            Ok(Some(self.scopes.current().aggregates.ordered_set(&mut self.builder, order, call).into()))
+        } else if name == "grouping" {
+            let keys = plain_arguments(name, call)?;
+            if !(1..=MAX_GROUPING_ARGUMENTS).contains(&keys.len()) {
+                return Err(Error::new(Code::new(b"54023"), "GROUPING must have from 1 to 31 arguments"));
+            }
+            let keys = self.inside_aggregate(|binder| keys.into_iter().map(|key| binder.expr(key)).collect())?;
+            Ok(Some(self.scopes.current().aggregates.grouping(&mut self.builder, keys).into()))
+        } else if OTHERS.split(' ').any(|other| other == name) {
+            Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(
+                "The aggregates are count, sum, avg, min, max, variance, stddev, bool_and, bool_or, percentile_disc, \
+                 percentile_cont, mode and string_agg.",
+            ))
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// Binds what an aggregate computes for each row.
+    fn inside_aggregate<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.check_aggregate_allowed()?;
         let mentioned = self.scopes.mentions.len();
-        let argument = self.in_clause(ARGUMENT, |binder| binder.aggregate_argument(function, name, call))?;
+        let bound = self.in_clause(AGGREGATE_ARGUMENT, bind)?;
         let columns: Vec<_> = self.scopes.mentions.drain(mentioned..).map(|(column, _)| column).collect();
         let (own, outer) = self.scopes.levels.split_last().expect("aggregates are allowed in this level");
         if columns.iter().all(|column| own.scope.name_of(*column).is_none())
@@ -74,54 +87,13 @@ impl Binder<'_> {
             let hint = "Compute it in a subquery in FROM, and refer to its column.";
             return Err(Error::unsupported("an outer query's aggregate inside a subquery").with_hint(hint));
         }
-
-        let distinct = matches!(&call.args, FunctionArguments::List(list)
-            if list.duplicate_treatment == Some(DuplicateTreatment::Distinct));
-        match function {
-            AggregateFunction::Plain(Fold::Count) => self.count(argument, distinct),
-            AggregateFunction::Plain(Fold::Sum) => self.sum(argument, distinct),
-            AggregateFunction::Plain(fold) | AggregateFunction::Logical(fold) => self.fold(fold, argument, false),
-            AggregateFunction::Average => {
-                let copy = self.builder.copy_expr(&argument)?;
-                let (sum, count) = (self.sum(copy, distinct)?, self.count(argument, distinct)?);
-                let exact = sum.ty().as_numeric();
-                Expr::call(Function::Divide, vec![sum.cast(exact)?, count])
-            }
-            AggregateFunction::Dispersion { .. } if distinct => {
-                Err(Error::unsupported(format_args!("{name} with DISTINCT")))
-            }
-            AggregateFunction::Dispersion { of_sample, is_root } => {
-                let variance = self.variance(argument, of_sample)?;
-                if is_root { Expr::call(Function::Root, vec![variance]) } else { Ok(variance) }
-            }
-        }
-    }
-
-    /// `(n Σx² - (Σx)²) / (n (n - 1))`, in the steps that give PostgreSQL's digits.
-    fn variance(&mut self, argument: Expr, of_sample: bool) -> Result<Expr> {
-        let call = |function, a, b| Expr::call(function, vec![a, b]);
-        let exact = |value: Expr| {
-            let ty = value.ty().as_numeric();
-            value.cast(ty)
-        };
-        let square =
-            call(Function::Multiply, exact(self.builder.copy_expr(&argument)?)?, self.builder.copy_expr(&argument)?)?;
-        let copy = self.builder.copy_expr(&argument)?;
-        let (count, sum) = (exact(self.count(copy, false)?)?, exact(self.sum(argument, false)?)?);
-        let squares = call(Function::Multiply, count.clone(), self.sum(square, false)?)?;
-        let spread = call(Function::Subtract, squares, call(Function::Multiply, sum.clone(), sum)?)?;
-        let freedom = call(Function::Subtract, count.clone(), Expr::integer(of_sample.into()))?;
-        let quotient = call(Function::Divide, spread.clone(), call(Function::Multiply, count, freedom.clone())?)?;
-        let is_positive = |value| call(Function::Greater, value, Expr::integer(0));
-        let branches =
-            [is_positive(spread)?, quotient, is_positive(freedom)?, Expr::integer(0), Expr::null(Type::Numeric)];
-        Expr::call(Function::Case, branches.into())
+        Ok(bound)
     }
 
     fn check_aggregate_allowed(&mut self) -> Result<()> {
         let message = match self.scopes.current().clause {
             Clause::Result => return Ok(()),
-            ARGUMENT => "aggregate function calls cannot be nested".to_owned(),
+            AGGREGATE_ARGUMENT => "aggregate function calls cannot be nested".to_owned(),
             Clause::Row(place) | Clause::Plain(place) => format!("aggregate functions are not allowed in {place}"),
             Clause::Scenario | Clause::Lateral => "aggregate functions are not allowed here".to_owned(),
             Clause::Question => {
@@ -133,57 +105,118 @@ impl Binder<'_> {
     }
 
     /// The value to fold: NULL for a row that `FILTER` leaves out.
-    fn aggregate_argument(&mut self, function: AggregateFunction, name: &str, call: &ast::Function) -> Result<Expr> {
-        let unknown =
-            |what: &str| Error::new(Code::UNKNOWN_FUNCTION, format!("function {name}({what}) does not exist"));
+    pub(super) fn aggregate_argument(
+        &mut self,
+        function: AggregateFunction,
+        name: &str,
+        call: &ast::Function,
+    ) -> Result<Expr> {
         let star = matches!(&call.args, FunctionArguments::List(list)
             if list.duplicate_treatment.is_none() && list.args == [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
         let value = match function {
             AggregateFunction::Plain(Fold::Count) if star => true.into(),
-            _ if star => return Err(unknown("")),
+            _ if star => return Err(no_such_function(name, "")),
             _ => {
                 let [argument] = arguments(name, call)?[..] else {
-                    return Err(unknown("…").with_hint("It takes one argument."));
+                    return Err(no_such_function(name, "…").with_hint("It takes one argument."));
                 };
                 let operand = self.operand(argument)?;
                 self.typing.typed(operand, if function.takes(Type::Text) { Type::Text } else { Type::Bool })?
             }
         };
         if !function.takes(value.ty()) {
-            return Err(unknown(value.ty().name()));
+            return Err(no_such_function(name, value.ty().name()));
         }
-        let Some(filter) = &call.filter else { return Ok(value) };
-        let ty = value.ty();
-        Expr::call(Function::Case, vec![self.predicate(filter, "FILTER")?, value, Expr::null(ty)])
+        Ok(only_where(self.aggregate_filter(call)?.as_ref(), value))
     }
 
-    fn count(&mut self, argument: Expr, distinct: bool) -> Result<Expr> {
-        self.fold(Fold::Count, if distinct { canonical(argument) } else { argument }, distinct)
+    fn aggregate_filter(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
+        call.filter.as_ref().map(|filter| self.predicate(filter, "FILTER")).transpose()
     }
 
-    fn sum(&mut self, argument: Expr, distinct: bool) -> Result<Expr> {
-        if distinct && argument.ty() == Type::Interval {
-            // Canonical values would add up to an equal interval, but one with months where days were meant.
-            return Err(Error::unsupported("a sum of DISTINCT intervals")
-                .with_hint("Take the distinct values in a subquery in FROM, and add those up."));
-        } else if !distinct || argument.ty() != Type::Numeric {
-            return self.fold(Fold::Sum, argument, distinct);
+    /// `percentile_disc(0.5) WITHIN GROUP (ORDER BY x)`, and its kin.
+    fn within_group(
+        &mut self,
+        function: OrderedSet,
+        name: &str,
+        call: &ast::Function,
+    ) -> Result<(Vec<OrderItem>, WindowCall)> {
+        if call.within_group.is_empty() {
+            return Err(Error::new(
+                Code::new(b"42809"),
+                format!("WITHIN GROUP is required for ordered-set aggregate {name}"),
+            ));
         }
-        // Canonical values have lost their trailing zeros, on which the digits of a later division depend. Adding
-        // zero times the plain sum brings them back.
-        let copy = self.builder.copy_expr(&argument)?;
-        let zero = Expr::call(Function::Multiply, vec![self.fold(Fold::Sum, copy, false)?, Expr::integer(0)])?;
-        Expr::call(Function::Add, vec![self.fold(Fold::Sum, canonical(argument), true)?, zero])
+        let (direct, clauses) = argument_list(name, call)?;
+        if call.within_group.len() > 1
+            || direct.len() != usize::from(function != OrderedSet::Mode)
+            || !clauses.is_empty()
+            || is_distinct(call)
+        {
+            return Err(no_such_function(name, "…"));
+        }
+        let order = self.inside_aggregate(|binder| {
+            let item = binder.order_item(&call.within_group[0])?;
+            Ok(OrderItem { value: only_where(binder.aggregate_filter(call)?.as_ref(), item.value), ..item })
+        })?;
+        let mut arguments = vec![order.value.clone()];
+        for fraction in direct {
+            let fraction = self.in_clause(AGGREGATE_ARGUMENT, |binder| binder.operand(fraction))?;
+            arguments.push(self.typing.typed(fraction, Type::Float8)?);
+        }
+        let is_real = |value: &Expr| value.ty().is_number() || value.ty().is_float();
+        let ty = match (function, order.value.ty()) {
+            (OrderedSet::PercentileCont, _) if is_real(&order.value) => Type::Float8,
+            (OrderedSet::PercentileCont, ty) if ty != Type::Interval => return Err(no_such_function(name, ty.name())),
+            (_, ty) => ty,
+        };
+        if !arguments[1..].iter().all(is_real) {
+            return Err(no_such_function(name, arguments[1].ty().name()));
+        }
+        Ok((vec![order], WindowCall::new(WindowFunction::OrderedSet(function), arguments, ty)))
     }
 
-    /// The column of an aggregate of the current level. One that is written twice is computed once.
-    fn fold(&mut self, fold: Fold, argument: Expr, distinct: bool) -> Result<Expr> {
-        let aggregate = Aggregate::new(fold, argument, distinct)?;
-        if let Some((column, _)) = self.scopes.current().aggregates.iter().find(|(_, known)| *known == aggregate) {
-            return Ok((*column).into());
+    /// `string_agg(value, separator ORDER BY …)`.
+    pub(super) fn string_agg(
+        &mut self,
+        function: OrderedSet,
+        call: &ast::Function,
+    ) -> Result<(Vec<OrderItem>, WindowCall)> {
+        let (written, clauses) = argument_list("string_agg", call)?;
+        let mut arguments = written.into_iter().map(|argument| self.expr(argument)).collect::<Result<Vec<_>>>()?;
+        if !arguments.iter().map(Expr::ty).eq([Type::Text; 2]) || !call.within_group.is_empty() {
+            return Err(no_such_function(
+                "string_agg",
+                &arguments.iter().map(|argument| argument.ty().name()).join(", "),
+            ));
         }
-        let column = self.builder.column(aggregate.ty);
-        self.scopes.current().aggregates.push((column, aggregate));
-        Ok(column.into())
+        let mut order = match clauses {
+            [] => Vec::new(),
+            [FunctionArgumentClause::OrderBy(items)] => {
+                items.iter().map(|item| self.order_item(item)).collect::<Result<_>>()?
+            }
+            _ => return Err(Error::unsupported("this way of calling string_agg")),
+        };
+        if is_distinct(call) {
+            if !order.iter().all(|item| arguments.contains(&item.value)) {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(Error::new(Code::new(b"42P10"), message));
+            }
+            order.extend(arguments.iter().cloned().map(OrderItem::ascending));
+        }
+        let filter = self.aggregate_filter(call)?;
+        for value in arguments.iter_mut().chain(order.iter_mut().map(|item| &mut item.value)) {
+            *value = only_where(filter.as_ref(), value.clone());
+        }
+        Ok((order, WindowCall::new(WindowFunction::OrderedSet(function), arguments, Type::Text)))
+    }
+}
+
+/// The value, but NULL for a row that does not pass the filter.
+fn only_where(filter: Option<&Expr>, value: Expr) -> Expr {
+    let ty = value.ty();
+    match filter {
+        Some(filter) => Expr::Call { function: Function::Case, args: vec![filter.clone(), value, Expr::null(ty)], ty },
+        None => value,
     }
 }

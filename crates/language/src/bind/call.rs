@@ -2,11 +2,13 @@
 
 use exact::{Code, Coercion, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{
-    self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArguments, TrimWhereField,
+    self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    TrimWhereField,
 };
 
 use super::Binder;
-use super::aggregate::AggregateFunction;
+use super::series::GENERATE_SERIES;
+use super::window::window_function_named;
 use crate::Name;
 
 const INTERVAL_UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
@@ -15,11 +17,22 @@ impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
         let name = Name::of_relation(&call.name).text;
         let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
-        if call.over.is_some() {
-            let hint = "Join to a grouped subquery instead.";
-            return Err(Error::unsupported(format_args!("window function {name}")).with_hint(hint));
-        } else if let Some(function) = AggregateFunction::named(name)? {
-            return self.aggregate(function, name, call);
+        if call.null_treatment.is_some() {
+            return Err(Error::new(
+                Code::SYNTAX,
+                "syntax error: PostgreSQL has neither IGNORE NULLS nor RESPECT NULLS",
+            ));
+        } else if let Some(window) = &call.over {
+            return self.window_function(name, call, window);
+        } else if let Some(aggregate) = self.aggregate(name, call)? {
+            return Ok(aggregate);
+        } else if window_function_named(name).is_some() {
+            return Err(match call.within_group.is_empty() {
+                true => Error::new(Code::new(b"42809"), format!("window function {name} requires an OVER clause")),
+                false => Error::unsupported(format_args!("{name} WITHIN GROUP")),
+            });
+        } else if name == GENERATE_SERIES {
+            return self.series_in_select_list(call);
         } else if name == "make_interval" {
             return self.make_interval(call);
         }
@@ -74,10 +87,6 @@ impl Binder<'_> {
                 self.call(function, std::iter::once(&**expr).chain(characters))
             }
             Ast::AtTimeZone { timestamp, time_zone } => self.at_time_zone(timestamp, time_zone),
-            Ast::GroupingSets(_) | Ast::Cube(_) | Ast::Rollup(_) => {
-                Err(Error::unsupported("GROUPING SETS, ROLLUP or CUBE")
-                    .with_hint("Write a UNION ALL of the groupings."))
-            }
             Ast::SimilarTo { .. } => Err(Error::unsupported("SIMILAR TO").with_hint("Use LIKE.")),
             Ast::Array(_) => Err(Error::unsupported("an array outside ANY and ALL")),
             Ast::Tuple(_) => Err(Error::unsupported("a row value outside a comparison")),
@@ -143,16 +152,35 @@ pub(super) fn plain_arguments<'c>(name: &str, call: &'c ast::Function) -> Result
     arguments(name, call)
 }
 
+/// The arguments of a call that has no `ORDER BY`.
 pub(super) fn arguments<'c>(name: &str, call: &'c ast::Function) -> Result<Vec<&'c ast::Expr>> {
-    let refusal = || Error::unsupported(format_args!("this way of calling {name}"));
-    let list = match &call.args {
-        FunctionArguments::None => return Ok(Vec::new()),
-        FunctionArguments::List(list) if list.clauses.is_empty() && call.within_group.is_empty() => list,
-        _ => return Err(refusal()),
-    };
-    let arguments = list.args.iter().map(|argument| match argument {
+    match argument_list(name, call)? {
+        (arguments, []) if call.within_group.is_empty() => Ok(arguments),
+        _ => Err(odd_call(name)),
+    }
+}
+
+/// A call's arguments, and the clauses that follow them inside its parentheses.
+pub(super) fn argument_list<'c>(
+    name: &str,
+    call: &'c ast::Function,
+) -> Result<(Vec<&'c ast::Expr>, &'c [FunctionArgumentClause])> {
+    match &call.args {
+        FunctionArguments::None => Ok((Vec::new(), &[])),
+        FunctionArguments::List(list) => Ok((positional(name, &list.args)?, &list.clauses)),
+        FunctionArguments::Subquery(_) => Err(odd_call(name)),
+    }
+}
+
+/// Arguments that are expressions without names.
+pub(super) fn positional<'c>(name: &str, arguments: &'c [FunctionArg]) -> Result<Vec<&'c ast::Expr>> {
+    let arguments = arguments.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(argument),
-        _ => Err(refusal()),
+        _ => Err(odd_call(name)),
     });
     arguments.collect()
+}
+
+fn odd_call(name: &str) -> Error {
+    Error::unsupported(format_args!("this way of calling {name}"))
 }

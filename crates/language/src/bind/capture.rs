@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use algebra::Plan;
-use exact::{Code, Error, Expr, Function, Result, Value};
+use exact::{Code, Error, Fold, Result, Value, WindowFunction};
 use sqlparser::ast;
 
 use super::Binder;
@@ -106,17 +106,16 @@ fn check_capturable(query: &Query) -> Result<()> {
     if query.fields.is_empty() {
         return Err(Error::new(Code::SYNTAX, "a capture needs a column"));
     }
-    let computes = |expr: &Expr| match expr {
-        Expr::Call { function, args, ty } if *function != Function::IsNull => {
-            ty.is_float() || args.iter().any(|arg| arg.ty().is_float())
+    let adds_floats = query.plan.contains(&|node| match node {
+        Plan::Aggregate { aggregates, .. } => {
+            aggregates.iter().any(|(_, fold)| fold.fold == Fold::Sum && fold.ty.is_float())
+        }
+        Plan::Window { window, .. } => {
+            window.calls.iter().any(|(_, call)| call.function == WindowFunction::Fold(Fold::Sum) && call.ty.is_float())
         }
         _ => false,
-    };
-    let with_float = query.plan.contains(&|node| {
-        matches!(node, Plan::Aggregate { aggregates, .. } if aggregates.iter().any(|(column, _)| column.ty.is_float()))
-            || node.exprs().into_iter().any(|expr| expr.contains(&computes))
     });
-    if with_float { Err(float_refusal()) } else { Ok(()) }
+    if adds_floats { Err(float_refusal()) } else { Ok(()) }
 }
 
 fn float_refusal() -> Error {

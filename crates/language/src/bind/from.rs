@@ -10,6 +10,7 @@ use super::order::Consumer;
 use super::query::rename;
 use super::relax::{Conjunct, InnerJoin, KeyEqualities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
+use super::series::GENERATE_SERIES;
 use super::typing::common_type;
 use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
@@ -119,9 +120,21 @@ impl Binder<'_> {
                     self.joined(table_with_joins, MovedConjuncts { padded: false, to_where: &mut conditions })?;
                 (self.subqueries.filter(&mut self.builder, plan, conditions)?, None, scope.columns, alias)
             }
-            TableFactor::Table { name, args: Some(_), .. } | TableFactor::Function { name, .. } => {
-                let name = Name::of_relation(name);
-                return Err(Error::unsupported(format_args!("function {} in FROM", name.text)).at(name.position));
+            TableFactor::Table {
+                name,
+                args: Some(ast::TableFunctionArgs { args, .. }),
+                with_ordinality,
+                alias,
+                ..
+            }
+            | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                let mut name = Name::of_relation(name);
+                name.text = name.text.trim_start_matches("pg_catalog.").to_owned();
+                if name.text != GENERATE_SERIES {
+                    return Err(Error::unsupported(format_args!("function {} in FROM", name.text)).at(name.position));
+                }
+                let (plan, columns) = self.series_in_from(args, *with_ordinality, alias.as_ref())?;
+                (plan, Some(name), columns, alias)
             }
             _ => return Err(Error::unsupported("this kind of item in FROM")),
         };

@@ -1,44 +1,160 @@
 //! `GROUP BY`.
 
+use std::collections::BTreeSet;
+
 use algebra::Plan;
 use exact::{Code, Error, Expr, Result};
+use itertools::Itertools;
+use sqlparser::ast;
 
 use super::Binder;
-use super::scope::QueryLevel;
+use super::call::plain_arguments;
+use super::expr::blame;
+use super::naming::unparenthesized;
+use super::scope::{GROUP_KEYS, Scope, find};
+use super::select::Target;
+use crate::build::grouping::{Aggregates, GroupingSets};
+use crate::limits::{MAX_COLUMNS, MAX_GROUPING_SETS, too_complex};
+
+/// Some sets of keys, each key by its place.
+type Sets = Vec<BTreeSet<usize>>;
+
+/// The most items of one `CUBE`, as in PostgreSQL.
+const MAX_CUBE_ITEMS: usize = 12;
+
+/// The items of `GROUP BY`, while they are bound.
+struct GroupByBinder<'b, 'a> {
+    binder: &'b mut Binder<'a>,
+    targets: &'b [Target],
+    keys: Vec<Expr>,
+}
+
+impl GroupByBinder<'_, '_> {
+    /// A list of items has a set for each way of taking one set from every item.
+    fn product(&mut self, items: &[ast::Expr]) -> Result<Sets> {
+        let mut product = vec![BTreeSet::new()];
+        for item in items {
+            let sets = self.item(item)?;
+            if product.len() * sets.len() > MAX_GROUPING_SETS {
+                return Err(too_complex("grouping sets", MAX_GROUPING_SETS));
+            }
+            product = product.iter().cartesian_product(&sets).map(|(so_far, set)| so_far | set).collect();
+        }
+        Ok(product)
+    }
+
+    fn item(&mut self, item: &ast::Expr) -> Result<Sets> {
+        match item {
+            ast::Expr::Tuple(members) => self.product(members),
+            ast::Expr::GroupingSets(lists) => lists.iter().map(|list| self.product(list)).flatten_ok().collect(),
+            ast::Expr::Rollup(lists) => self.subsets(false, lists.iter().map(Vec::as_slice)),
+            ast::Expr::Cube(lists) => self.subsets(true, lists.iter().map(Vec::as_slice)),
+            // Inside `GROUPING SETS`, the parser takes these two for functions.
+            ast::Expr::Function(call) if let name @ ("rollup" | "cube") = &*call.name.to_string() => {
+                self.subsets(name == "cube", plain_arguments(name, call)?.into_iter().map(std::slice::from_ref))
+            }
+            key => Ok(vec![BTreeSet::from([self.key(key)?])]),
+        }
+    }
+
+    /// Every subset of the lists for a cube, and every prefix for a rollup. The largest come first.
+    fn subsets<'e>(&mut self, is_cube: bool, lists: impl Iterator<Item = &'e [ast::Expr]>) -> Result<Sets> {
+        let lists: Sets = lists.map(|list| self.product(list)).flatten_ok().collect::<Result<_>>()?;
+        let subsets: Vec<Vec<_>> = match is_cube {
+            true if lists.len() > MAX_CUBE_ITEMS => {
+                return Err(Error::new(Code::new(b"54011"), format!("CUBE is limited to {MAX_CUBE_ITEMS} elements")));
+            }
+            true => lists.iter().powerset().collect(),
+            false if lists.len() > MAX_GROUPING_SETS => return Err(too_complex("grouping sets", MAX_GROUPING_SETS)),
+            false => (0..=lists.len()).map(|length| lists[..length].iter().collect()).collect(),
+        };
+        Ok(subsets.into_iter().rev().map(|subset| subset.into_iter().flatten().copied().collect()).collect())
+    }
+
+    /// The key's place.
+    fn key(&mut self, item: &ast::Expr) -> Result<usize> {
+        // Here, unlike in ORDER BY, a column of the input wins over a target of the same name.
+        let is_input = matches!(unparenthesized(item), ast::Expr::Identifier(name)
+            if find(&self.binder.scopes.current().scope.columns, &name.value).map_err(blame(item))?.is_some());
+        let key = match if is_input { None } else { Target::find(self.targets, item, "GROUP BY")? } {
+            Some(place) => self.binder.builder.copy_expr(&self.targets[place].value)?,
+            None => self.binder.expr(item)?,
+        };
+        let level = self.binder.scopes.current();
+        level.check_computed_before_windows(&key, "GROUP BY").map_err(blame(item))?;
+        if level.aggregates.is_read_by(&key) {
+            return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
+        } else if let Some(place) = self.keys.iter().position(|known| *known == key) {
+            return Ok(place);
+        } else if self.keys.len() == MAX_COLUMNS {
+            return Err(too_complex("group keys", MAX_COLUMNS));
+        }
+        self.keys.push(key);
+        Ok(self.keys.len() - 1)
+    }
+}
+
+/// The parts of a `SELECT` that are computed from its groups.
+pub(super) struct AboveGroups<'e> {
+    pub targets: Vec<&'e mut Expr>,
+    pub others: Vec<&'e mut Expr>,
+    /// The place among all mentions of columns from which on they are theirs.
+    pub first_mention: usize,
+}
 
 impl Binder<'_> {
-    /// Groups `plan`, and rewrites the expressions `above` over the groups. The mentions from `mentioned` on are theirs.
+    pub(super) fn grouping_sets(&mut self, items: &[ast::Expr], targets: &[Target]) -> Result<GroupingSets> {
+        self.in_clause(GROUP_KEYS, |binder| {
+            let mut group_by = GroupByBinder { binder, targets, keys: Vec::new() };
+            let sets = group_by.product(items)?;
+            Ok(GroupingSets { keys: group_by.keys, sets })
+        })
+    }
+
+    /// Groups `plan`, and rewrites the expressions `above` over the groups.
     pub(super) fn group(
         &mut self,
         mut plan: Plan,
-        level: QueryLevel,
-        keys: Vec<Expr>,
-        mut above: Vec<&mut Expr>,
-        mentioned: usize,
+        scope: &Scope,
+        mut grouping: GroupingSets,
+        mut aggregates: Aggregates,
+        above: AboveGroups,
     ) -> Result<Plan> {
-        let QueryLevel { scope, mut aggregates, .. } = level;
-        let mut written: Vec<Expr> = Vec::new();
-        for key in keys {
-            if !written.contains(&key) {
-                written.push(key);
-            }
-        }
+        // A percentile has one fraction for its whole group, so it may read only keys.
+        let mut fractions = aggregates.ordered_sets.fractions();
+        let mut above = AboveGroups { others: above.others.into_iter().chain(&mut fractions).collect(), ..above };
+        let written = grouping.keys.clone();
         let groups_by_subquery = written.iter().any(|key| self.subqueries.has_subquery(key));
         for key in written.iter().filter(|key| self.subqueries.has_subquery(key)) {
-            above.iter_mut().for_each(|expr| self.subqueries.recognize(key, expr));
+            let arguments = aggregates.groupings.iter_mut().flat_map(|(_, arguments)| arguments);
+            let uses = above.targets.iter_mut().chain(&mut above.others).map(|expr| &mut **expr).chain(arguments);
+            uses.for_each(|expr| self.subqueries.recognize(key, expr));
         }
-        let mut values = written.clone();
-        let below = values.iter_mut().chain(aggregates.iter_mut().map(|(_, aggregate)| &mut aggregate.argument));
-        plan = self.subqueries.attach(&mut self.builder, plan, below)?;
+        let bit_masks = aggregates.groupings.iter().map(|(column, keys)| Ok((*column, grouping.bit_masks(keys)?)));
+        let bit_masks = bit_masks.collect::<Result<_>>()?;
+        plan = self.subqueries.attach(
+            &mut self.builder,
+            plan,
+            grouping.keys.iter_mut().chain(aggregates.arguments_mut()),
+        )?;
         let ungrouped = plan.columns();
-        let keys = self.builder.materialize(&mut plan, values);
-        let (plan, representatives) = self.builder.group_by_value(plan, &keys, aggregates);
+        let has_several_sets = grouping.sets.len() > 1;
+        let (plan, representatives) = self.builder.group(plan, grouping, aggregates, bit_masks)?;
 
+        // A constant means the same with or without the group, and may have to stay one. Only the output column that
+        // is the key itself is NULL in the sets that lack it.
+        let is_constant = |expr: &Expr| matches!(expr, Expr::Literal(..) | Expr::Parameter(..));
+        for (key, representative) in
+            written.iter().zip(&representatives).filter(|(key, _)| has_several_sets && is_constant(key))
+        {
+            if let Some(target) = above.targets.iter_mut().find(|target| ***target == *key) {
+                **target = (*representative).into();
+            }
+        }
         let mut stray = None;
         let mut regroup = |expr: &mut Expr| {
             expr.replace(&mut |part| match (written.iter().position(|key| key == part), part) {
-                // A constant means the same with or without the group, and may have to stay one.
-                (_, Expr::Literal(..)) => None,
+                _ if is_constant(part) => None,
                 (Some(key), _) => Some(representatives[key].into()),
                 (None, Expr::Column(column)) if ungrouped.contains(column) => {
                     stray.get_or_insert(*column);
@@ -47,26 +163,29 @@ impl Binder<'_> {
                 _ => None,
             });
         };
-        for expr in above {
+        for expr in above.targets.into_iter().chain(above.others) {
             regroup(expr);
             self.subqueries.visit_subqueries(expr, &mut regroup);
         }
         let Some(stray) = stray else { return Ok(plan) };
-        let name = scope.name_of(stray).unwrap_or_default();
+        let position =
+            self.scopes.mentions[above.first_mention..].iter().find(|(column, _)| *column == stray).map(|(_, at)| *at);
+        Err(self.not_grouped(&scope.name_of(stray).unwrap_or_default(), position, groups_by_subquery))
+    }
+
+    fn not_grouped(&self, column: &str, position: Option<u32>, groups_by_subquery: bool) -> Error {
         if self.switches.is_relaxing() {
             // The query has been bound once already, so only the switches can have set two subqueries apart.
             let hint = "Compute the key in a subquery in FROM, or pin the operators in it with WHY NOT EXCEPT (…).";
-            return Err(Error::unsupported("relaxing a group key's subquery that is written twice").with_hint(hint));
+            Error::unsupported("relaxing a group key's subquery that is written twice").with_hint(hint)
         } else if groups_by_subquery {
             // PostgreSQL may recognise the key where we do not, since it compares meanings and not spellings.
             let hint = "Group by the output column's position, or compute the key in a subquery in FROM.";
-            return Err(
-                Error::unsupported(format_args!("reading \"{name}\" after GROUP BY a subquery")).with_hint(hint)
-            );
+            Error::unsupported(format_args!("reading \"{column}\" after GROUP BY a subquery")).with_hint(hint)
+        } else {
+            let message =
+                format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+            Error { position, ..Error::new(Code::GROUPING, message) }
         }
-        let message =
-            format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");
-        let position = self.scopes.mentions[mentioned..].iter().find(|(column, _)| *column == stray).map(|(_, at)| *at);
-        Err(Error { position, ..Error::new(Code::GROUPING, message) })
     }
 }

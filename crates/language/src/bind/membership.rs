@@ -1,6 +1,6 @@
 //! Comparisons of rows, and of a value with a list: `IN`, `ANY` and `ALL`.
 
-use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
 use super::Binder;
@@ -111,12 +111,10 @@ impl Binder<'_> {
     /// Whether an expression reads a column of the innermost query's own rows, be it in an aggregate or a subquery.
     fn reads_this_level(&self, expr: &Expr) -> bool {
         let level = self.scopes.levels.last().expect("every expression is bound in a level");
-        expr.columns().into_iter().any(|column| match level.aggregates.iter().find(|(own, _)| *own == column) {
-            Some((_, aggregate)) => self.reads_this_level(&aggregate.argument),
-            None => {
-                level.scope.name_of(column).is_some()
-                    || self.subqueries.subquery_exprs(column).into_iter().any(|inner| self.reads_this_level(inner))
-            }
+        let fold_of = |column: Column| level.aggregates.folds.iter().find(|(own, _)| *own == column);
+        self.subqueries.columns_read(expr).into_iter().any(|column| match fold_of(column) {
+            Some((_, fold)) => self.reads_this_level(&fold.argument),
+            None => level.scope.name_of(column).is_some(),
         })
     }
 

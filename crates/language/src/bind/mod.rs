@@ -33,9 +33,11 @@ mod query;
 mod relax;
 mod scope;
 mod select;
+mod series;
 mod subquery;
 mod types;
 mod typing;
+mod window;
 
 use std::collections::BTreeMap;
 

@@ -67,7 +67,9 @@ pub(crate) fn query_position(query: &ast::Query) -> Option<u32> {
 
 pub(crate) fn source_position(source: &ast::TableFactor) -> Option<u32> {
     match source {
-        ast::TableFactor::Table { name, .. } => Some(Name::of_relation(name).position),
+        ast::TableFactor::Table { name, .. } | ast::TableFactor::Function { name, .. } => {
+            Some(Name::of_relation(name).position)
+        }
         ast::TableFactor::Derived { subquery, .. } => query_position(subquery),
         ast::TableFactor::NestedJoin { table_with_joins, .. } => source_position(&table_with_joins.relation),
         _ => None,

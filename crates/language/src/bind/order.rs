@@ -1,7 +1,8 @@
 //! `ORDER BY`, `LIMIT` and `OFFSET`.
 
 use algebra::{Plan, SortKey};
-use exact::{Code, Column, Error, Expr, Result, Type};
+use exact::{Code, Column, Error, Expr, Function, Result, Type, WindowFunction};
+use itertools::Itertools;
 use sqlparser::ast::{self, LimitClause, OrderByKind};
 
 use super::Binder;
@@ -10,8 +11,9 @@ use super::naming::{limit_position, tail_position};
 use super::query::BoundQuery;
 use super::scope::{Clause, Scope};
 use super::select::Target;
-use crate::build::expr::{bigint, canonical};
+use crate::build::expr::{bigint, boolean_call, canonical, is_null};
 use crate::build::inherit::{inherited_order, is_listed, is_sorted, limit_branches};
+use crate::build::window::{OrderItem, WindowKeys};
 use crate::limits::{MAX_COLUMNS, too_complex};
 
 /// What takes a query's rows.
@@ -33,6 +35,8 @@ pub(super) struct OrderAndLimit<'q> {
     offset: Option<&'q ast::Expr>,
     /// `FETCH FIRST ROW ONLY` has no expression.
     count: Option<Option<&'q ast::Expr>>,
+    /// Whether the rows that are tied with the last one are taken too.
+    with_ties: bool,
     consumer: Consumer,
     /// Where [`Wording`](crate::Wording) finds the clause again.
     position: Option<u32>,
@@ -57,6 +61,11 @@ impl<'q> OrderAndLimit<'q> {
         }
     }
 
+    /// Its items, as an order of the columns at the `places` that they name.
+    fn items(&self, columns: &[Column], places: &[usize]) -> Vec<OrderItem> {
+        self.order.iter().zip(places).map(|(item, place)| directed(columns[*place].into(), item)).collect()
+    }
+
     pub fn of(query: &'q ast::Query, consumer: Consumer) -> Result<OrderAndLimit<'q>> {
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             Some(OrderByKind::Expressions(keys)) if keys.len() > MAX_COLUMNS => {
@@ -74,8 +83,10 @@ impl<'q> OrderAndLimit<'q> {
             None => (None, None),
         };
         if let Some(fetch) = &query.fetch {
-            if fetch.with_ties || fetch.percent {
-                return Err(Error::unsupported("FETCH with TIES or PERCENT"));
+            if fetch.percent {
+                return Err(Error::unsupported("FETCH with PERCENT"));
+            } else if fetch.with_ties && order.is_empty() {
+                return Err(Error::new(Code::SYNTAX, "WITH TIES cannot be specified without ORDER BY clause"));
             } else if count.replace(fetch.quantity.as_ref()).is_some() {
                 return Err(Error::new(Code::SYNTAX, "multiple LIMIT clauses not allowed"));
             }
@@ -84,6 +95,7 @@ impl<'q> OrderAndLimit<'q> {
             order,
             offset,
             count,
+            with_ties: query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties),
             consumer,
             position: tail_position(query),
             limit_position: limit_position(query),
@@ -102,7 +114,7 @@ impl Binder<'_> {
         let mut targets: Vec<_> =
             columns.iter().map(|(name, value)| Target::new(name.clone(), value.clone())).collect();
         let keys = self.within(Scope::of(None, columns), Clause::Plain("ORDER BY"), |binder| {
-            binder.sort_targets(tail.order, &mut targets)
+            binder.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)
         })?;
         let mut plan = rows.plan;
         let names: Vec<_> = targets[..width].iter().map(|target| target.name.clone()).collect();
@@ -110,15 +122,24 @@ impl Binder<'_> {
         Ok(BoundQuery::named(self.finish(plan, &columns, width, &keys, tail)?, names))
     }
 
-    /// The target that each item of `ORDER BY` names. One that is not in the select list is added after it.
-    pub(super) fn sort_targets(&mut self, order: &[ast::OrderByExpr], targets: &mut Vec<Target>) -> Result<Vec<usize>> {
-        let width = targets.len();
+    /// An item of an `ORDER BY` that sorts by an expression, and never by a target's name or number.
+    pub(super) fn order_item(&mut self, item: &ast::OrderByExpr) -> Result<OrderItem> {
+        Ok(directed(self.expr(&item.expr)?, item))
+    }
+
+    /// The target that each key names. One that is not among the first `width`, the select list, is added after them.
+    pub(super) fn sort_targets<'e>(
+        &mut self,
+        keys: impl IntoIterator<Item = &'e ast::Expr>,
+        targets: &mut Vec<Target>,
+        width: usize,
+    ) -> Result<Vec<usize>> {
         let mut places = Vec::new();
-        for item in order {
-            places.push(match Target::find(&targets[..width], &item.expr, "ORDER BY")? {
+        for key in keys {
+            places.push(match Target::find(&targets[..width], key, "ORDER BY")? {
                 Some(place) => place,
                 None => {
-                    let value = self.expr(&item.expr)?;
+                    let value = self.expr(key)?;
                     targets.iter().position(|target| target.value == value).unwrap_or_else(|| {
                         targets.push(Target::new(String::new(), value));
                         targets.len() - 1
@@ -127,6 +148,26 @@ impl Binder<'_> {
             });
         }
         Ok(places)
+    }
+
+    /// Of the rows that agree on the columns at the places `on`, keeps the first in the order of those at `places`.
+    pub(super) fn distinct_on(
+        &mut self,
+        plan: Plan,
+        columns: &[Column],
+        on: &[usize],
+        places: &[usize],
+        tail: &OrderAndLimit,
+    ) -> Result<Plan> {
+        let leading = places.iter().take_while(|place| on.contains(place)).count();
+        if leading < places.len() && !on.iter().all(|place| places[..leading].contains(place)) {
+            let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+            return Err(blame(&tail.order[leading].expr)(Error::new(Code::new(b"42P10"), message)));
+        }
+        let partition = on.iter().map(|place| columns[*place].into()).collect();
+        let keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
+        let (plan, number) = self.builder.ranked(plan, WindowFunction::RowNumber, &keys, columns)?;
+        Ok(plan.filter(vec![boolean_call(Function::LessOrEqual, vec![number.into(), bigint(1)])]))
     }
 
     /// Sorts by the columns at `places` and then by the others among the first `width`, limits, and keeps only those.
@@ -138,52 +179,64 @@ impl Binder<'_> {
         places: &[usize],
         tail: &OrderAndLimit,
     ) -> Result<Plan> {
-        let offset = self.row_count(tail.offset, "OFFSET")?;
-        let count = match tail.count {
-            Some(None) => bigint(1),
-            count => self.row_count(count.flatten(), "LIMIT")?,
-        };
-        let is_inherited = tail.inherits_order(&plan);
-        if is_inherited && tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
-            limit_branches(&mut plan, &count);
+        let [offset, mut count] = self.offset_and_count(tail)?;
+        let order = tail.items(columns, places);
+        if tail.with_ties {
+            plan = self.first_with_ties(plan, order.clone(), &offset, &count)?;
+            count = Expr::null(Type::Int8);
         }
-        if is_inherited || !tail.order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
-            let mut keys = if is_inherited { inherited_order(&mut plan, &mut self.builder) } else { Vec::new() };
-            let written = places.iter().zip(tail.order).map(|(place, item)| {
-                let descending = item.options.asc == Some(false);
-                (*place, descending, item.options.nulls_first.unwrap_or(descending))
-            });
-            let mut used = vec![false; columns.len()];
-            for (place, descending, nulls_first) in written.chain((0..width).map(|place| (place, false, false))) {
-                if !std::mem::replace(&mut used[place], true) {
-                    let column = match canonical(columns[place].into()) {
-                        Expr::Column(column) => column,
-                        other => self.builder.compute(&mut plan, other),
-                    };
-                    if keys.iter().all(|key| key.column != column) {
-                        keys.push(SortKey { column, descending, nulls_first });
-                    }
-                }
+        let mut keys = Vec::new();
+        let is_inherited = tail.inherits_order(&plan);
+        if is_inherited {
+            if tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
+                limit_branches(&mut plan, &count);
             }
-            if !keys.is_empty() {
-                plan = Plan::Sort { input: Box::new(plan), keys };
+            keys = inherited_order(&mut plan, &mut self.builder);
+        }
+        if is_inherited || !order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
+            let others = columns[..width].iter().map(|column| OrderItem::ascending((*column).into()));
+            for OrderItem { value, descending, nulls_first } in
+                order.into_iter().chain(others).unique_by(|item| item.value.clone())
+            {
+                let column = self.builder.materialize(&mut plan, vec![canonical(value)])[0];
+                keys.push(SortKey { column, descending, nulls_first });
             }
             // Ties show where a limit cuts through them, which may be one of a query further out.
             if is_inherited && tail.limits() {
                 self.switches.note_inherited_order();
-            }
-            if !is_inherited && (tail.limits() || tail.consumer == Consumer::Query) {
+            } else if !is_inherited && !tail.with_ties && (tail.limits() || tail.consumer == Consumer::Query) {
                 self.switches.note_ties(tail.position, width);
             }
         }
+        if !keys.is_empty() {
+            plan = Plan::Sort { input: Box::new(plan), keys: keys.into_iter().unique_by(|key| key.column).collect() };
+        }
         if tail.limits() {
-            let [offset, count] = match tail.count {
-                Some(_) => self.switches.droppable_limit(tail.limit_position, [offset, count]),
-                None => [offset, count],
-            };
             plan = Plan::Limit { input: Box::new(plan), offset, count };
         }
         Ok(plan.keep(columns[..width].to_vec()))
+    }
+
+    /// The rows up to the last that a limit takes, and that row's peers.
+    fn first_with_ties(&mut self, plan: Plan, order: Vec<OrderItem>, offset: &Expr, count: &Expr) -> Result<Plan> {
+        let keys = WindowKeys { partition: Vec::new(), order };
+        let (plan, rank) = self.builder.ranked(plan, WindowFunction::Rank, &keys, &[])?;
+        let offset = Expr::call(Function::Coalesce, vec![offset.clone(), bigint(0)])?;
+        let after_offset = Expr::call(Function::Subtract, vec![rank.into(), offset])?;
+        let is_reached = boolean_call(Function::LessOrEqual, vec![after_offset, count.clone()]);
+        let takes_any = boolean_call(Function::Greater, vec![count.clone(), bigint(0)]);
+        Ok(plan.filter(vec![Expr::any([is_null(count.clone()), Expr::all([takes_any, is_reached])])]))
+    }
+
+    /// NULL for one that is absent.
+    fn offset_and_count(&mut self, tail: &OrderAndLimit) -> Result<[Expr; 2]> {
+        let offset = self.row_count(tail.offset, "OFFSET")?;
+        let count = match tail.count {
+            None => return Ok([offset, Expr::null(Type::Int8)]),
+            Some(None) => bigint(1),
+            Some(count) => self.row_count(count, "LIMIT")?,
+        };
+        Ok(self.switches.droppable_limit(tail.limit_position, [offset, count]))
     }
 
     fn row_count(&mut self, written: Option<&ast::Expr>, clause: &'static str) -> Result<Expr> {
@@ -206,4 +259,10 @@ impl Binder<'_> {
         };
         Err(blame(written)(error))
     }
+}
+
+/// The value, in the direction that the item gives.
+fn directed(value: Expr, item: &ast::OrderByExpr) -> OrderItem {
+    let descending = item.options.asc == Some(false);
+    OrderItem { value, descending, nulls_first: item.options.nulls_first.unwrap_or(descending) }
 }

@@ -1,9 +1,13 @@
 //! What names mean at one place in a statement.
 
-use exact::{Aggregate, Code, Column, Error, Expr, Result};
+use exact::{Code, Column, Error, Expr, Result, Series};
 use sqlparser::ast;
 
 use super::Binder;
+use super::series::series_outside_from;
+use super::window::{WindowDefinition, windowing_error};
+use crate::build::grouping::Aggregates;
+use crate::build::window::Windows;
 use crate::syntax::{is_reserved, start};
 use crate::{Name, Table};
 
@@ -23,8 +27,12 @@ pub(super) struct Scope {
 pub(super) struct QueryLevel {
     pub scope: Scope,
     pub clause: Clause,
-    /// Those found so far.
-    pub aggregates: Vec<(Column, Aggregate)>,
+    /// The calls found so far that are computed apart from the expressions that they stand in.
+    pub aggregates: Aggregates,
+    pub windows: Windows,
+    pub series: Option<(Column, Series)>,
+    /// What its `WINDOW` clause defines.
+    pub named_windows: Vec<(String, WindowDefinition)>,
 }
 
 /// The kind of place that an expression stands in, which decides what it may hold.
@@ -82,6 +90,19 @@ impl Scope {
     }
 }
 
+impl QueryLevel {
+    /// Refuses the result of a window function or a series in a `place` that is computed before those are.
+    pub fn check_computed_before_windows(&self, expr: &Expr, place: &str) -> Result<()> {
+        if self.windows.is_read_by(expr) {
+            Err(windowing_error(format!("window functions are not allowed in {place}")))
+        } else if self.series.as_ref().is_some_and(|(column, _)| expr.columns().contains(column)) {
+            Err(series_outside_from(place))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 /// The one column of this name, if there is any.
 pub(super) fn find<'c>(columns: &'c Columns, name: &str) -> Result<Option<&'c Expr>> {
     let mut found = columns.iter().filter(|(known, _)| known == name).map(|(_, value)| value);
@@ -106,7 +127,14 @@ impl Scopes {
     }
 
     pub(super) fn enter(&mut self, scope: Scope, clause: Clause) {
-        self.levels.push(QueryLevel { scope, clause, aggregates: Vec::new() });
+        self.levels.push(QueryLevel {
+            scope,
+            clause,
+            aggregates: Aggregates::default(),
+            windows: Windows::default(),
+            series: None,
+            named_windows: Vec::new(),
+        });
     }
 
     pub(super) fn leave(&mut self) -> QueryLevel {

@@ -1,16 +1,19 @@
 //! One `SELECT`, clause by clause.
 
-use exact::{Code, Error, Expr, Result, Type};
+use algebra::Plan;
+use exact::{Code, Column, Error, Expr, Result, Series, Type};
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
 use super::expr::blame;
+use super::group::AboveGroups;
 use super::naming::{cast_name, column_name, unparenthesized};
 use super::order::OrderAndLimit;
 use super::query::{BoundQuery, Output};
-use super::scope::{Clause, GROUP_KEYS, find};
+use super::scope::{Clause, QueryLevel};
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
+use crate::build::window::Windows;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
 
@@ -56,42 +59,82 @@ impl Target {
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, tail: &OrderAndLimit) -> Result<BoundQuery> {
         let here = |error: Error| error.at(start(select.select_token.0.span));
-        let (distinct, group_by) = check_clauses(select).map_err(here)?;
+        let group_by = check_clauses(select).map_err(here)?;
         let (mut plan, scope) = self.filtered_sources(select)?;
 
         self.scopes.enter(scope, Clause::Result);
-        let mentioned = self.scopes.mentions.len();
+        let first_mention = self.scopes.mentions.len();
+        self.define_windows(&select.named_window)?;
         let mut targets = self.targets(&select.projection).map_err(here)?;
         let width = targets.len();
-        let having = self.conjuncts(select.having.as_ref(), "HAVING")?;
-        let mut having = self.switches.droppable(having, OperatorKind::Having);
-        let places = self.sort_targets(tail.order, &mut targets)?;
-        let keys = self.in_clause(GROUP_KEYS, |binder| binder.group_keys(group_by, &targets[..width]))?;
-        let level = self.scopes.leave();
+        let mut having = self.having(select.having.as_ref())?;
+        let places = self.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)?;
+        let distinct_on = match &select.distinct {
+            Some(Distinct::On(keys)) => self.sort_targets(keys, &mut targets, width)?,
+            _ => Vec::new(),
+        };
+        let grouping = self.grouping_sets(group_by, &targets[..width])?;
+        let QueryLevel { scope, aggregates, mut windows, mut series, .. } = self.scopes.leave();
 
-        let grouped = !group_by.is_empty() || select.having.is_some() || !level.aggregates.is_empty();
-        if grouped {
-            let above = targets.iter_mut().map(|target| &mut target.value).chain(&mut having);
-            plan = self.group(plan, level, keys, above.collect(), mentioned)?;
+        let (mut values, labels): (Vec<_>, Vec<_>) =
+            targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
+        let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
+        let is_plain = !is_grouped && windows.is_empty() && series.is_none();
+        if is_grouped {
+            let others = having.iter_mut().chain(windows.exprs_mut()).chain(series_exprs(&mut series)).collect();
+            let above = AboveGroups { targets: values.iter_mut().collect(), others, first_mention };
+            plan = self.group(plan, &scope, grouping, aggregates, above)?;
             plan = self.subqueries.filter(&mut self.builder, plan, having)?;
         }
-        plan = self.subqueries.attach(&mut self.builder, plan, targets.iter_mut().map(|target| &mut target.value))?;
-        let (values, labels): (Vec<_>, Vec<_>) =
-            targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
-        let mut columns = self.builder.materialize(&mut plan, values);
-        if !grouped && !distinct && tail.is_empty() {
-            self.builder.pullable.extend(&columns);
-        }
-        if distinct {
-            if let Some(hidden) = places.iter().position(|place| *place >= width) {
-                let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
-                return Err(blame(&tail.order[hidden].expr)(Error::new(Code::new(b"42P10"), message)));
+        let mut columns = self.project(&mut plan, windows, series, values)?;
+        match &select.distinct {
+            Some(Distinct::On(_)) => plan = self.distinct_on(plan, &columns, &distinct_on, &places, tail)?,
+            Some(Distinct::Distinct) => {
+                if let Some(hidden) = places.iter().position(|place| *place >= width) {
+                    let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+                    return Err(blame(&tail.order[hidden].expr)(Error::new(Code::new(b"42P10"), message)));
+                }
+                (plan, columns) = self.builder.group_by_value(plan, &columns, Vec::new());
             }
-            (plan, columns) = self.builder.group_by_value(plan, &columns, Vec::new());
+            _ if is_plain && tail.is_empty() => self.builder.pullable.extend(&columns),
+            _ => {}
         }
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
         Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
+    }
+
+    fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
+        let conjuncts = self.conjuncts(clause, "HAVING")?;
+        for conjunct in &conjuncts {
+            self.scopes
+                .current()
+                .check_computed_before_windows(&conjunct.bound, "HAVING")
+                .map_err(blame(conjunct.written))?;
+        }
+        Ok(self.switches.droppable(conjuncts, OperatorKind::Having))
+    }
+
+    /// Adds to the plan its windows, then its series, and then a column for each of the targets' values.
+    fn project(
+        &mut self,
+        plan: &mut Plan,
+        mut windows: Windows,
+        mut series: Option<(Column, Series)>,
+        mut values: Vec<Expr>,
+    ) -> Result<Vec<Column>> {
+        if !windows.is_empty() {
+            let rows = self.subqueries.attach(&mut self.builder, plan.take(), windows.exprs_mut())?;
+            let later = values.iter_mut().chain(series_exprs(&mut series)).chain(windows.exprs_mut());
+            let read_later: Vec<_> = later.flat_map(|expr| self.subqueries.columns_read(expr)).collect();
+            *plan = self.builder.windows(rows, windows, &read_later)?;
+        }
+        *plan = self.subqueries.attach(&mut self.builder, plan.take(), series_exprs(&mut series))?;
+        if let Some((column, series)) = series {
+            *plan = plan.take().series(column, series);
+        }
+        *plan = self.subqueries.attach(&mut self.builder, plan.take(), &mut values)?;
+        Ok(self.builder.materialize(plan, values))
     }
 
     fn targets(&mut self, items: &[SelectItem]) -> Result<Vec<Target>> {
@@ -146,48 +189,23 @@ impl Binder<'_> {
         columns.iter().for_each(|(_, value)| self.scopes.mention(value, start(options.wildcard_token.0.span)));
         Ok(columns.into_iter().map(|(name, value)| Target::new(name, value)).collect())
     }
-
-    fn group_keys(&mut self, items: &[ast::Expr], targets: &[Target]) -> Result<Vec<Expr>> {
-        let items = items.iter().flat_map(|item| match item {
-            ast::Expr::Tuple(members) => members.as_slice(),
-            single => std::slice::from_ref(single),
-        });
-        let mut keys = Vec::new();
-        for item in items {
-            // Here, unlike in ORDER BY, a column of the input wins over a target of the same name.
-            let is_input = matches!(unparenthesized(item), ast::Expr::Identifier(name)
-                if find(&self.scopes.current().scope.columns, &name.value).map_err(blame(item))?.is_some());
-            let key = match if is_input { None } else { Target::find(targets, item, "GROUP BY")? } {
-                Some(place) => self.builder.copy_expr(&targets[place].value)?,
-                None => self.expr(item)?,
-            };
-            let columns = key.columns();
-            if self.scopes.current().aggregates.iter().any(|(column, _)| columns.contains(column)) {
-                return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
-            } else if keys.len() == MAX_COLUMNS {
-                return Err(too_complex("group keys", MAX_COLUMNS));
-            }
-            keys.push(key);
-        }
-        Ok(keys)
-    }
 }
 
-/// Refuses the clauses that we lack. Gives whether it is `DISTINCT`, and its `GROUP BY`.
-fn check_clauses(select: &ast::Select) -> Result<(bool, &[ast::Expr])> {
+fn series_exprs(series: &mut Option<(Column, Series)>) -> impl Iterator<Item = &mut Expr> {
+    series.iter_mut().flat_map(|(_, Series { start, stop, step })| [start, stop, step])
+}
+
+/// Refuses the clauses that we lack. Gives its `GROUP BY`.
+fn check_clauses(select: &ast::Select) -> Result<&[ast::Expr]> {
     let foreign = select.top.is_some()
         || select.prewhere.is_some()
         || select.qualify.is_some()
         || !(select.lateral_views.is_empty() && select.connect_by.is_empty())
         || !(select.cluster_by.is_empty() && select.distribute_by.is_empty() && select.sort_by.is_empty());
-    match (&select.distinct, &select.group_by) {
+    match &select.group_by {
         _ if foreign => Err(Error::new(Code::SYNTAX, "syntax error: the query has a clause that PostgreSQL lacks")),
         _ if select.into.is_some() => Err(Error::unsupported("SELECT INTO")),
-        (Some(Distinct::On(_)), _) => Err(Error::unsupported("DISTINCT ON")
-            .with_hint("Join to a grouped subquery, or use a LATERAL one with ORDER BY and LIMIT 1.")),
-        (distinct, GroupByExpr::Expressions(items, modifiers)) if modifiers.is_empty() => {
-            Ok((*distinct == Some(Distinct::Distinct), items))
-        }
+        GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => Ok(items),
         _ => Err(Error::unsupported("this form of GROUP BY")),
     }
 }

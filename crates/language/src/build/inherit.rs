@@ -10,16 +10,18 @@
 //! that decide it are carried up to that place, and the rows are sorted there.
 
 use algebra::{JoinKind, Plan, SortKey};
-use exact::{Column, Expr, Type};
+use exact::{Column, Expr, Function, Type};
 
 use super::PlanBuilder;
-use super::expr::bigint;
+use super::expr::{bigint, boolean_call};
 
 /// The input whose order the operator hands on. A join does as a nested loop would.
 fn ordering_input(plan: &Plan) -> Option<&Plan> {
     match plan {
         Plan::Aggregate { .. } | Plan::Join { kind: JoinKind::Full, .. } => None,
-        Plan::Sort { .. } | Plan::Union { .. } | Plan::Window { .. } | Plan::Series { .. } => None,
+        Plan::Sort { .. } | Plan::Union { .. } => None,
+        Plan::Window { window, .. } if !window.sort_keys().is_empty() => None,
+        Plan::Series { input, .. } if *source_of_order(input) == Plan::unit() => None,
         _ => plan.inputs().first().copied(),
     }
 }
@@ -37,11 +39,12 @@ pub fn is_sorted(plan: &Plan) -> bool {
     }
 }
 
-/// Whether the plan's rows come in the order of a list: that of `VALUES`, or the branches of `UNION ALL`.
+/// Whether the plan's rows come in an order that nobody has asked for: that of `VALUES`, a series, a window, or the
+/// branches of `UNION ALL`.
 pub fn is_listed(plan: &Plan) -> bool {
     match source_of_order(plan) {
         Plan::Values { rows, .. } => rows.len() > 1,
-        source => matches!(source, Plan::Union { .. }),
+        source => matches!(source, Plan::Union { .. } | Plan::Series { .. } | Plan::Window { .. }),
     }
 }
 
@@ -87,6 +90,19 @@ fn expose_order(plan: &mut Plan, is_limited: bool, builder: &mut PlanBuilder) ->
             vec![SortKey::ascending(row_number)]
         }
         Plan::Union { inputs, columns } => order_of_union(inputs, columns, builder),
+        Plan::Window { window, .. } if !window.sort_keys().is_empty() => window.sort_keys(),
+        Plan::Series { input, column, series } => {
+            let mut keys = expose_order(input, is_limited, builder);
+            if !keys.is_empty() || *source_of_order(input) == Plan::unit() {
+                // Which way a series runs may be known only once its parameters are.
+                let rises = boolean_call(Function::Less, vec![series.start.clone(), series.stop.clone()]);
+                let args = vec![rises, (*column).into(), Expr::null(column.ty)];
+                let if_rising = Expr::Call { function: Function::Case, args, ty: column.ty };
+                let falling = SortKey { descending: true, ..SortKey::ascending(*column) };
+                keys.extend([SortKey::ascending(builder.compute(plan, if_rising)), falling]);
+            }
+            keys
+        }
         _ if ordering_input(plan).is_none() => Vec::new(),
         _ => expose_order(plan.inputs_mut().remove(0), is_limited, builder),
     }

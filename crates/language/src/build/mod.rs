@@ -3,16 +3,21 @@
 //! | Module | Job |
 //! |---|---|
 //! | `subqueries`, `decorrelate` | a subquery as a join, so that no part of a plan refers to a row outside it |
+//! | `aggregate`, `grouping` | every aggregate in terms of four folds, and grouping sets as one grouping |
+//! | `window` | window functions, with their ties broken |
 //! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
 //! | `inherit` | the order that rows bring with them, spelled out where it shows |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
 
+pub mod aggregate;
 pub mod decorrelate;
 pub mod expr;
+pub mod grouping;
 pub mod inherit;
 mod pull_up;
 pub mod set;
 pub mod subqueries;
+pub mod window;
 
 use std::collections::BTreeSet;
 

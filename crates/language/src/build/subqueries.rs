@@ -26,7 +26,7 @@ const MAX_SPLITS: usize = 3;
 enum Subquery {
     Pending {
         plan: Plan,
-        question: SubqueryKind,
+        kind: SubqueryKind,
     },
     /// It has been joined, and this is its value.
     Attached(Expr),
@@ -45,9 +45,9 @@ pub struct Subqueries {
 
 impl Subqueries {
     /// Notes a subquery, for whose value this column stands in from now on.
-    pub fn add(&mut self, stand_in: Column, plan: Plan, question: SubqueryKind) {
-        let plan = if let SubqueryKind::Exists = question { without_projection(plan) } else { plan };
-        self.by_stand_in.insert(stand_in, Subquery::Pending { plan, question });
+    pub fn add(&mut self, stand_in: Column, plan: Plan, kind: SubqueryKind) {
+        let plan = if let SubqueryKind::Exists = kind { without_projection(plan) } else { plan };
+        self.by_stand_in.insert(stand_in, Subquery::Pending { plan, kind });
     }
 
     /// Notes a subquery's text, by which a group key is recognised.
@@ -89,9 +89,9 @@ impl Subqueries {
     }
 
     /// The expressions of the subquery that this column stands in for, if it is one that is not yet attached.
-    pub fn subquery_exprs(&self, column: Column) -> Vec<&Expr> {
-        let Some(Subquery::Pending { plan, question }) = self.by_stand_in.get(&column) else { return Vec::new() };
-        let mut exprs = match question {
+    fn subquery_exprs(&self, column: Column) -> Vec<&Expr> {
+        let Some(Subquery::Pending { plan, kind }) = self.by_stand_in.get(&column) else { return Vec::new() };
+        let mut exprs = match kind {
             SubqueryKind::Scalar(asked) | SubqueryKind::Any(asked) => vec![asked],
             SubqueryKind::Exists => Vec::new(),
         };
@@ -99,12 +99,24 @@ impl Subqueries {
         exprs
     }
 
+    /// The columns that an expression reads, also inside subqueries that are not yet attached, in the order written.
+    pub fn columns_read(&self, expr: &Expr) -> Vec<Column> {
+        let mut columns = Vec::new();
+        expr.walk(&mut |part| {
+            if let Expr::Column(column) = part {
+                columns.push(*column);
+                columns.extend(self.subquery_exprs(*column).into_iter().flat_map(|inner| self.columns_read(inner)));
+            }
+        });
+        columns
+    }
+
     /// Calls `visit` on every expression of the subqueries in `expr` that are not yet attached.
     pub fn visit_subqueries(&mut self, expr: &Expr, visit: &mut dyn FnMut(&mut Expr)) {
         for column in self.stand_ins(expr) {
-            if let Some(Subquery::Pending { plan, question }) = self.by_stand_in.get_mut(&column) {
+            if let Some(Subquery::Pending { plan, kind }) = self.by_stand_in.get_mut(&column) {
                 plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(&mut *visit));
-                if let Some(asked) = question.expr_mut() {
+                if let Some(asked) = kind.expr_mut() {
                     visit(asked);
                     let asked = asked.clone();
                     self.visit_subqueries(&asked, visit);
@@ -137,11 +149,11 @@ impl Subqueries {
     ) -> Result<()> {
         let value = match self.by_stand_in.remove(&stand_in).expect("it is a stand-in") {
             Subquery::Attached(value) => value,
-            Subquery::Pending { plan: rows, mut question } => {
-                *plan = self.attach(builder, plan.take(), question.expr_mut())?;
+            Subquery::Pending { plan: rows, mut kind } => {
+                *plan = self.attach(builder, plan.take(), kind.expr_mut())?;
                 let switches = self.correlation_switches(plan, &rows);
                 let mut decorrelator = Decorrelator::guarded_by(builder, plan, &rows, stand_in, expr);
-                decorrelator.answer_for_each_setting(plan, rows, question, &switches)?
+                decorrelator.answer_for_each_setting(plan, rows, kind, &switches)?
             }
         };
         substitute(expr, &BTreeMap::from([(stand_in, builder.copy_expr(&value)?)]));
@@ -176,9 +188,9 @@ impl Subqueries {
         let mut plan = plan.filter(conditions);
         for mut condition in later {
             plan = match self.take_membership(&plan, &condition) {
-                Some((rows, mut question, wanted)) => {
-                    let plan = self.attach(builder, plan, question.expr_mut())?;
-                    Decorrelator::new(builder).filter_by_membership(plan, rows, question, wanted)?
+                Some((rows, mut kind, wanted)) => {
+                    let plan = self.attach(builder, plan, kind.expr_mut())?;
+                    Decorrelator::new(builder).filter_by_membership(plan, rows, kind, wanted)?
                 }
                 None => self.attach(builder, plan, [&mut condition])?.filter(vec![condition]),
             };
@@ -199,8 +211,8 @@ impl Subqueries {
         }
         let subquery = self.by_stand_in.get_mut(column)?;
         match std::mem::replace(subquery, Subquery::Attached(wanted.into())) {
-            Subquery::Pending { plan, question: question @ (SubqueryKind::Exists | SubqueryKind::Any(_)) } => {
-                Some((plan, question, wanted))
+            Subquery::Pending { plan, kind: kind @ (SubqueryKind::Exists | SubqueryKind::Any(_)) } => {
+                Some((plan, kind, wanted))
             }
             other => {
                 *subquery = other;

@@ -2,6 +2,7 @@
 
 mod capture;
 mod dialect;
+mod exclusion;
 mod explore;
 mod session;
 mod table;
@@ -20,6 +21,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 use self::dialect::Ours;
+pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written};
 use self::tokens::{is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};

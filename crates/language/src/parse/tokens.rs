@@ -40,6 +40,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     });
     mark_allow(&mut tokens);
     respell(&mut tokens)?;
+    super::exclusion::carry_in_names(&mut tokens);
     check_depth(&tokens)?;
     Ok(tokens)
 }

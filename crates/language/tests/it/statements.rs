@@ -41,7 +41,7 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("0A000", "^UPDATE a SET k = 1"),
         ("0A000", "SELECT ^rank() OVER () FROM a"),
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
-        ("0A000", "SELECT 1 FROM a GROUP BY ROLLUP (^k)"),
+        ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
         ("0A000", "SELECT ^now()"),
         ("WI001", "WHAT IF (DELETE FROM a WHERE ^k IN (SELECT 1)) SELECT 1"),
         ("WI001", "WHAT IF (UPDATE a SET k = 1 ^FROM b) SELECT 1"),

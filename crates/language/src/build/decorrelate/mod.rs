@@ -27,7 +27,9 @@ pub fn depends(plan: &Plan, outer: &[Column]) -> bool {
 /// Whether the plan computes something that may fail. Freed from its outer row, it would also compute that for rows
 /// that belong to no outer row, and raise errors that PostgreSQL does not.
 fn computes_fallibly(plan: &Plan) -> bool {
-    plan.contains(&|node| matches!(node, Plan::Extend { .. }) && node.exprs().into_iter().any(fails_on_rows))
+    plan.contains(&|node| {
+        matches!(node, Plan::Extend { .. } | Plan::Series { .. }) && node.exprs().into_iter().any(fails_on_rows)
+    })
 }
 
 /// Joins one subquery to its outer rows.
@@ -59,6 +61,11 @@ impl Decorrelator<'_> {
         let outer = left.columns();
         if !depends(&right, &outer) {
             return Ok(left.join(kind, right, self.guarded(on)));
+        }
+        if let (JoinKind::Inner, Plan::Series { input, column, series }) = (kind, &right)
+            && **input == Plan::unit()
+        {
+            return Ok(left.series(*column, series.clone()).filter(on));
         }
         let mut conditions = Vec::new();
         let pulled = if computes_fallibly(&right) { None } else { self.pull(right.clone(), &outer, &mut conditions) };

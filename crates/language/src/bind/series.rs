@@ -1,0 +1,87 @@
+//! `generate_series`, in `FROM` and in the select list.
+
+use algebra::Plan;
+use exact::{Coercion, Error, Expr, Result, Series, Type, WindowFunction};
+use itertools::Itertools;
+use sqlparser::ast::{self, FunctionArg};
+
+use super::Binder;
+use super::aggregate::no_such_function;
+use super::call::{plain_arguments, positional};
+use super::scope::{Clause, Columns, Scope};
+use super::typing::Operand;
+use crate::build::window::WindowKeys;
+
+/// The one function that returns a set of rows.
+pub(super) const GENERATE_SERIES: &str = "generate_series";
+
+pub(super) fn series_outside_from(place: &str) -> Error {
+    Error::unsupported(format_args!("{GENERATE_SERIES} in {place}"))
+        .with_hint("Call it in FROM, and refer to its column.")
+}
+
+impl Binder<'_> {
+    /// Its arguments may read the items to its left, with or without `LATERAL`.
+    pub(super) fn series_in_from(
+        &mut self,
+        arguments: &[FunctionArg],
+        with_ordinality: bool,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Plan, Columns)> {
+        let arguments = positional(GENERATE_SERIES, arguments)?;
+        let mut series =
+            self.within(Scope::default(), Clause::Row("functions in FROM"), |binder| binder.series(&arguments))?;
+        let ends = [&mut series.start, &mut series.stop, &mut series.step];
+        let input = self.subqueries.attach(&mut self.builder, Plan::unit(), ends)?;
+        let value = self.builder.column(series.start.ty());
+        let mut plan = input.series(value, series);
+        let mut columns = vec![(alias.map_or(GENERATE_SERIES, |alias| &alias.name.value).to_owned(), value)];
+        if with_ordinality {
+            let number;
+            (plan, number) = self.builder.ranked(plan, WindowFunction::RowNumber, &WindowKeys::default(), &[])?;
+            columns.push(("ordinality".to_owned(), number));
+        }
+        let plan = plan.keep(columns.iter().map(|(_, column)| *column).collect());
+        Ok((plan, columns.into_iter().map(|(name, column)| (name, column.into())).collect()))
+    }
+
+    /// A column stands in for it until the query's rows are grouped and have their windows.
+    pub(super) fn series_in_select_list(&mut self, call: &ast::Function) -> Result<Expr> {
+        if self.scopes.current().clause != Clause::Result {
+            return Err(series_outside_from("this place"));
+        }
+        let series = self.series(&plain_arguments(GENERATE_SERIES, call)?)?;
+        match self
+            .scopes
+            .current()
+            .series
+            .get_or_insert_with(|| (self.builder.column(series.start.ty()), series.clone()))
+        {
+            (column, known) if *known == series => Ok((*column).into()),
+            _ => Err(series_outside_from("a select list that has another series")),
+        }
+    }
+
+    fn series(&mut self, arguments: &[&ast::Expr]) -> Result<Series> {
+        let mut operands = arguments.iter().map(|argument| self.operand(argument)).collect::<Result<Vec<_>>>()?;
+        let types: Vec<_> = operands.iter().filter_map(Operand::ty).collect();
+        let unknown = || no_such_function(GENERATE_SERIES, &types.iter().map(|ty| ty.name()).join(", "));
+        if operands.len() == 2 {
+            operands.push(Expr::integer(1).into());
+        }
+        let [start, stop, step] = <[Operand; 3]>::try_from(operands).map_err(|_| unknown())?;
+        let widest = types.iter().copied().filter(|ty| *ty != Type::Interval).max();
+        let (ty, step_type) = match widest {
+            Some(Type::Int2 | Type::Int4) if !types.contains(&Type::Interval) => (Type::Int4, Type::Int4),
+            Some(Type::Int8) => (Type::Int8, Type::Int8),
+            Some(ty) if ty.is_numeric() => (Type::Numeric, Type::Numeric),
+            Some(Type::Timestamp) => (Type::Timestamp, Type::Interval),
+            _ => (Type::Timestamptz, Type::Interval),
+        };
+        let mut argument = |operand: Operand, ty: Type| match self.typing.typed(operand, ty)? {
+            value if value.ty().coercion(ty) == Some(Coercion::Implicit) => value.cast(ty),
+            _ => Err(unknown()),
+        };
+        Ok(Series { start: argument(start, ty)?, stop: argument(stop, ty)?, step: argument(step, step_type)? })
+    }
+}

@@ -1,0 +1,240 @@
+//! Window functions, from the expressions that call them to operators.
+//!
+//! While a query's expressions are bound, a column stands in for each call. The calls that have the same `PARTITION BY`
+//! and `ORDER BY` then become one operator.
+//!
+//! SQL leaves open which of two peers `row_number()` counts first. We do not, since a capture is evaluated many times
+//! and in many ways, and has to agree with itself. Peers are put in the order that they inherit, if any, and then in
+//! that of the columns which the query goes on to read. Rows that are still tied cannot be told apart.
+
+use std::collections::HashMap;
+
+use algebra::{Plan, SortKey, Window};
+use exact::{Column, Expr, Function, OrderedSet, Result, Type, WindowCall, WindowFunction};
+use itertools::Itertools;
+
+use super::PlanBuilder;
+use super::expr::{canonical, fails_on_rows, is_null, not, substitute};
+use super::inherit::{inherited_order, is_listed, is_sorted};
+
+/// An item of an `ORDER BY`.
+#[derive(Clone, PartialEq)]
+pub struct OrderItem {
+    pub value: Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// What a window sorts its rows by.
+#[derive(Clone, Default, PartialEq)]
+pub struct WindowKeys {
+    pub partition: Vec<Expr>,
+    pub order: Vec<OrderItem>,
+}
+
+/// The windows of one query, in the order of their first use.
+#[derive(Default)]
+pub struct Windows(Vec<PendingWindow>);
+
+struct PendingWindow {
+    keys: WindowKeys,
+    calls: Vec<PendingCall>,
+}
+
+struct PendingCall {
+    stand_in: Column,
+    call: WindowCall,
+    /// What `lag` or `lead` gives where there is no such row, if not NULL.
+    default: Option<Expr>,
+}
+
+impl OrderItem {
+    /// SQL's default order: ascending, with NULLs last.
+    pub fn ascending(value: Expr) -> OrderItem {
+        OrderItem { value, descending: false, nulls_first: false }
+    }
+}
+
+impl WindowKeys {
+    /// Whether rows that are sorted for `other` are sorted for these too.
+    fn is_prefix_of(&self, other: &WindowKeys) -> bool {
+        self.partition == other.partition && other.order.starts_with(&self.order)
+    }
+}
+
+impl Windows {
+    /// Whether there is no call.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The column that stands in for a call. One that is written twice is computed once.
+    pub fn add(
+        &mut self,
+        builder: &mut PlanBuilder,
+        keys: &WindowKeys,
+        call: WindowCall,
+        default: Option<Expr>,
+    ) -> Column {
+        let place = self.0.iter().position(|window| window.keys == *keys).unwrap_or_else(|| {
+            self.0.push(PendingWindow { keys: keys.clone(), calls: Vec::new() });
+            self.0.len() - 1
+        });
+        let calls = &mut self.0[place].calls;
+        if let Some(known) = calls.iter().find(|known| known.call == call && known.default == default) {
+            return known.stand_in;
+        }
+        let stand_in = builder.column(call.ty);
+        calls.push(PendingCall { stand_in, call, default });
+        stand_in
+    }
+
+    /// Whether the expression reads the result of a call.
+    pub fn is_read_by(&self, expr: &Expr) -> bool {
+        let mut calls = self.0.iter().flat_map(|window| &window.calls);
+        calls.any(|pending| expr.contains(&|part| *part == Expr::Column(pending.stand_in)))
+    }
+
+    /// The keys and the arguments.
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.0.iter_mut().flat_map(|PendingWindow { keys, calls }| {
+            let order = keys.order.iter_mut().map(|item| &mut item.value);
+            let arguments = calls.iter_mut().flat_map(|pending| pending.call.exprs_mut().chain(&mut pending.default));
+            keys.partition.iter_mut().chain(order).chain(arguments)
+        })
+    }
+
+    /// The fractions of the percentiles among the calls.
+    pub fn fractions(&self) -> Vec<Expr> {
+        use OrderedSet::{PercentileCont, PercentileDisc};
+        let calls = self.0.iter().flat_map(|window| &window.calls).map(|pending| &pending.call);
+        let percentiles =
+            calls.filter(|call| matches!(call.function, WindowFunction::OrderedSet(PercentileCont | PercentileDisc)));
+        percentiles.map(|call| call.arguments[1].clone()).collect()
+    }
+
+    /// Gives every window these further keys to partition by.
+    pub fn partition_by(&mut self, keys: &[Column]) {
+        self.0.iter_mut().for_each(|window| window.keys.partition.extend(keys.iter().copied().map(Expr::from)));
+    }
+}
+
+/// A plan, and the values that have been given a column in it.
+struct Computed<'b> {
+    builder: &'b mut PlanBuilder,
+    plan: Plan,
+    columns: HashMap<Expr, Column>,
+}
+
+impl PlanBuilder {
+    /// The plan with a column for each call. The query goes on to read the columns `read_later`.
+    pub fn windows(&mut self, mut plan: Plan, windows: Windows, read_later: &[Column]) -> Result<Plan> {
+        let Windows(windows) = windows;
+        let keeps_order = |window: &PendingWindow| window.keys.order.is_empty() && window.depends_on_order_of_peers();
+        let inherits = windows.iter().any(keeps_order) && (is_sorted(&plan) || is_listed(&plan));
+        let inherited = if inherits { inherited_order(&mut plan, self) } else { Vec::new() };
+        let available = plan.columns();
+        let mut rows = Computed { builder: self, plan, columns: HashMap::new() };
+        // As in PostgreSQL, the first window is sorted for last, so its order is the one that rows inherit.
+        for pending in windows.iter().rev() {
+            let partition =
+                pending.keys.partition.iter().map(|key| rows.column(&canonical(key.clone()))).unique().collect();
+            let mut window = Window { partition, order: rows.sort_keys(&pending.keys.order), ..Window::default() };
+            let results = pending.calls.iter().map(|call| rows.call(call, &mut window)).collect::<Result<Vec<_>>>()?;
+            if pending.depends_on_order_of_peers() {
+                // PostgreSQL sorts once for windows of which one has the other's keys and more.
+                let alike = windows.iter().map(|other| &other.keys).filter(|other| pending.keys.is_prefix_of(other));
+                let longest =
+                    alike.max_by_key(|keys| keys.order.len()).expect("a window's keys are a prefix of themselves");
+                let arguments = window.calls.iter().flat_map(|(_, call)| &call.arguments).flat_map(Expr::columns);
+                let visible = read_later.iter().copied().filter(|column| available.contains(column)).chain(arguments);
+                let keys = rows.sort_keys(&longest.order).into_iter().chain(inherited.iter().copied());
+                let keys = keys.chain(visible.map(SortKey::ascending)).unique_by(|key| key.column);
+                let used = window.sort_keys();
+                window.tie_breakers = keys.filter(|key| used.iter().all(|used| used.column != key.column)).collect();
+            }
+            rows.plan = rows.plan.take().window(window);
+            for (call, result) in pending.calls.iter().zip(results) {
+                rows.plan = rows.plan.take().extend(call.stand_in, result);
+            }
+        }
+        Ok(rows.plan)
+    }
+
+    /// The plan with a further column: what this function of no arguments counts for each row.
+    pub fn ranked(
+        &mut self,
+        plan: Plan,
+        function: WindowFunction,
+        keys: &WindowKeys,
+        read_later: &[Column],
+    ) -> Result<(Plan, Column)> {
+        let mut windows = Windows::default();
+        let rank = windows.add(self, keys, WindowCall::new(function, Vec::new(), Type::Int8), None);
+        Ok((self.windows(plan, windows, read_later)?, rank))
+    }
+}
+
+impl PendingWindow {
+    fn depends_on_order_of_peers(&self) -> bool {
+        self.calls.iter().any(|pending| pending.call.depends_on_order_of_peers())
+    }
+}
+
+impl Computed<'_> {
+    fn column(&mut self, value: &Expr) -> Column {
+        match value {
+            Expr::Column(column) => *column,
+            _ => *self
+                .columns
+                .entry(value.clone())
+                .or_insert_with(|| self.builder.compute(&mut self.plan, value.clone())),
+        }
+    }
+
+    fn sort_keys(&mut self, order: &[OrderItem]) -> Vec<SortKey> {
+        let key = |&OrderItem { ref value, descending, nulls_first }| SortKey {
+            column: self.column(value),
+            descending,
+            nulls_first,
+        };
+        order.iter().map(key).collect()
+    }
+
+    /// Adds to the window what a call needs, and gives the call's result.
+    fn call(&mut self, PendingCall { call, default, .. }: &PendingCall, window: &mut Window) -> Result<Expr> {
+        use WindowFunction::{Lag, LastValue, Lead, NthValue};
+        let fetches = matches!(call.function, Lag | Lead | LastValue | NthValue);
+        if !fetches || (default.is_none() && !fails_on_rows(&call.arguments[0])) {
+            return Ok(self.add(call.clone(), window));
+        }
+        // PostgreSQL computes the value only for a row that is fetched, and the default only where none is.
+        let mut fetch = |value: Expr| {
+            let mut call = WindowCall { ty: value.ty(), ..call.clone() };
+            call.arguments[0] = value;
+            self.add(call, window)
+        };
+        let mut value = call.arguments[0].clone();
+        let fetched = value.columns().into_iter().map(|column| (column, fetch(column.into()))).collect();
+        substitute(&mut value, &fetched);
+        let mut branches = vec![fetch(true.into()), value];
+        if let Some(default) = default {
+            branches.extend([not(is_null(call.arguments[1].clone())), default.clone()]);
+        }
+        branches.push(Expr::null(call.ty));
+        Expr::call(Function::Case, branches)
+    }
+
+    /// Arguments are computed below the window, where the rest of the plan can reach that work.
+    fn add(&mut self, mut call: WindowCall, window: &mut Window) -> Expr {
+        for argument in call.arguments.iter_mut().filter(|argument| !argument.columns().is_empty()) {
+            *argument = self.column(argument).into();
+        }
+        if let Some((known, _)) = window.calls.iter().find(|(_, known)| *known == call) {
+            return (*known).into();
+        }
+        let column = self.builder.column(call.ty);
+        window.calls.push((column, call));
+        column.into()
+    }
+}

@@ -1,0 +1,44 @@
+-- Grouping sets.
+SELECT k, s, sum(x), count(*), avg(id), max(d) FROM a GROUP BY ROLLUP (k, s)
+SELECT k, t, sum(y), grouping(k), grouping(t, k) FROM b GROUP BY CUBE (k, t)
+SELECT k, id, count(*) FROM a GROUP BY GROUPING SETS ((k), (id), (), (k, id), (k), ())
+SELECT k, id, s, count(*) FROM a GROUP BY k, ROLLUP ((id, s)), GROUPING SETS ((), s)
+SELECT k, id, s, count(*) FROM a GROUP BY GROUPING SETS (ROLLUP (k, (id, s)), CUBE (s), id)
+SELECT k, count(*), sum(k), count(DISTINCT k) FROM nothing GROUP BY ROLLUP (k)
+SELECT k, count(*) FROM nothing GROUP BY GROUPING SETS ((k), (k))
+SELECT count(*) FROM nothing GROUP BY GROUPING SETS ((), ())
+SELECT count(*) FROM a GROUP BY ()
+SELECT k FROM a GROUP BY ROLLUP (k)
+SELECT k, count(DISTINCT t), sum(DISTINCT id), count(*), sum(k), count(DISTINCT k) FROM b GROUP BY ROLLUP (k)
+SELECT round(y, 3), count(*) FROM b GROUP BY ROLLUP (y)
+SELECT k + 1 AS next, coalesce(s, 'all'), sum(id) FROM a GROUP BY ROLLUP (next, s) HAVING k + 1 IS NULL OR grouping(s) = 1
+SELECT 'every' AS label, k, sum(id) FROM a GROUP BY ROLLUP (1, 2)
+SELECT k, sum(x) FROM a GROUP BY ROLLUP (k) ORDER BY grouping(k) DESC, k
+SELECT * FROM (SELECT k, s, sum(id) FROM a GROUP BY ROLLUP (k, s)) totals WHERE k IS NULL
+SELECT k, grouping(k) FROM a GROUP BY k
+SELECT k, s, rank() OVER (PARTITION BY grouping(k) + grouping(s), CASE WHEN grouping(s) = 0 THEN k END ORDER BY sum(id)) FROM a GROUP BY ROLLUP (k, s)
+SELECT id, (SELECT count(*) FROM (SELECT t FROM b WHERE b.k = a.k GROUP BY ROLLUP (t)) groups) FROM a
+SELECT k, (SELECT count(*) FROM b WHERE b.k = a.k) FROM a GROUP BY ROLLUP (k)
+SELECT grouping(id) FROM a GROUP BY ROLLUP (k)
+SELECT id FROM a GROUP BY ROLLUP (k)
+SELECT k FROM a WHERE grouping(k) = 0 GROUP BY k
+-- Aggregates of ordered values.
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x), percentile_disc(0) WITHIN GROUP (ORDER BY s), percentile_disc(1) WITHIN GROUP (ORDER BY d DESC) FROM a
+SELECT k, percentile_cont(0.3) WITHIN GROUP (ORDER BY x), percentile_cont(0.25) WITHIN GROUP (ORDER BY id DESC), sum(x) FROM a GROUP BY k
+SELECT percentile_cont(0.4) WITHIN GROUP (ORDER BY d - TIMESTAMP '2024-01-01'), percentile_disc(NULL) WITHIN GROUP (ORDER BY id) FROM a
+SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 100) n
+SELECT mode() WITHIN GROUP (ORDER BY k), mode() WITHIN GROUP (ORDER BY k DESC), mode() WITHIN GROUP (ORDER BY s) FILTER (WHERE id < 5) FROM a
+SELECT mode() WITHIN GROUP (ORDER BY k), percentile_disc(0.5) WITHIN GROUP (ORDER BY k), string_agg(k::text, '') FROM nothing
+SELECT k, ok, percentile_disc(0.5) WITHIN GROUP (ORDER BY z), mode() WITHIN GROUP (ORDER BY ok), count(*), count(DISTINCT z) FROM c GROUP BY CUBE (k, ok)
+SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY k), count(*) FROM nothing GROUP BY ROLLUP (k)
+SELECT p, percentile_disc(p) WITHIN GROUP (ORDER BY x) FROM a, generate_series(0, 1, 0.25) p GROUP BY p
+SELECT id, (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY b.id) FROM b WHERE b.k = a.k) FROM a
+SELECT percentile_disc(1.5) WITHIN GROUP (ORDER BY id) FROM a
+SELECT percentile_disc(x) WITHIN GROUP (ORDER BY id) FROM a
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY s) FROM a
+SELECT k, string_agg(s, ', ' ORDER BY id DESC), string_agg(id::text, NULL ORDER BY x, id), count(*) FROM a GROUP BY k
+SELECT string_agg(DISTINCT t, '+'), string_agg(DISTINCT t, '' ORDER BY t DESC), string_agg(t, id::text ORDER BY id, t) FILTER (WHERE id > 1) FROM b
+SELECT k, string_agg(t, '' ORDER BY t) FROM b GROUP BY ROLLUP (k)
+SELECT string_agg(s, '/') FROM (SELECT s FROM a ORDER BY x DESC, id) sorted
+SELECT string_agg(id, ',') FROM a
+SELECT string_agg(DISTINCT s, ',' ORDER BY id) FROM a
