@@ -39,7 +39,7 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("0A000", "CREATE TABLE t (x integer ^PRIMARY KEY)"),
         ("0A000", "CREATE TABLE t (x ^interval)"),
         ("0A000", "^UPDATE a SET k = 1"),
-        ("0A000", "SELECT ^rank() OVER () FROM a"),
+        ("0A000", "SELECT ^array_agg(k) OVER () FROM a"),
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
         ("0A000", "SELECT ^now()"),
@@ -64,9 +64,9 @@ fn a_change_outside_what_if_is_shown_its_what_if_form() {
 
 #[test]
 fn a_capture_passes_floats_on_but_does_not_compute_with_them() {
-    capture("CREATE CAPTURE q AS SELECT f, count(f) FROM a GROUP BY 1").unwrap();
+    capture("CREATE CAPTURE q AS SELECT f, count(f), max(f) FROM a GROUP BY 1").unwrap();
     for query in
-        ["SELECT sum(f) FROM a", "SELECT max(f) FROM a", "SELECT f::numeric FROM a", "SELECT 1 FROM a WHERE f > 0"]
+        ["SELECT sum(f) FROM a", "SELECT sum(f) OVER () FROM a", "SELECT f::numeric FROM a", "SELECT 1 FROM a WHERE f > 0"]
     {
         assert_eq!(capture(&format!("CREATE CAPTURE q AS {query}")).unwrap_err().code.as_str(), "0A000", "{query}");
     }
