@@ -109,8 +109,8 @@ impl Expr {
             SplitPart => !literal_other_than(2, &[0]),
             PadLeft | PadRight => !matches!(literal(1), Some(Value::Int(..0x1_0000))),
             Varchar { cut, .. } => !cut,
-            NotNull(_) | Presumed(_) | OnlyRow | Power | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
-            _ => false,
+            NotNull(_) | Presumed(_) | OnlyRow | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
+            _ => function.is_transcendental(),
         }
     }
 

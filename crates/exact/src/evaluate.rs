@@ -163,10 +163,18 @@ fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result
     let types: Vec<Type> = args.iter().map(|arg| arg.ty).collect();
     let mut values = Vec::with_capacity(args.len());
     let mut bytes = 0;
+    let mut known = foldhash::HashMap::<Vec<Value>, Value>::default();
     let row = |row| {
         values.clear();
         values.extend(args.iter().map(|arg| arg.value(row)));
-        let value = scalar::apply(function, &values, &types, ty)?;
+        // Prices and rates repeat, and to look one up is far cheaper than to take its logarithm again.
+        let value = match known.get(&values) {
+            Some(value) => Value::clone(value),
+            None => scalar::apply(function, &values, &types, ty)?,
+        };
+        if function.is_transcendental() && !known.contains_key(&values) {
+            known.insert(values.clone(), value.clone());
+        }
         bytes += value_bytes(&value);
         check_size(bytes).map(|()| value)
     };

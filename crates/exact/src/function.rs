@@ -61,8 +61,13 @@ pub enum Function {
     Sign,
     /// `div`: the quotient, truncated.
     Quotient,
-    /// A numeric to a whole power.
     Power,
+    SquareRoot,
+    Exp,
+    Ln,
+    /// `value` to base 10, or `base, value`.
+    Log,
+    Log10,
     /// `field, source`.
     DateTrunc,
     /// `field, source`.
@@ -136,6 +141,11 @@ const NAMES: &[(&str, Function)] = &[
     ("div", Function::Quotient),
     ("power", Function::Power),
     ("pow", Function::Power),
+    ("sqrt", Function::SquareRoot),
+    ("exp", Function::Exp),
+    ("ln", Function::Ln),
+    ("log", Function::Log),
+    ("log10", Function::Log10),
     ("width_bucket", Function::WidthBucket),
     ("age", Function::Age),
     ("date_bin", Function::DateBin),
@@ -173,10 +183,7 @@ const NAMES: &[(&str, Function)] = &[
 ];
 
 /// PostgreSQL's functions whose results are approximations.
-const INEXACT: &[&str] = &[
-    "sqrt", "cbrt", "exp", "ln", "log", "log10", "pi", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "degrees",
-    "radians",
-];
+const INEXACT: &[&str] = &["cbrt", "pi", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "degrees", "radians"];
 
 /// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.
 const VOLATILE: &[&str] = &[
@@ -272,6 +279,12 @@ impl Function {
     pub fn is_comparison(&self) -> bool {
         use Function::*;
         matches!(self, Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual)
+    }
+
+    /// Whether it sums a series for each value, and so costs as much as thousands of additions.
+    pub fn is_transcendental(&self) -> bool {
+        use Function::*;
+        matches!(self, Power | SquareRoot | Exp | Ln | Log | Log10)
     }
 
     /// Whether it is NULL whenever any argument is.

@@ -19,6 +19,7 @@ mod kernel;
 mod members;
 mod moment;
 mod numeric;
+mod power;
 mod scalar;
 mod series;
 mod signature;

@@ -16,15 +16,11 @@ use crate::{Code, Error, Result, Type};
 /// The most places that PostgreSQL keeps.
 pub(crate) const MAX_SCALE: u16 = 16_383;
 /// The most digits that PostgreSQL keeps before the point.
-const MAX_WHOLE_DIGITS: i64 = 131_072;
+pub(crate) const MAX_WHOLE_DIGITS: i64 = 131_072;
 /// The most places that PostgreSQL gives to a quotient or a power.
-const MAX_CHOSEN_SCALE: i32 = 1000;
+pub(crate) const MAX_CHOSEN_SCALE: i32 = 1000;
 /// The fewest significant digits that PostgreSQL aims for in a quotient.
-const QUOTIENT_DIGITS: i32 = 16;
-/// The largest power that we work out in full.
-const MAX_POWER_BITS: u64 = 1 << 20;
-/// PostgreSQL works out a power to eight more digits than it keeps. We rely on this many of them.
-const POWER_GUARD_DIGITS: u32 = 5;
+pub(crate) const QUOTIENT_DIGITS: i32 = 16;
 
 /// `digits` × 10^-`scale`, shown with `scale` places.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,7 +106,7 @@ pub(crate) fn division_by_zero() -> Error {
     Error::new(Code::DIVISION_BY_ZERO, "division by zero")
 }
 
-fn overflow() -> Error {
+pub(crate) fn overflow() -> Error {
     Error::new(Code::OUT_OF_RANGE, "value overflows numeric format")
 }
 
@@ -167,12 +163,6 @@ impl Numeric {
     /// The narrowest decimal type that holds it.
     pub fn ty(&self) -> Type {
         Type::decimal(Some(self.digit_count()), self.scale)
-    }
-
-    /// The square root of its magnitude, to the nearest with as many places.
-    pub(crate) fn root(&self) -> Numeric {
-        let doubled = (self.digits.abs() * big_ten(self.scale.into()) * 4u32).sqrt();
-        Numeric::new((doubled + 1u32) / 2u32, self.scale)
     }
 
     /// The equal value with the fewest places.
@@ -276,35 +266,6 @@ impl Numeric {
         let surplus = self.digit_count().saturating_sub(crate::types::MAX_PRECISION);
         let head = (&self.digits / big_ten(surplus)).magnitude().to_u128().expect("38 digits fit 128 bits");
         Leading::of(head, i32::from(self.scale) - surplus as i32)
-    }
-
-    /// A whole power. PostgreSQL approximates it before rounding, so we refuse the rare one that lies so near a half
-    /// that the approximation could round the other way.
-    pub(crate) fn power(&self, exponent: &Numeric) -> Result<Numeric> {
-        let inexact = || Error::unsupported(format_args!("power({self}, {exponent})"));
-        let whole = exponent.normalized();
-        let Some(count) = whole.digits.to_i32().filter(|_| whole.scale == 0) else {
-            return Err(inexact().with_hint("Only whole powers can be computed exactly."));
-        };
-        if count < 0 && self.digits.is_zero() {
-            return Err(Error::new(Code::new(b"2201F"), "zero raised to a negative power is undefined"));
-        }
-        let (base, times) = (self.normalized(), count.unsigned_abs());
-        if (base.digits.bits() + 4 * u64::from(base.scale)) * u64::from(times) > MAX_POWER_BITS {
-            return Err(inexact().with_hint("The exact result has too many digits."));
-        }
-        let scale = i32::from(self.scale).clamp(QUOTIENT_DIGITS, MAX_CHOSEN_SCALE) as u16;
-        let (above, below) = (base.digits.pow(times), big_ten(u32::from(base.scale) * times));
-        let (above, below) = if count < 0 { (below, above) } else { (above, below) };
-        let above = above * big_ten(scale.into());
-        let off_half = ((&above % &below).abs() * 2u32 - below.abs()).abs();
-        let exact_in_postgres = (-1..=2).contains(&count) || (count > 0 && off_half.is_zero());
-        if !exact_in_postgres && off_half * big_ten(POWER_GUARD_DIGITS) < below.abs() {
-            return Err(
-                inexact().with_hint("PostgreSQL's last digit depends on how it approximates. Multiply instead.")
-            );
-        }
-        Numeric { digits: Rounding::Nearest.divide(&above, &below), scale }.within_range()
     }
 }
 

@@ -49,7 +49,8 @@ impl Function {
             (And | Or, _) => Type::Bool,
             _ if is_condition(index) => Type::Bool,
             (Round | Truncate, _) if index == 1 => Type::Int4,
-            (Round | Truncate | Ceil | Floor | Sign | Abs | Negate | Quotient | Power, _) => Type::Numeric,
+            (Round | Truncate | Ceil | Floor | Sign | Abs | Negate | Quotient, _) => Type::Numeric,
+            _ if self.is_transcendental() => Type::Numeric,
             (DateTrunc | Extract, _) if index == 1 => Type::Timestamptz,
             (WidthBucket, _) => {
                 if index == 3 {
@@ -188,7 +189,9 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {
             unchanged(arithmetic(function, a, b))
         }
-        (Round | Truncate | Ceil | Floor | Sign | Power, _) if is_float_call(function, &types) => {
+        (Round | Truncate | Ceil | Floor | Sign | Power | SquareRoot | Exp | Ln | Log | Log10, _)
+            if is_float_call(function, &types) =>
+        {
             let name = function.name();
             return Err(Error::unsupported(format_args!("{name} of an integer")).with_hint(format!(
                 "PostgreSQL computes it in floats. Write {name}(x::numeric{}).",
@@ -205,7 +208,8 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             let digits = whole_digits(*a).filter(|_| *b != Type::Numeric).map(|whole| whole + u32::from(b.scale()));
             unchanged(Type::decimal(digits, 0))
         }
-        (Power, [a, b]) if a.is_number() && b.is_number() => unchanged(Type::Numeric),
+        (Power | Log, [a, b]) if a.is_number() && b.is_number() => unchanged(Type::Numeric),
+        (SquareRoot | Exp | Ln | Log | Log10, [ty]) if ty.is_numeric() => unchanged(Type::Numeric),
         (Root, [Type::Numeric]) => unchanged(Type::Numeric),
         (WidthBucket, [bounds @ .., Int2 | Int4]) if bounds.len() == 3 && bounds.iter().all(|ty| ty.is_number()) => {
             if bounds.iter().all(|ty| ty.is_integer()) {

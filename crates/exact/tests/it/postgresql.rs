@@ -126,6 +126,40 @@ fn aggregates() {
     referee.finish();
 }
 
+/// A numeric of up to 20 digits, now and then negative, zero, next to 1 or a round number.
+fn some_numeric(rng: &mut StdRng) -> String {
+    let length = *[1, 1, 2, 3, 4, 6, 9, 20].choose(rng).unwrap();
+    let digits: String = (0..length).map(|_| rng.random_range('0'..='9')).collect();
+    let sign = if rng.random_ratio(1, 6) { "-" } else { "" };
+    match rng.random_range(0..10) {
+        0 => format!("{sign}1.{}{digits}", "0".repeat(rng.random_range(0..12))),
+        1 => format!("0.{}{digits}", "9".repeat(rng.random_range(0..12))),
+        2 => format!("{sign}{digits}e{}", rng.random_range(-40..40)),
+        3 => format!("{sign}{}", ["0", "1", "2", "4", "10", "100", "0.5", "0.25", "0.9", "1.1"].choose(rng).unwrap()),
+        _ => format!("{sign}{digits}e{}", rng.random_range(-length - 2..=2 - length)),
+    }
+}
+
+#[test]
+fn roots_logarithms_and_powers() {
+    let mut referee = Referee::start();
+    for seed in rounds() {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        for (name, count) in
+            [("sqrt", 1), ("exp", 1), ("ln", 1), ("log", 1), ("log", 2), ("power", 2), ("power", 2)].repeat(30)
+        {
+            let written: Vec<String> = (0..count).map(|_| some_numeric(rng)).collect();
+            let arguments = written.iter().map(|text| Expr::quoted(text, Type::Numeric).unwrap()).collect();
+            let ours = Expr::call(Function::named(name).unwrap(), arguments).unwrap().evaluate_row(&|_| Value::Null);
+            if !ours.as_ref().is_err_and(|error| error.code == Code::UNSUPPORTED) {
+                let arguments = written.iter().map(|text| format!("'{text}'::numeric")).join(", ");
+                referee.compare(&format!("SELECT {name}({arguments})"), ours, Type::Numeric);
+            }
+        }
+    }
+    referee.finish();
+}
+
 /// Spellings to read as each type, with `|` between them.
 const SPELLINGS: &[(Type, &str)] = &[
     (Type::Bool, "t|TRUE| yes |on|o|of|n|0|1|2||tru|falsey"),
