@@ -112,6 +112,7 @@ pub fn forgive_query(query: &mut Query) {
     for (select, original) in query.selects.iter_mut().zip(original.selects) {
         if query.limit.is_none()
             && select.having.is_empty()
+            && select.distinct_on.is_empty()
             && select.group_by.iter().all(|key| key.arguments().is_empty())
         {
             for (item, original) in select.items.iter_mut().zip(original.items) {
@@ -191,7 +192,7 @@ impl Probes {
         }
         let tested = select.having.iter().flat_map(eager_parts).map(|expr| Item { expr: expr.clone(), alias: None });
         for item in select.items.iter().cloned().chain(tested) {
-            self.evaluate(Select { distinct: false, items: vec![item], having: Vec::new(), ..select.clone() }, false);
+            self.evaluate(Select { items: vec![item], having: Vec::new(), ..without_distinct(select) }, false);
         }
 
         let enclosing = self.visible.len();
@@ -234,6 +235,10 @@ impl Probes {
             format!("WITH {with}nothing AS (SELECT) SELECT count(v) FROM {from}LATERAL ({text} OFFSET 0) probe(v)");
         self.found.push(probe);
     }
+}
+
+fn without_distinct(select: &Select) -> Select {
+    Select { distinct: false, distinct_on: Vec::new(), ..select.clone() }
 }
 
 /// The query without the conditions that one from outside can overtake.

@@ -145,9 +145,14 @@ impl Walk {
         self.drop_one(&mut query.selects, 1)?;
         self.clear(&mut query.set_operator)?;
         self.drop_one(&mut query.with, 0)?;
-        self.offer(!query.order_by.is_empty(), || (query.order_by, query.limit, query.offset) = (Vec::new(), None, 0))?;
+        // `DISTINCT ON` needs its order and its columns.
+        let is_free = query.selects[0].distinct_on.is_empty();
+        self.offer(!is_free, || query.selects[0].distinct_on.clear())?;
+        self.offer(is_free && !query.order_by.is_empty(), || {
+            (query.order_by, query.limit, query.offset) = (Vec::new(), None, 0)
+        })?;
         for column in (0..query.width()).rev() {
-            self.offer(query.width() > 1, || {
+            self.offer(is_free && query.width() > 1, || {
                 query.selects.iter_mut().for_each(|select| drop(select.items.remove(column)));
                 query.order_by.retain(|order| order.column != column);
                 query.order_by.iter_mut().for_each(|order| order.column -= usize::from(order.column > column));
@@ -164,6 +169,7 @@ impl Walk {
     fn select(&mut self, select: &mut Select) -> Step {
         self.drop_one(&mut select.filter, 0)?;
         self.drop_one(&mut select.having, 0)?;
+        self.clear(&mut select.grouping_sets)?;
         self.drop_one(&mut select.group_by, 0)?;
         self.drop_one(&mut select.from, 1)?;
         self.offer(select.distinct, || select.distinct = false)?;

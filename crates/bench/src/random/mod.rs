@@ -12,6 +12,7 @@ mod expr;
 mod query;
 mod scenario;
 mod templates;
+mod window;
 
 use std::ops::RangeInclusive;
 

@@ -10,7 +10,9 @@ const MAX_JOINED_ROWS: usize = 150_000;
 const MAX_CORRELATED_ROWS: usize = 2_000_000;
 const SET_OPERATORS: &[&str] = &["UNION", "UNION", "EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL"];
 const QUANTIFIED: &[&str] = &["({x} < ANY ({query}))", "({x} >= ALL ({query}))", "({x} <> ANY ({query}))"];
-const DIRECTIONS: &[(u32, &str)] = &[(5, ""), (4, " DESC"), (1, " NULLS FIRST"), (1, " DESC NULLS LAST")];
+const GROUPING_SETS: &[&str] =
+    &["ROLLUP ({keys})", "CUBE ({keys})", "GROUPING SETS ({keys})", "GROUPING SETS (({keys}), ())"];
+pub(super) const DIRECTIONS: &[(u32, &str)] = &[(5, ""), (4, " DESC"), (1, " NULLS FIRST"), (1, " DESC NULLS LAST")];
 
 /// Something that `FROM` can name.
 #[derive(Clone)]
@@ -96,6 +98,12 @@ impl Random {
             let columns = self.subset(&Vec::from_iter(0..kinds.len()), 1..=2);
             query.order_by =
                 columns.into_iter().map(|column| Order { column, direction: self.weighted(DIRECTIONS) }).collect();
+            if let [select] = &mut query.selects[..]
+                && !select.distinct
+                && self.chance(25)
+            {
+                select.distinct_on = vec![query.order_by[0].column];
+            }
             if !outermost {
                 query.break_ties();
             }
@@ -167,6 +175,17 @@ impl Random {
         if kinds.is_none() && nesting > 0 && self.chance(12) {
             exprs.push(self.scalar_subquery(if grouped { &[] } else { &scope }, rows, nesting - 1));
         }
+        let has_subquery = |expr: &Expr| expr.subqueries().next().is_some();
+        if kinds.is_none() && !exprs.iter().chain(scope.iter().map(|operand| &operand.expr)).any(has_subquery) {
+            if self.chance(20) {
+                exprs.extend(self.window_calls(&scope, &exprs));
+            } else if self.chance(4) {
+                let arguments = vec![self.expr(&scope, Kind::Integer, 0)];
+                let form = Form::Aggregate { template: "generate_series(1, {i} % 4)".into(), arguments };
+                exprs.push(Expr { kind: Kind::Integer, form });
+                rows *= 2;
+            }
+        }
         select.distinct = self.chance(if grouped { 3 } else { 25 });
         select.items = exprs.into_iter().map(|expr| Item { expr, alias: Some(self.fresh_name("c")) }).collect();
         (select, rows)
@@ -182,6 +201,17 @@ impl Random {
         let key_count = self.weighted(&[(5, 0), (10, 1), (5, 2), (1, 3)]);
         let mut outputs = self.several(key_count..=key_count, |this| this.reading(scope, 25));
         select.group_by = outputs.iter().map(|key| key.expr.clone()).collect();
+        if key_count > 0
+            && select.group_by.iter().all(|key| key.arguments().is_empty() && key.subqueries().next().is_none())
+            && self.chance(20)
+        {
+            select.grouping_sets = Some(*self.pick(GROUPING_SETS));
+            let form = Form::Aggregate {
+                template: "grouping({x})".into(),
+                arguments: vec![self.pick(&select.group_by).clone()],
+            };
+            outputs.extend(self.chance(50).then(|| Expr { kind: Kind::Integer, form }.into()));
+        }
         outputs.extend(self.several(1..=3, |this| this.aggregate(scope).into()));
         for _ in 0..self.weighted(&[(15, 0), (4, 1), (1, 2)]) {
             let mut readable = outputs.clone();

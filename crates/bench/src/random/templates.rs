@@ -86,6 +86,10 @@ const NUMBER: Templates = &[
     (2, "ceil({n})"),
     (2, "floor({n})"),
     (1, "sign({n})"),
+    (1, "sqrt(abs({n}))"),
+    (1, "ln(1 + abs({n}))"),
+    (1, "round(exp(least({n}, 5.0)), 4)"),
+    (1, "power(abs({n}) + 0.5, -0.4)"),
     (2, "CAST({n} AS numeric(12,2))"),
     (1, "({i})::numeric"),
     (1, "coalesce({n}, 0)"),
@@ -197,6 +201,11 @@ pub(super) const AGGREGATES: &[(u32, (Kind, &str))] = &[
     (1, (Kind::Text, "max(DISTINCT {t})")),
     (1, (Kind::Date, "max({d})")),
     (1, (Kind::Timestamp, "min({s})")),
+    (2, (Kind::Number, "percentile_disc(0.5) WITHIN GROUP (ORDER BY {n})")),
+    (1, (Kind::Integer, "percentile_disc(0.9) WITHIN GROUP (ORDER BY {i} DESC)")),
+    (1, (Kind::Integer, "mode() WITHIN GROUP (ORDER BY {i})")),
+    (1, (Kind::Text, "mode() WITHIN GROUP (ORDER BY {t})")),
+    (1, (Kind::Text, "string_agg(DISTINCT {t}, '/')")),
 ];
 
 pub(super) fn returning(kind: Kind) -> Templates {

@@ -41,6 +41,7 @@ pub enum Form {
         template: String,
         arguments: Vec<Expr>,
     },
+    /// Any call that is computed from several rows or gives several: a window function or a series too.
     Aggregate {
         template: String,
         arguments: Vec<Expr>,

@@ -28,11 +28,15 @@ pub struct Order {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Select {
     pub distinct: bool,
+    /// The places of the output columns in `DISTINCT ON`.
+    pub distinct_on: Vec<usize>,
     pub items: Vec<Item>,
     /// The first one's join is [`Join::Comma`].
     pub from: Vec<Relation>,
     pub filter: Vec<Expr>,
     pub group_by: Vec<Expr>,
+    /// Such as `ROLLUP ({keys})`, if the keys are not simply listed.
+    pub grouping_sets: Option<&'static str>,
     pub having: Vec<Expr>,
 }
 
@@ -154,7 +158,11 @@ impl fmt::Display for Query {
 
 impl fmt::Display for Select {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "SELECT {}{}", if self.distinct { "DISTINCT " } else { "" }, self.items.iter().format(", "))?;
+        f.write_str(if self.distinct { "SELECT DISTINCT" } else { "SELECT" })?;
+        if !self.distinct_on.is_empty() {
+            write!(f, " DISTINCT ON ({})", self.distinct_on.iter().map(|place| place + 1).format(", "))?;
+        }
+        write!(f, " {}", self.items.iter().format(", "))?;
         for (place, Relation { join, source, alias, on, using }) in self.from.iter().enumerate() {
             let on = on.iter().join(" AND ");
             let word = match join {
@@ -175,7 +183,10 @@ impl fmt::Display for Select {
         // A key that is also an output is written as its place, so that a parameter in it is surely the same one.
         let place = |key: &Expr| self.items.iter().position(|item| item.expr == *key && item.alias.is_some());
         let keys = self.group_by.iter().map(|key| place(key).map_or(key.to_string(), |place| (place + 1).to_string()));
-        clause(f, "GROUP BY", keys, ", ")?;
+        match self.grouping_sets.filter(|_| !self.group_by.is_empty()) {
+            Some(sets) => write!(f, " GROUP BY {}", sets.replace("{keys}", &keys.collect_vec().join(", ")))?,
+            None => clause(f, "GROUP BY", keys, ", ")?,
+        }
         clause(f, "HAVING", &self.having, " AND ")
     }
 }
