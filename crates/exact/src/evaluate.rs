@@ -4,6 +4,8 @@
 //! the rows that reach a branch costs more than most branches do. So a branch is first computed for all rows, and
 //! only if that fails is it computed again for just those that matter.
 
+use std::collections::hash_map::Entry;
+
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 use crate::kernel::{self, lanes};
@@ -168,13 +170,11 @@ fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result
         values.clear();
         values.extend(args.iter().map(|arg| arg.value(row)));
         // Prices and rates repeat, and to look one up is far cheaper than to take its logarithm again.
-        let value = match known.get(&values) {
-            Some(value) => Value::clone(value),
+        let value = match function.is_transcendental().then(|| known.entry(values.clone())) {
+            Some(Entry::Occupied(known)) => known.get().clone(),
+            Some(Entry::Vacant(unknown)) => unknown.insert(scalar::apply(function, &values, &types, ty)?).clone(),
             None => scalar::apply(function, &values, &types, ty)?,
         };
-        if function.is_transcendental() && !known.contains_key(&values) {
-            known.insert(values.clone(), value.clone());
-        }
         bytes += value_bytes(&value);
         check_size(bytes).map(|()| value)
     };

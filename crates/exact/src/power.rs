@@ -20,8 +20,9 @@ const GUARD_DIGITS: i32 = 8;
 const GROUP_DIGITS: i32 = 4;
 /// Beyond this power of e a result overflows, and below its opposite it is zero.
 const MAX_EXPONENT: f64 = 6000.0;
-/// The most significant digits of a whole power of a fraction. With more, its steps would need more places than we keep.
-const MAX_POWER_DIGITS: i32 = 5000;
+/// The most digits that a logarithm, or a whole power of a fraction, is worked out to. With more, the steps would take
+/// long, and need more places than a numeric has.
+const MAX_WORKING_DIGITS: i32 = 5000;
 
 /// The places that show 16 digits of a result near 10^`magnitude`, and no fewer than any of the arguments shows.
 fn chosen_scale(magnitude: i32, arguments: &[&Numeric]) -> i32 {
@@ -117,7 +118,7 @@ impl Numeric {
             return Err(overflow());
         }
         let digits = 1 + scale + magnitude as i32 + f64::from(count).abs().ln() as i32 + GUARD_DIGITS;
-        if digits > MAX_POWER_DIGITS && self.normalized().scale > 0 {
+        if digits > MAX_WORKING_DIGITS && self.normalized().scale > 0 {
             return Err(Error::unsupported(format_args!("power({self}, {count})")).with_hint("It has too many digits."));
         }
         let product = |a: &Numeric, b: &Numeric| {
@@ -166,7 +167,11 @@ impl Numeric {
             let what = if self.digits.is_zero() { "zero" } else { "a negative number" };
             return Err(Error::new(Code::new(b"2201E"), format!("cannot take logarithm of {what}")));
         }
-        let (mut near_one, mut roots) = (self.clone(), 0);
+        if scale > MAX_WORKING_DIGITS {
+            return Err(Error::unsupported("a logarithm with thousands of digits"));
+        }
+        let mut near_one = self.clone();
+        let mut roots = 0;
         while near_one.against_tenths(9).is_le() || near_one.against_tenths(11).is_ge() {
             near_one = near_one.root_to(scale - near_one.weight() * GROUP_DIGITS / 2 + GUARD_DIGITS);
             roots += 1;

@@ -50,7 +50,9 @@ impl Function {
             _ if is_condition(index) => Type::Bool,
             (Round | Truncate, _) if index == 1 => Type::Int4,
             (Round | Truncate | Ceil | Floor | Sign | Abs | Negate | Quotient, _) => Type::Numeric,
-            _ if self.is_transcendental() => Type::Numeric,
+            // Only `log` with a base has no form for doubles, which PostgreSQL otherwise prefers.
+            (Log, _) if args.len() == 2 => Type::Numeric,
+            _ if self.is_transcendental() => peer.filter(|ty| ty.is_numeric()).unwrap_or(Type::Float8),
             (DateTrunc | Extract, _) if index == 1 => Type::Timestamptz,
             (WidthBucket, _) => {
                 if index == 3 {

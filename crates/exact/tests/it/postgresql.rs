@@ -140,22 +140,42 @@ fn some_numeric(rng: &mut StdRng) -> String {
     }
 }
 
+impl Referee {
+    fn compare_call(&mut self, name: &str, numerics: &[String]) {
+        let arguments = numerics.iter().map(|text| Expr::quoted(text, Type::Numeric).unwrap()).collect();
+        let ours = Expr::call(Function::named(name).unwrap(), arguments).unwrap().evaluate_row(&|_| Value::Null);
+        // Only results of thousands of digits are refused.
+        if ours.as_ref().is_err_and(|error| error.code == Code::UNSUPPORTED)
+            && numerics[1].parse::<f64>().unwrap().abs() > 100.0
+        {
+            return;
+        }
+        let arguments = numerics.iter().map(|text| format!("'{text}'::numeric")).join(", ");
+        self.compare(&format!("SELECT {name}({arguments})"), ours, Type::Numeric);
+    }
+}
+
 #[test]
 fn roots_logarithms_and_powers() {
     let mut referee = Referee::start();
     for seed in rounds() {
         let rng = &mut StdRng::seed_from_u64(seed);
-        for (name, count) in
-            [("sqrt", 1), ("exp", 1), ("ln", 1), ("log", 1), ("log", 2), ("power", 2), ("power", 2)].repeat(30)
-        {
-            let written: Vec<String> = (0..count).map(|_| some_numeric(rng)).collect();
-            let arguments = written.iter().map(|text| Expr::quoted(text, Type::Numeric).unwrap()).collect();
-            let ours = Expr::call(Function::named(name).unwrap(), arguments).unwrap().evaluate_row(&|_| Value::Null);
-            if !ours.as_ref().is_err_and(|error| error.code == Code::UNSUPPORTED) {
-                let arguments = written.iter().map(|text| format!("'{text}'::numeric")).join(", ");
-                referee.compare(&format!("SELECT {name}({arguments})"), ours, Type::Numeric);
-            }
+        let calls = [("sqrt", 1), ("exp", 1), ("ln", 1), ("log", 1), ("log", 2), ("power", 2), ("power", 2)];
+        for (name, count) in calls.repeat(30) {
+            referee.compare_call(name, &(0..count).map(|_| some_numeric(rng)).collect_vec());
         }
+    }
+    referee.finish();
+}
+
+/// Round numbers have powers that end, and some end just at a half, where only the same steps round the same way.
+#[test]
+fn powers_of_round_numbers() {
+    let mut referee = Referee::start();
+    let digits =
+        itertools::iproduct!(0..8, 0..3, [1, 9]).map(|(twos, fives, odd)| (1 << twos) * 5_i32.pow(fives) * odd);
+    for (digits, places, halves) in itertools::iproduct!(digits, 0..4, -40..=40) {
+        referee.compare_call("power", &[format!("{digits}e-{places}"), format!("{}", f64::from(halves) / 2.0)]);
     }
     referee.finish();
 }

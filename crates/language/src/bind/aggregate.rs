@@ -114,7 +114,7 @@ impl Binder<'_> {
         let star = matches!(&call.args, FunctionArguments::List(list)
             if list.duplicate_treatment.is_none() && list.args == [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
         let value = match function {
-            AggregateFunction::Plain(Fold::Count) if star => true.into(),
+            AggregateFunction::Plain(Fold::Count) if star && call.within_group.is_empty() => true.into(),
             _ if star => return Err(no_such_function(name, "")),
             _ => {
                 let [argument] = arguments(name, call)?[..] else {

@@ -46,7 +46,9 @@ impl GroupByBinder<'_, '_> {
     fn item(&mut self, item: &ast::Expr) -> Result<Sets> {
         match item {
             ast::Expr::Tuple(members) => self.product(members),
-            ast::Expr::GroupingSets(lists) => lists.iter().map(|list| self.product(list)).flatten_ok().collect(),
+            ast::Expr::GroupingSets(lists) => {
+                lists.iter().map(|list| self.product(list)).flatten_ok().take(MAX_GROUPING_SETS + 1).collect()
+            }
             ast::Expr::Rollup(lists) => self.subsets(false, lists.iter().map(Vec::as_slice)),
             ast::Expr::Cube(lists) => self.subsets(true, lists.iter().map(Vec::as_slice)),
             // Inside `GROUPING SETS`, the parser takes these two for functions.
@@ -122,6 +124,10 @@ impl Binder<'_> {
     ) -> Result<Plan> {
         // A percentile has one fraction for its whole group, so it may read only keys.
         let mut fractions = aggregates.ordered_sets.fractions();
+        let has_several_sets = grouping.sets.len() > 1;
+        if has_several_sets && fractions.iter().any(|fraction| !fraction.columns().is_empty()) {
+            return Err(Error::unsupported("a percentile whose fraction reads a column, under grouping sets"));
+        }
         let mut above = AboveGroups { others: above.others.into_iter().chain(&mut fractions).collect(), ..above };
         let written = grouping.keys.clone();
         let groups_by_subquery = written.iter().any(|key| self.subqueries.has_subquery(key));
@@ -138,7 +144,6 @@ impl Binder<'_> {
             grouping.keys.iter_mut().chain(aggregates.arguments_mut()),
         )?;
         let ungrouped = plan.columns();
-        let has_several_sets = grouping.sets.len() > 1;
         let (plan, representatives) = self.builder.group(plan, grouping, aggregates, bit_masks)?;
 
         // A constant means the same with or without the group, and may have to stay one. Only the output column that
@@ -147,9 +152,10 @@ impl Binder<'_> {
         for (key, representative) in
             written.iter().zip(&representatives).filter(|(key, _)| has_several_sets && is_constant(key))
         {
-            if let Some(target) = above.targets.iter_mut().find(|target| ***target == *key) {
-                **target = (*representative).into();
-            }
+            let Ok(target) = above.targets.iter_mut().filter(|target| ***target == *key).at_most_one() else {
+                return Err(Error::unsupported("a constant in grouping sets that is two output columns"));
+            };
+            target.into_iter().for_each(|target| **target = (*representative).into());
         }
         let mut stray = None;
         let mut regroup = |expr: &mut Expr| {

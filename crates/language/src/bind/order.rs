@@ -155,6 +155,7 @@ impl Binder<'_> {
         &mut self,
         plan: Plan,
         columns: &[Column],
+        width: usize,
         on: &[usize],
         places: &[usize],
         tail: &OrderAndLimit,
@@ -163,6 +164,9 @@ impl Binder<'_> {
         if leading < places.len() && !on.iter().all(|place| places[..leading].contains(place)) {
             let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
             return Err(blame(&tail.order[leading].expr)(Error::new(Code::new(b"42P10"), message)));
+        }
+        if on.iter().all(|place| places.contains(place)) {
+            self.switches.note_ties(tail.position, width);
         }
         let partition = on.iter().map(|place| columns[*place].into()).collect();
         let keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };

@@ -11,6 +11,7 @@ use super::naming::{cast_name, column_name, unparenthesized};
 use super::order::OrderAndLimit;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
+use super::series::series_outside_from;
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
 use crate::build::window::Windows;
@@ -86,9 +87,12 @@ impl Binder<'_> {
             plan = self.group(plan, &scope, grouping, aggregates, above)?;
             plan = self.subqueries.filter(&mut self.builder, plan, having)?;
         }
+        if series.is_some() && !distinct_on.is_empty() {
+            return Err(here(series_outside_from("the select list of DISTINCT ON")));
+        }
         let mut columns = self.project(&mut plan, windows, series, values)?;
         match &select.distinct {
-            Some(Distinct::On(_)) => plan = self.distinct_on(plan, &columns, &distinct_on, &places, tail)?,
+            Some(Distinct::On(_)) => plan = self.distinct_on(plan, &columns, width, &distinct_on, &places, tail)?,
             Some(Distinct::Distinct) => {
                 if let Some(hidden) = places.iter().position(|place| *place >= width) {
                     let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";

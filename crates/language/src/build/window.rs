@@ -4,8 +4,9 @@
 //! and `ORDER BY` then become one operator.
 //!
 //! SQL leaves open which of two peers `row_number()` counts first. We do not, since a capture is evaluated many times
-//! and in many ways, and has to agree with itself. Peers are put in the order that they inherit, if any, and then in
-//! that of the columns which the query goes on to read. Rows that are still tied cannot be told apart.
+//! and in many ways, and has to agree with itself. Peers are put in the order of the columns which the query
+//! goes on to read, so rows that are still tied cannot be told apart. In a window without `ORDER BY`, the order that
+//! the rows inherit comes before those.
 
 use std::collections::HashMap;
 

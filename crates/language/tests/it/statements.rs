@@ -65,9 +65,12 @@ fn a_change_outside_what_if_is_shown_its_what_if_form() {
 #[test]
 fn a_capture_passes_floats_on_but_does_not_compute_with_them() {
     capture("CREATE CAPTURE q AS SELECT f, count(f), max(f) FROM a GROUP BY 1").unwrap();
-    for query in
-        ["SELECT sum(f) FROM a", "SELECT sum(f) OVER () FROM a", "SELECT f::numeric FROM a", "SELECT 1 FROM a WHERE f > 0"]
-    {
+    for query in [
+        "SELECT sum(f) FROM a",
+        "SELECT sum(f) OVER () FROM a",
+        "SELECT f::numeric FROM a",
+        "SELECT 1 FROM a WHERE f > 0",
+    ] {
         assert_eq!(capture(&format!("CREATE CAPTURE q AS {query}")).unwrap_err().code.as_str(), "0A000", "{query}");
     }
 }
