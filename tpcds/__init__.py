@@ -1,0 +1,1 @@
+"""TPC-DS, held to PostgreSQL. See `python -m tpcds --help`."""
