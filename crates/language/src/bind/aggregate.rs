@@ -127,6 +127,8 @@ impl Binder<'_> {
         if !function.takes(value.ty()) {
             return Err(no_such_function(name, value.ty().name()));
         }
+        // A constant that fails does so even if the filter is never true.
+        let value = if call.filter.is_some() { self.typing.simplified(value)? } else { value };
         Ok(only_where(self.aggregate_filter(call)?.as_ref(), value))
     }
 

@@ -51,3 +51,4 @@ SELECT CASE d WHEN '2024-03-01 10:00' THEN 1 WHEN d + interval '1 day' THEN 2 EN
 -- Equal values that are not the same.
 SELECT DATE '2024-01-31' + span FROM (VALUES (interval '1 month'), (interval '1 month') EXCEPT ALL VALUES (interval '30 days')) v(span)
 SELECT n::text FROM (VALUES (1.5::numeric), (1.5), (0.125) EXCEPT ALL VALUES (1.50)) v(n)
+SELECT sum(1 / 0) FILTER (WHERE false) FROM a
