@@ -239,6 +239,7 @@ impl Numeric {
     }
 
     fn times_to(&self, other: &Numeric, scale: i32) -> Numeric {
+        governor::checkpoint();
         self.times(other).rounded_to(scale)
     }
 
@@ -253,6 +254,7 @@ impl Numeric {
 
     /// The square root of its magnitude, to the nearest with `scale` places.
     pub(crate) fn root_to(&self, scale: i32) -> Numeric {
+        governor::checkpoint();
         let scale = scale.min(MAX_SCALE.into());
         let shift = 2 * scale - i32::from(self.scale);
         let quadrupled = self.digits.abs() * 4u32;
