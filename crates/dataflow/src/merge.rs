@@ -92,7 +92,7 @@ impl MergeTask {
         Merging {
             merger: Merger::new(&self.combine).expect("it was tried when the task was made"),
             table_bytes_max: self.step.pool().job_bytes,
-            encoder: Encoder::new(&self.step.types(), &Layout::Group(vec![])),
+            encoder: Encoder::new(&self.step.types(), &Layout::default()),
             segments: vec![],
         }
     }

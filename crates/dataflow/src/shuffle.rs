@@ -208,7 +208,7 @@ async fn stage(dataflow: Dataflow, consume: Consume, mut rows: table_executor::B
     let mut encoders = BTreeMap::new();
     while let Some(batch) = rows.try_next().await? {
         for (shard, share) in by_shard(&from_arrow(&batch, &types), key, shards) {
-            let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::Group(vec![])));
+            let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::default()));
             for segment in encoder.push(&share) {
                 push(shard, segment).await?;
             }

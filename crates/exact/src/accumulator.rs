@@ -8,7 +8,7 @@ use std::ops::AddAssign;
 
 use arrow::buffer::NullBuffer;
 
-use crate::kernel::{Digits, Number, lanes};
+use crate::kernel::{self, Digits, Number, lanes};
 use crate::numeric::TENS;
 use crate::{Aggregate, Data, Fold, Function, Result, Type, Value, Vector, scalar};
 
@@ -130,6 +130,24 @@ impl Accumulator {
             State::Values(states) => return fold_values(self.fold, states, values, groups),
         }
         Ok(())
+    }
+
+    /// As [`Accumulator::update`], for rows that come in runs of one group. `ends` has the row after each run's last.
+    pub fn update_runs(&mut self, values: &Vector, ends: &[u32], groups: &[u32], group_count: usize) -> Result<()> {
+        self.grow(group_count);
+        if let State::Counts(counts) = &mut self.state {
+            let mut before = 0;
+            for (after, group) in lanes::set_bits_before(&values.present(), ends).into_iter().zip(groups) {
+                counts[*group as usize] += i64::from(after - std::mem::replace(&mut before, after));
+            }
+            return Ok(());
+        }
+        if let Some(folded) = kernel::fold_runs(self.fold, values, ends) {
+            return self.update(&folded, groups, group_count);
+        }
+        let mut by_row = vec![0; values.len];
+        lanes::repeat(groups, ends, 0, &mut by_row);
+        self.update(values, &by_row, group_count)
     }
 
     fn grow(&mut self, count: usize) {

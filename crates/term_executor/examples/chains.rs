@@ -1,6 +1,6 @@
-//! Times the evaluator alone, on terms shaped like a telephone company's: `chains [--sorted] [NAME [RUNS]]`.
+//! Times the evaluator alone, on terms shaped like a telephone company's: `chains [--loaded] [NAME [RUNS]]`.
 //!
-//! `--sorted` stores each shard's calls by customer and month instead of in the order in which they were made.
+//! `--loaded` leaves the terms in the order of loading, instead of in runs by customer and month.
 
 use std::time::{Duration, Instant};
 
@@ -46,12 +46,8 @@ fn number(text: &str) -> Expr {
     Expr::number(text).unwrap()
 }
 
-fn group(positions: impl IntoIterator<Item = usize>) -> Layout {
-    Layout::Group(positions.into_iter().map(Layout::Column).collect())
-}
-
 fn layout(customer: &[usize], inner: &[usize]) -> Layout {
-    Layout::Group(vec![Layout::Group(vec![group(customer.to_vec()), group([1])]), group(inner.to_vec())])
+    Layout { dimensions: vec![customer.to_vec(), vec![1], inner.to_vec()], runs: [customer, &[1]].concat() }
 }
 
 fn column(values: impl Iterator<Item = i64>, ty: Type) -> Vector {
@@ -67,10 +63,12 @@ fn texts(choices: impl Iterator<Item = i64>, names: &[impl AsRef<str>]) -> Vecto
 struct Bench {
     inputs: Inputs,
     fresh: Fresh,
+    keeps_order: bool,
 }
 
 impl Bench {
     fn store(&mut self, id: u32, layout: &Layout, shards: impl IntoIterator<Item = Batch>) {
+        let layout = &Layout { runs: if self.keeps_order { vec![] } else { layout.runs.clone() }, ..layout.clone() };
         let (mut spent, mut rows, mut bytes) = (Duration::ZERO, 0, 0);
         for shard in shards {
             let started = Instant::now();
@@ -92,7 +90,7 @@ impl Bench {
         println!("terms {id}: {rows} rows, {:.2} bytes each, encoded in {spent:.0?}", bytes as f64 / rows as f64);
     }
 
-    fn store_calls(&mut self, sorted: bool) {
+    fn store_calls(&mut self) {
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut skewed = |power: f64, count: i64| (rng.random::<f64>().powf(power) * count as f64) as i64;
         let customer = |id| (if id % 20 < 7 { 0 } else { 1 + skewed(2.0, 19) }, 1 + skewed(3.0, 200), skewed(2.0, 5));
@@ -114,10 +112,7 @@ impl Bench {
             ]);
         }
         let regions: Vec<_> = (0..20).map(|region| format!("Region {region}")).collect();
-        let batch = |mut calls: Vec<[i64; 6]>| {
-            if sorted {
-                calls.sort_unstable();
-            }
+        let batch = |calls: Vec<[i64; 6]>| {
             let (field, owners) = (
                 |n: usize| calls.iter().map(move |call| call[n]),
                 || calls.iter().map(|call| customers[call[0] as usize]),
@@ -142,7 +137,7 @@ impl Bench {
             column((0..200).map(|_| skewed(1.0, 500)), FEE),
             column((0..200).map(|plan| plan % 8 * 900), Type::Int4),
         ];
-        self.store(PLANS, &group(0..4), [Batch { rows: 200, columns }]);
+        self.store(PLANS, &Layout::default(), [Batch { rows: 200, columns }]);
     }
 
     /// Stores each coarser table as the result of a plan over a finer one.
@@ -278,9 +273,9 @@ impl Bench {
 
 fn main() {
     let mut args: Vec<String> = std::env::args().skip(1).collect();
-    let sorted = args.extract_if(.., |arg| arg == "--sorted").count() > 0;
-    let mut bench = Bench::default();
-    bench.store_calls(sorted);
+    let keeps_order = args.extract_if(.., |arg| arg == "--loaded").count() > 0;
+    let mut bench = Bench { keeps_order, ..Bench::default() };
+    bench.store_calls();
     bench.store_levels();
     let runs = args.get(1).map_or(21, |runs| runs.parse().expect("a number of runs"));
     for (name, plan) in bench.chains().into_iter().filter(|(name, _)| args.first().is_none_or(|only| only == name)) {

@@ -34,8 +34,8 @@ pub struct Trace {
     pub constant_partners: u64,
     /// Sums and counts that were proved to fit machine words, and added without checks.
     pub packed_sums: u64,
-    /// Terms that were added up a vector at a time.
-    pub terms_combed: u64,
+    /// Terms that were added up a run at a time.
+    pub terms_added_by_run: u64,
     /// Aggregates whose argument was computed row by row.
     pub general_aggregates: u64,
     /// Rows that had to be written to memory between operators.
@@ -53,7 +53,7 @@ impl fmt::Display for Trace {
             (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
             (self.packed_sums, "packed sums"),
-            (self.terms_combed, "terms added in vectors"),
+            (self.terms_added_by_run, "terms added by run"),
             (self.general_aggregates, "general aggregates"),
             (self.rows_materialised, "rows materialised"),
         ];

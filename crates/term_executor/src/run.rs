@@ -43,7 +43,7 @@ pub struct Answer {
 /// Runs a plan without `Vary` or parameters.
 ///
 /// It declines with `Code::OUT_OF_MEMORY` if the plan needs more memory than allowed, and an error for which
-/// `Code::is_about_data` holds may come from a row that the plan would never reach. In both cases the table executor
+/// `Code::is_about_data` holds may come from a row that the plan would never reach. In both cases the general executor
 /// has the last word. An answer is always right.
 pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Answer> {
     let mut run = Run { inputs, context: Context::new(plan, limits) };
@@ -171,9 +171,9 @@ impl Run<'_> {
     ) -> Result<()> {
         let mut picked = vec![];
         self.frames(input, read, &mut |mut frame, context| {
-            let rows = frame.rows;
+            let rows = frame.live_rows();
             frame.filter_all(conditions, needed, context);
-            if frame.rows == rows || frame.rows > FEW_ROWS {
+            if frame.live_rows() == rows || frame.live_rows() > FEW_ROWS {
                 return sink(frame, context);
             }
             frame.settle(needed, context).and_then(|table| context.hold(table, &mut picked))

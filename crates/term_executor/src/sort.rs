@@ -4,10 +4,11 @@ use std::cmp::Ordering;
 
 use algebra::SortKey;
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices};
-use exact::{Error, Expr, Function, Result, Type, Vector, lanes};
+use exact::{Column, Error, Expr, Function, Result, Type, Vector, lanes};
 
 use crate::integers::Integers;
-use crate::table::Table;
+use crate::numbering::{Keys, Numbered};
+use crate::table::{Table, compose};
 
 /// So few are compared as values sooner than their keys are made ready for a fast sort.
 const FEW_ROWS: usize = 12;
@@ -20,19 +21,56 @@ pub fn sort(table: &Table, keys: &[SortKey], first: Option<usize>) -> Result<Tab
     if table.rows <= FEW_ROWS {
         return Ok(table.take(&order_of_few(table, keys)));
     }
-    let column = |&SortKey { column, descending, nulls_first }: &SortKey| {
-        let mut key = Expr::Column(column);
-        if column.ty.has_synonyms() {
-            key = Expr::Call { function: Function::Canonical, args: vec![key], ty: column.ty };
-        }
-        let mut vector = key.evaluate(table.rows, &|column| table.vector(column))?;
-        if let Some(Integers { values, nulls }) = Integers::of(&vector) {
-            vector = Vector::narrow(values, Type::Int8, nulls);
-        }
-        Ok(SortColumn { values: vector.to_arrow(), options: Some(SortOptions { descending, nulls_first }) })
-    };
+    let column = |key: &SortKey| sort_column(&table.vector(key.column), key);
     let columns: Vec<_> = keys.iter().map(column).collect::<Result<_>>()?;
     Ok(table.take(lexsort_to_indices(&columns, None).map_err(Error::internal)?.values()))
+}
+
+/// The one value that stands for all values equal to each.
+fn canonical(vector: &Vector) -> Result<Vector> {
+    if !vector.ty.has_synonyms() {
+        return Ok(vector.clone());
+    }
+    let argument = Expr::Column(Column { id: 0, ty: vector.ty });
+    Expr::Call { function: Function::Canonical, args: vec![argument], ty: vector.ty }
+        .evaluate(vector.len, &|_| vector.clone())
+}
+
+fn sort_column(vector: &Vector, &SortKey { descending, nulls_first, .. }: &SortKey) -> Result<SortColumn> {
+    let mut vector = canonical(vector)?;
+    if let Some(Integers { values, nulls }) = Integers::of(&vector) {
+        vector = Vector::narrow(values, Type::Int8, nulls);
+    }
+    Ok(SortColumn { values: vector.to_arrow(), options: Some(SortOptions { descending, nulls_first }) })
+}
+
+/// Each row's rank among a key's different values, and how many those are. Only they are compared.
+pub fn ranks(table: &Table, key: &SortKey) -> Result<(Vec<u32>, usize)> {
+    let (vector, places) = table.locate(key.column);
+    let mut values = Keys::new(vector.len);
+    values.push_vector(&canonical(vector)?);
+    let Numbered { ids, firsts } = values.number();
+    let order = lexsort_to_indices(&[sort_column(&vector.take(&firsts), key)?], None).map_err(Error::internal)?;
+    let mut by_id = vec![0; firsts.len()];
+    (0..).zip(order.values()).for_each(|(rank, id)| by_id[*id as usize] = rank);
+    let ranks = compose(&by_id, &ids);
+    Ok((places.map_or(ranks.clone(), |places| compose(&ranks, &places)).into(), firsts.len()))
+}
+
+/// So many rows in the order of their [`ranks`] by some keys. It is a counting sort for each key, from the last.
+pub fn order_by_ranks(rows: usize, keys: impl DoubleEndedIterator<Item = (Vec<u32>, usize)>) -> Vec<u32> {
+    let mut order: Vec<u32> = (0..rows as u32).collect();
+    for (ranks, count) in keys.rev() {
+        let mut next = vec![0; count + 1];
+        ranks.iter().for_each(|rank| next[*rank as usize + 1] += 1);
+        (1..count).for_each(|rank| next[rank] += next[rank - 1]);
+        for row in std::mem::replace(&mut order, vec![0; rows]) {
+            let place = &mut next[ranks[row as usize] as usize];
+            order[*place as usize] = row;
+            *place += 1_u32;
+        }
+    }
+    order
 }
 
 fn order_of_few(table: &Table, keys: &[SortKey]) -> Vec<u32> {

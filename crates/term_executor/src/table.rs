@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use algebra::Fresh;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Expr, Result, Value, Vector, lanes};
+use exact::{Column, Data, Expr, Result, Value, Vector, lanes};
 
 use crate::numbering::{Keys, Numbered};
 
@@ -114,7 +114,7 @@ impl Table {
     }
 
     /// A column's values where it lives, and each row's place among them unless that is here.
-    fn locate(&self, column: Column) -> (&Vector, Option<ScalarBuffer<u32>>) {
+    pub fn locate(&self, column: Column) -> (&Vector, Option<ScalarBuffer<u32>>) {
         if let Some(vector) = self.own(column) {
             return (vector, None);
         }
@@ -255,6 +255,23 @@ impl Table {
         let (column, vector) = (fresh.column(expr.ty()), expr.evaluate(self.rows, &|column| self.vector(column))?);
         self.columns.push((column, vector));
         Ok(column)
+    }
+
+    /// At most how many [classes](Table::classes) these keys make. It looks at no row.
+    pub fn combinations_max(&self, keys: &Columns) -> usize {
+        let own = self.columns.iter().filter(|(column, _)| keys.contains(column)).map(|(_, vector)| {
+            let values = match vector.data {
+                Data::Constant(_) => 1,
+                Data::Bool(_) => 2,
+                Data::Narrow { min, max, .. } => {
+                    usize::try_from(max.abs_diff(min)).unwrap_or(usize::MAX).saturating_add(1)
+                }
+                _ => self.rows,
+            };
+            values.saturating_add(vector.nulls.iter().len())
+        });
+        let nested = self.dimensions.iter().map(|dimension| dimension.table.combinations_max(keys));
+        own.chain(nested).fold(1, usize::saturating_mul).min(self.rows)
     }
 
     /// Sorts the rows by those of `keys` that the table has.

@@ -227,7 +227,9 @@ fn own_layout(order: &TermQuery) -> Layout {
 
 /// For terms whose columns are stored at these positions.
 fn layout(grouping: &Grouping, positions: &[usize]) -> Layout {
-    let group = |own: &Vec<usize>| Layout::Group(own.iter().map(|at| Layout::Column(positions[*at])).collect());
-    let outer = Layout::Group(grouping.outer.iter().map(group).collect());
-    if grouping.inner.is_empty() { outer } else { Layout::Group(vec![outer, group(&grouping.inner)]) }
+    let stored = |own: &Vec<usize>| own.iter().map(|at| positions[*at]).collect::<Vec<_>>();
+    Layout {
+        dimensions: grouping.outer.iter().chain([&grouping.inner]).map(stored).collect(),
+        runs: grouping.outer.iter().flat_map(stored).collect(),
+    }
 }

@@ -25,6 +25,10 @@ pub(crate) enum Lane<'a, T> {
 
 /// The rows in a word of a mask.
 const WORD: usize = 64;
+/// How many copies of a value [`repeat`] writes at once.
+const COPIES: usize = 32;
+/// How many running totals [`sum_runs`] keeps.
+const STRIDE: usize = 8;
 
 /// `collect`, which would not be inlined, and so would be compiled for the oldest machine.
 #[inline(always)]
@@ -141,6 +145,113 @@ vectorised! {
             let place = end.min(*row);
             *out = words[last.min((place / 32) as usize)] >> (place % 32);
         }
+    }
+
+    /// Fills `out` with each value up to its end, going on from the row `start`. Returns how many values are used up.
+    ///
+    /// Short runs would each cost a branch that cannot be foreseen. So a fixed number of copies is written, and the
+    /// next run overwrites those that were too many.
+    pub fn repeat<T: Copy>(values: &[T], ends: &[u32], start: usize, out: &mut [T]) -> usize {
+        let mut at = 0;
+        for (used, (&value, &end)) in values.iter().zip(ends).enumerate() {
+            let end = end as usize - start;
+            while at < end {
+                let Some(copies) = out[at..].first_chunk_mut::<COPIES>() else {
+                    out[at..].fill(value);
+                    break;
+                };
+                *copies = [value; COPIES];
+                at += COPIES;
+            }
+            if end > out.len() {
+                return used;
+            }
+            at = end;
+        }
+        values.len()
+    }
+
+    /// The wrapping sum of each run's values, in place of what `sums` held. The values are those of the rows from `start`,
+    /// and the last run is cut short where they end. With a mask, each value is first ANDed with it.
+    ///
+    /// A loop for each run would end with a branch that cannot be foreseen. So every eighth value is added to the same
+    /// one of eight running `totals`, a vector at a time. The eight totals just before any row then come to the sum of
+    /// all values before it, and a run's sum is the difference between two such sums.
+    pub fn sum_runs(
+        values: &[i64],
+        mask: Option<&[i64]>,
+        ends: &[u32],
+        start: usize,
+        totals: &mut Vec<i64>,
+        sums: &mut Vec<i64>,
+    ) {
+        totals.resize(totals.len().max(STRIDE + values.len()), 0);
+        let (vectors, rest) = values.as_chunks::<STRIDE>();
+        let outs = totals[STRIDE..].as_chunks_mut::<STRIDE>().0.iter_mut().zip(vectors);
+        let mut total = [0_i64; STRIDE];
+        if let Some(mask) = mask {
+            for ((out, &vector), &mask) in outs.zip(mask.as_chunks::<STRIDE>().0) {
+                for lane in 0..STRIDE {
+                    total[lane] = total[lane].wrapping_add(vector[lane] & mask[lane]);
+                }
+                *out = total;
+            }
+        } else {
+            for (out, &vector) in outs {
+                for lane in 0..STRIDE {
+                    total[lane] = total[lane].wrapping_add(vector[lane]);
+                }
+                *out = total;
+            }
+        }
+        for row in values.len() - rest.len()..values.len() {
+            totals[STRIDE + row] = totals[row].wrapping_add(values[row] & mask.map_or(-1, |mask| mask[row]));
+        }
+        sums.clear();
+        let mut before = 0_i64;
+        for &end in ends {
+            let end = values.len().min(end as usize - start);
+            let mut after = 0_i64;
+            for total in &totals[end..end + STRIDE] {
+                after = after.wrapping_add(*total);
+            }
+            sums.push(after.wrapping_sub(before));
+            before = after;
+            if end == values.len() {
+                break;
+            }
+        }
+    }
+
+    /// Each run's values, combined in any order and perhaps more than once. `ends` has the row after each run's last.
+    pub(crate) fn reduce_runs<T: Copy>(values: &[T], ends: &[u32], combine: impl Fn(T, T) -> T) -> Vec<T> {
+        let mut reduced = Vec::with_capacity(ends.len());
+        let mut start = 0;
+        for &end in ends {
+            let mut result = values[start];
+            for value in &values[start..end as usize] {
+                result = combine(result, *value);
+            }
+            reduced.push(result);
+            start = end as usize;
+        }
+        reduced
+    }
+
+    /// For each of some ascending places, how many bits before it are set.
+    pub fn set_bits_before(bits: &BooleanBuffer, places: &[u32]) -> Vec<u32> {
+        let mut words = Vec::with_capacity(bits.len() / WORD + 2);
+        let mut count = 0;
+        for word in bits.bit_chunks().iter_padded().chain([0]) {
+            words.push((word, count));
+            count += word.count_ones();
+        }
+        let mut counts = vec![0; places.len()];
+        for (count, &place) in counts.iter_mut().zip(places) {
+            let (word, before) = words[place as usize / WORD];
+            *count = before + (word & !(u64::MAX << (place as usize % WORD))).count_ones();
+        }
+        counts
     }
 
     /// The caller has ruled out overflow.

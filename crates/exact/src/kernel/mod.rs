@@ -7,12 +7,14 @@ mod digits;
 mod divide;
 pub mod lanes;
 mod number;
+mod runs;
 pub(crate) mod text;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 pub(crate) use self::digits::Digits;
 pub(crate) use self::number::Number;
+pub(crate) use self::runs::fold_runs;
 use self::text::Texts;
 use crate::calendar::{DAY, MINUTE, Unit};
 use crate::numeric::Rounding;

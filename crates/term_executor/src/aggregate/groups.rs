@@ -9,6 +9,7 @@ use exact::{Result, Vector, lanes};
 
 use crate::context::Context;
 use crate::frame::{Block, Frame};
+use crate::runs::Runs;
 use crate::table::{Classes, Columns, Table};
 
 /// Slots that no row uses must still be cleared and searched, so there may be only so many.
@@ -16,7 +17,10 @@ const SLOTS_PER_ROW_MAX: usize = 2;
 const SLOTS_ALWAYS_ALLOWED: usize = 1 << 10;
 /// Rows take turns with these, since each addition to one slot must wait for the last.
 const DRAIN_SLOTS: u32 = 16;
+/// Shorter runs are added up a row at a time.
+const RUN_ROWS_MIN: usize = 4;
 
+/// The slots of one frame's groups.
 pub struct Groups {
     digits: Vec<Digit>,
     /// The product of the digits' classes.
@@ -59,7 +63,7 @@ impl Groups {
             if keys.iter().any(|key| table.has(*key)) {
                 let (Classes { ids, keys }, radix) = (table.classes(keys), groups.count as u32);
                 groups.count *= keys.rows;
-                (groups.count <= SLOTS_ALWAYS_ALLOWED.max(frame.rows * SLOTS_PER_ROW_MAX)).then_some(())?;
+                (groups.count <= SLOTS_ALWAYS_ALLOWED.max(frame.live_rows() * SLOTS_PER_ROW_MAX)).then_some(())?;
                 let offsets = ids.map(|ids| ids.iter().map(|id| id * radix).collect());
                 groups.digits.push(Digit { dimension, radix, offsets, keys });
             }
@@ -102,14 +106,23 @@ impl Groups {
         self.digits.iter().map(|digit| digit.dimension)
     }
 
-    /// The dimension whose codes are the slots, if there is one.
-    pub fn by_code(&self) -> Option<usize> {
-        if let [Digit { dimension, offsets: None, .. }] = self.digits[..] { Some(dimension) } else { None }
+    /// The dimension whose runs decide the slots, if there is one and they are long enough to be worth it.
+    pub fn run_dimension(&self, frame: &Frame) -> Option<usize> {
+        let [Digit { dimension, .. }] = self.digits[..] else { return None };
+        (frame.runs(dimension)?.count() * RUN_ROWS_MIN <= frame.live_rows()).then_some(dimension)
+    }
+
+    /// Some of that dimension's runs, with their slots for codes.
+    pub fn slots_of_runs(&self, runs: &Runs) -> Runs {
+        let Some(offsets) = &self.digits[0].offsets else { return runs.clone() };
+        let mut slots = vec![0; runs.count()];
+        add_offsets(&mut slots, &runs.codes, offsets, self.count as u32);
+        Runs { codes: slots.into(), ends: runs.ends.clone() }
     }
 
     /// Each is below [`Groups::slots`].
     pub fn slots_of<'a>(&self, block: &'a Block, slots: &'a mut Vec<u32>) -> &'a [u32] {
-        if let Some(dimension) = self.by_code() {
+        if let [Digit { dimension, offsets: None, .. }] = self.digits[..] {
             return block.codes(dimension);
         }
         slots.clear();

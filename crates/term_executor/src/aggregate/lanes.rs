@@ -11,7 +11,7 @@ use super::linear::Linear;
 use super::scatter::{Pair, Scatter, plus};
 use super::words::{Lane, Product, Word, Words};
 use crate::frame::Block;
-use crate::segment::Ahead;
+use crate::segment::Prefetcher;
 use crate::table::set_rows;
 
 /// An addition to a slot must wait for the one before it. So with this few slots, rows take turns with several copies.
@@ -24,7 +24,7 @@ pub struct Lanes {
     /// For each pair of words, what a row adds, and the sums by slot.
     pairs: Vec<(Addend, Vec<Pair>)>,
     /// A lane that is zero only in slots that no row reached.
-    witness: usize,
+    presence: usize,
     slots: usize,
     /// How many sets of sums the rows take turns with.
     copies: usize,
@@ -46,12 +46,14 @@ enum Addend {
 impl Lanes {
     pub fn new(sums: &[(Column, Linear)], rows: usize) -> Lanes {
         let takes_no_more_pairs = |apart: usize, mixed: usize| apart.div_ceil(2) <= mixed.div_ceil(2);
-        let Words { words, lanes, witness } = Words::new(sums, rows, Linear::total, takes_no_more_pairs);
+        let Words { words, lanes, presence } =
+            Words::new(sums, Some(Linear::count(rows)), Linear::total, takes_no_more_pairs);
+        let presence = presence.expect("it was asked for");
         let (mut words, mut pairs) = (words.into_iter(), vec![]);
         while let Some(low) = words.next() {
             pairs.push((Addend::new([low, words.next().unwrap_or_default()]), vec![]));
         }
-        Lanes { lanes, pairs, witness, slots: 0, copies: 1, turns: vec![], words: Default::default() }
+        Lanes { lanes, pairs, presence, slots: 0, copies: 1, turns: vec![], words: Default::default() }
     }
 
     /// Makes room for the sums of so many slots.
@@ -83,7 +85,7 @@ impl Lanes {
     }
 
     /// Without `slots`, all rows are added to the first.
-    pub fn add(&mut self, block: &Block, slots: Option<&[u32]>, ahead: &mut Ahead) {
+    pub fn add(&mut self, block: &Block, slots: Option<&[u32]>, ahead: &mut Prefetcher) {
         let mut slots = slots;
         if let Some(own) = slots.filter(|_| self.copies > 1) {
             own.clone_into(&mut self.turns);
@@ -113,12 +115,12 @@ impl Lanes {
         }
         let unpacked = |lane: &Lane| Some((lane.column?, *lane, Vec::with_capacity(count)));
         let mut columns: Vec<_> = self.lanes.iter().filter_map(unpacked).collect();
-        let (witness, mut used, mut counts) = (self.lanes[self.witness], Vec::with_capacity(count), vec![]);
+        let (presence, mut used, mut counts) = (self.lanes[self.presence], Vec::with_capacity(count), vec![]);
         // A few slots at a time, so that they are read from memory only once.
         for start in (0..count).step_by(UNPACKED_TOGETHER) {
             let mut end = count.min(start + UNPACKED_TOGETHER);
             counts.clear();
-            unpack(&self.pairs[witness.word / 2].1[start..end], witness, &mut counts);
+            unpack(&self.pairs[presence.word / 2].1[start..end], presence, &mut counts);
             if lanes::extremes(&counts).0 > 0 {
                 used.extend(start as u32..end as u32);
             } else {

@@ -13,7 +13,7 @@ use algebra::Fresh;
 use arrow::buffer::ScalarBuffer;
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, lanes};
 
-use super::shown::{Mask, NULL, Parts, Shown};
+use super::display_scale::{DisplayScale, Mask, NULL, Parts};
 use crate::frame::{ByRow, Frame};
 use crate::integers::{self, Bounds, Integers};
 
@@ -47,7 +47,7 @@ pub struct Monomial {
 struct Number {
     digits: Linear,
     scale: u16,
-    shown: Shown,
+    display: DisplayScale,
 }
 
 /// An aggregate as linear sums.
@@ -66,11 +66,11 @@ impl Packing {
             Fold::Sum => Number::of(&aggregate.argument, frame)?.of_type(aggregate.ty, frame.rows)?,
             _ => return None,
         };
-        let Number { mut digits, scale, shown } = number;
-        if let Some(present) = shown.present() {
+        let Number { mut digits, scale, display } = number;
+        if let Some(present) = display.present() {
             digits = digits.times(&Linear::indicator(&present, frame.rows))?;
         }
-        let (least_places, steps) = fits(&digits).then(|| shown.steps())??;
+        let (least_places, steps) = fits(&digits).then(|| display.steps())??;
         let ty = if aggregate.ty == Type::Numeric { Type::decimal(None, scale) } else { aggregate.ty };
         if ty == aggregate.ty && least_places != NULL {
             return Some(alone(digits));
@@ -109,6 +109,12 @@ impl Linear {
     /// A bound on the magnitude in one row.
     pub fn peak(&self) -> u128 {
         self.monomials.iter().map(|monomial| monomial.peak).fold(0, u128::saturating_add)
+    }
+
+    /// Its value, if that is the same in every row.
+    pub fn as_constant(&self) -> Option<i64> {
+        let [Monomial { coefficient: None, factor: None, multiplier, .. }] = self.monomials[..] else { return None };
+        Some(multiplier)
     }
 
     /// Whether a sum of zero means that there were no rows.
@@ -165,9 +171,9 @@ fn present(expr: &Expr, frame: &Frame) -> Option<Linear> {
             let dimension = frame.dimension_of(*column)?;
             Some((dimension, frame.dimensions[dimension].1.vector(*column).present()))
         }
-        _ => match Number::of(expr, frame)?.shown {
-            Shown::Always(NULL) => return Some(Linear::constant(0, frame.rows)),
-            shown => shown.present(),
+        _ => match Number::of(expr, frame)?.display {
+            DisplayScale::Always(NULL) => return Some(Linear::constant(0, frame.rows)),
+            display => display.present(),
         },
     };
     Some(mask.map_or_else(|| Linear::count(frame.rows), |mask| Linear::indicator(&mask, frame.rows)))
@@ -203,33 +209,33 @@ impl Number {
             Value::Numeric(number) => (i64::try_from(&number.digits).ok()?, number.scale, number.scale.into()),
             _ => return None,
         };
-        Some(Number { digits: Linear::constant(digits, rows), scale, shown: Shown::Always(places) })
+        Some(Number { digits: Linear::constant(digits, rows), scale, display: DisplayScale::Always(places) })
     }
 
     fn column(column: Column, frame: &Frame) -> Option<Number> {
-        let number = |monomial, scale, shown| Number { digits: Linear { monomials: vec![monomial] }, scale, shown };
+        let number = |monomial, scale, display| Number { digits: Linear { monomials: vec![monomial] }, scale, display };
         if let Some(dimension) = frame.dimension_of(column) {
             let vector = frame.dimensions[dimension].1.vector(column);
             let fixed = integers::fixed(&vector);
             let values = Integers::of(fixed)?.values;
             let bounded = Monomial::between(lanes::extremes(&values), frame.rows);
-            let shown = Shown::of(&vector, Some(dimension))?;
-            return Some(number(Monomial { factor: Some((dimension, values)), ..bounded }, fixed.ty.scale(), shown));
+            let display = DisplayScale::of(&vector, Some(dimension))?;
+            return Some(number(Monomial { factor: Some((dimension, values)), ..bounded }, fixed.ty.scale(), display));
         }
-        let (Bounds { range, total }, scale, shown) = match frame.by_row(column)? {
+        let (Bounds { range, total }, scale, display) = match frame.by_row(column)? {
             ByRow::Stored(stored) => {
                 let scale = column.ty.scale();
-                (stored.valid.is_none().then(|| stored.values.bounds())?, scale, Shown::Always(scale.into()))
+                (stored.valid.is_none().then(|| stored.values.bounds())?, scale, DisplayScale::Always(scale.into()))
             }
             ByRow::Memory(vector) => {
-                let (shown, fixed) = (Shown::of(vector, None)?, integers::fixed(vector));
-                (frame.bounds(column, fixed)?, fixed.ty.scale(), shown)
+                let (display, fixed) = (DisplayScale::of(vector, None)?, integers::fixed(vector));
+                (frame.bounds(column, fixed)?, fixed.ty.scale(), display)
             }
         };
         Some(number(
             Monomial { coefficient: Some(column), total, ..Monomial::between(range, frame.rows) },
             scale,
-            shown,
+            display,
         ))
     }
 
@@ -248,9 +254,9 @@ impl Number {
     fn coalesce(args: &[Expr], frame: &Frame) -> Option<Number> {
         let (first, rest) = args.split_first()?;
         let first = Number::of(first, frame)?;
-        match (&first.shown, first.shown.present()) {
+        match (&first.display, first.display.present()) {
             _ if rest.is_empty() => Some(first),
-            (Shown::Always(NULL), _) => Number::coalesce(rest, frame),
+            (DisplayScale::Always(NULL), _) => Number::coalesce(rest, frame),
             (_, Some(present)) => first.or(present, Number::coalesce(rest, frame)?, frame.rows),
             _ => Some(first),
         }
@@ -262,8 +268,8 @@ impl Number {
             return Some(self);
         }
         let scale = integers::scale(ty)?;
-        let shown = self.shown.with(&Shown::Always(scale.into()), i64::max)?;
-        Some(Number { digits: self.digits_at(scale, rows)?, scale, shown })
+        let display = self.display.with(&DisplayScale::Always(scale.into()), i64::max)?;
+        Some(Number { digits: self.digits_at(scale, rows)?, scale, display })
     }
 
     fn digits_at(self, scale: u16, rows: usize) -> Option<Linear> {
@@ -278,25 +284,26 @@ impl Number {
     }
 
     fn plus(self, other: Number, rows: usize) -> Option<Number> {
-        let (scale, shown) = (self.scale.max(other.scale), self.shown.with(&other.shown, i64::max)?);
-        Some(Number { digits: self.digits_at(scale, rows)?.plus(other.digits_at(scale, rows)?), scale, shown })
+        let (scale, display) = (self.scale.max(other.scale), self.display.with(&other.display, i64::max)?);
+        Some(Number { digits: self.digits_at(scale, rows)?.plus(other.digits_at(scale, rows)?), scale, display })
     }
 
     fn times(&self, other: &Number) -> Option<Number> {
         let scale = self.scale.checked_add(other.scale).filter(|scale| *scale <= SCALE_MAX)?;
-        let shown = self.shown.with(&other.shown, |a, b| a + b)?;
-        Some(Number { digits: self.digits.times(&other.digits)?, scale, shown })
+        let display = self.display.with(&other.display, |a, b| a + b)?;
+        Some(Number { digits: self.digits.times(&other.digits)?, scale, display })
     }
 
     /// Itself in the mask's rows, and the other elsewhere.
     fn or(self, mask: Mask, other: Number, rows: usize) -> Option<Number> {
-        let (scale, shown) = (self.scale.max(other.scale), Shown::choose(&mask, &self.shown, &other.shown)?);
+        let (scale, display) =
+            (self.scale.max(other.scale), DisplayScale::choose(&mask, &self.display, &other.display)?);
         let inside = self.digits_at(scale, rows)?.times(&Linear::indicator(&mask, rows))?;
         let outside = other.digits_at(scale, rows)?;
         if outside.total() == 0 {
-            return Some(Number { digits: inside, scale, shown });
+            return Some(Number { digits: inside, scale, display });
         }
         let outside = outside.times(&Linear::indicator(&(mask.0, !&mask.1), rows))?;
-        Some(Number { digits: inside.plus(outside), scale, shown })
+        Some(Number { digits: inside.plus(outside), scale, display })
     }
 }

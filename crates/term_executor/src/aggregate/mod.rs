@@ -2,16 +2,17 @@
 //!
 //! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
 //! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`words`), and so
-//! are the counts that tell their NULLs and places (`shown`). That is done a row at a time (`lanes`), or in vectors if the
-//! rows' order allows (`combs`). Any other aggregate is computed by `exact`. The result is factored like the input: its
-//! keys are codes into the same dimensions.
+//! are the counts that tell their NULLs and places (`display_scale`). Any other aggregate is computed by `exact`.
+//! Where the keys lie in a dimension of runs, either kind is first added up for each run (`by_run`). The result is factored like
+//! the input: its keys are codes into the same dimensions.
 
-mod combs;
+mod by_run;
+mod display_scale;
 mod groups;
 mod lanes;
 mod linear;
+mod pass;
 mod scatter;
-mod shown;
 mod words;
 
 use algebra::Fresh;
@@ -19,14 +20,12 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
-use crate::frame::{Block, Frame, Reads, Scan};
+use crate::frame::Frame;
 use crate::integers::{self, Bounds, Integers};
-use crate::segment::Ahead;
 use crate::table::{Columns, Table};
-use combs::Combs;
 use groups::Groups;
-use lanes::Lanes;
-use linear::{Linear, Packing};
+use linear::Packing;
+use pass::add_up;
 
 type Aggregates = [(Column, Aggregate)];
 /// The slots that some row reached, and their packed sums.
@@ -160,75 +159,4 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
         table.columns.push((column, vector));
     }
     Ok(table)
-}
-
-/// The one pass over a frame.
-fn add_up(
-    mut frame: Frame,
-    groups: &mut Groups,
-    packed: &[(Column, Linear)],
-    general: &mut [(Column, Accumulator, Expr)],
-    context: &mut Context,
-) -> Result<Added> {
-    let filters = frame.take_filters(&general.iter().map(|(_, _, argument)| argument).collect::<Vec<_>>());
-    context.claim(groups.slots(), 1 + general.len())?;
-    if general.is_empty()
-        && let Some(dimension) = groups.by_code()
-        && let Some(combs) = Combs::new(&frame, dimension, packed, &filters)
-    {
-        context.trace.terms_combed += frame.rows as u64;
-        return combs.add_up(context);
-    }
-    let mut lanes = Lanes::new(packed, frame.rows);
-    for (dimension, passing) in filters {
-        if general.is_empty() && lanes.is_tabulated_over(dimension) {
-            lanes.filter(&passing);
-        } else {
-            groups.filter(dimension, &passing);
-        }
-    }
-    lanes.clear(groups.slots());
-    add_rows(&Scan::new(frame), groups, &mut lanes, general, context)?;
-    Ok(lanes.finish(groups.count()))
-}
-
-fn add_rows(
-    scan: &Scan,
-    groups: &Groups,
-    lanes: &mut Lanes,
-    general: &mut [(Column, Accumulator, Expr)],
-    context: &Context,
-) -> Result<()> {
-    let (mut reads, mut buffer): (Reads, _) = (lanes.products().collect(), vec![]);
-    reads.dimensions.extend(groups.dimensions());
-    if general.is_empty() && !scan.frame().has_steps() {
-        let (mut block, mut ahead) = (Block::of_frame(scan.frame(), &reads), Ahead::default());
-        while block.advance() {
-            context.check_cancel()?;
-            ahead.0.clear();
-            block.look_ahead(&mut ahead);
-            lanes.add(&block, (!groups.is_one()).then(|| groups.slots_of(&block, &mut buffer)), &mut ahead);
-        }
-        return Ok(());
-    }
-    let mut all_slots = vec![];
-    for start in scan.starts() {
-        context.check_cancel()?;
-        let chunk = scan.chunk(start)?;
-        if chunk.rows() == 0 {
-            continue;
-        }
-        let values = general.iter().map(|(.., argument)| chunk.evaluate(argument)).collect::<Result<Vec<_>>>()?;
-        let (mut block, mut ahead) = (Block::of_chunk(&chunk, &reads), chunk.ahead());
-        all_slots.clear();
-        while block.advance() {
-            let slots = groups.slots_of(&block, &mut buffer);
-            lanes.add(&block, (!groups.is_one()).then_some(slots), &mut ahead);
-            all_slots.extend_from_slice(slots);
-        }
-        for ((_, accumulator, _), values) in general.iter_mut().zip(values) {
-            accumulator.update(&values, &all_slots, groups.slots())?;
-        }
-    }
-    Ok(())
 }

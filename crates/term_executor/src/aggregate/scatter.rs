@@ -3,7 +3,7 @@
 //! It cannot be vectorised, so it is written with plain indices and no checks, which leaves the compiler nothing to get
 //! wrong. One vectorised pass checks all indices beforehand.
 
-use crate::segment::Ahead;
+use crate::segment::Prefetcher;
 
 /// The rows added between two requests for bits that will be read later.
 const STRIP_ROWS: usize = 64;
@@ -21,7 +21,7 @@ pub struct Scatter<'a, 'b> {
     pub slots: Option<&'a [u32]>,
     pub rows: usize,
     /// To be fetched meanwhile.
-    pub ahead: &'a mut Ahead<'b>,
+    pub ahead: &'a mut Prefetcher<'b>,
 }
 
 impl Scatter<'_, '_> {

@@ -14,12 +14,12 @@ pub struct Words {
     pub words: Vec<Word>,
     pub lanes: Vec<Lane>,
     /// A lane that is zero only in slots that no row reached.
-    pub witness: usize,
+    pub presence: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Lane {
-    /// None for a count that is kept only as the witness.
+    /// None for a count that is kept only to tell which slots were reached.
     pub column: Option<Column>,
     pub word: usize,
     shift: u32,
@@ -41,27 +41,30 @@ pub struct Product {
 }
 
 impl Words {
-    /// `bound` tells how large a lane may grow. Words with one coefficient each are the quickest to compute, and
-    /// `may_part` tells whether so many of those are better than so many mixed ones.
+    /// With a `count` of the rows there is a presence lane, which is that count unless one of the sums will do. `bound`
+    /// tells how large a lane may grow. Words with one coefficient each are the quickest to compute, and `may_part` tells
+    /// whether so many of those are better than so many mixed ones.
     pub fn new(
         sums: &[(Column, Linear)],
-        rows: usize,
+        count: Option<Linear>,
         bound: impl Fn(&Linear) -> u128,
         may_part: impl Fn(usize, usize) -> bool,
     ) -> Words {
-        let count = Linear::count(rows);
         let mut sums: Vec<_> = sums.iter().map(|(column, linear)| (Some(*column), linear)).collect();
-        let witness = sums.iter().position(|(_, linear)| linear.is_positive()).unwrap_or_else(|| {
-            sums.push((None, &count));
-            sums.len() - 1
+        let presence = count.as_ref().map(|count| {
+            sums.iter().position(|(_, linear)| linear.is_positive()).unwrap_or_else(|| {
+                sums.push((None, count));
+                sums.len() - 1
+            })
         });
-        let (apart, mixed) = (pack(&sums, &bound, true), pack(&sums, &bound, false));
+        let apart = pack(&sums, &bound, true);
+        let mixed = pack(&sums, &bound, false);
         let (lanes, words) = if may_part(apart.1, mixed.1) { apart } else { mixed };
         let mut words: Vec<Word> = (0..words).map(|_| Word::default()).collect();
         for (lane, (_, linear)) in lanes.iter().zip(&sums) {
             linear.monomials.iter().for_each(|monomial| words[lane.word].include(monomial, lane.shift));
         }
-        Words { words, lanes, witness }
+        Words { words, lanes, presence }
     }
 }
 
@@ -115,14 +118,17 @@ impl Word {
         add_product(factors, false, Some(values), None, multiplier);
     }
 
-    /// Makes rows add nothing unless their code in a dimension passes. None if it has a factor from another.
-    pub fn filter(&mut self, dimension: usize, passing: &BooleanBuffer) -> Option<()> {
+    /// Whether it has no factor from any other dimension.
+    pub fn is_tabulated_over(&self, dimension: usize) -> bool {
+        self.reads().all(|(_, own)| own.is_none_or(|own| own == dimension))
+    }
+
+    /// Makes rows add nothing unless their code passes, in a dimension that it is tabulated over.
+    pub fn filter(&mut self, dimension: usize, passing: &BooleanBuffer) {
         for Product { factor, constant, .. } in &mut self.products {
-            let (own, factors) = factor.get_or_insert_with(|| (dimension, vec![0; passing.len()]));
-            (*own == dimension).then_some(())?;
+            let (_, factors) = factor.get_or_insert_with(|| (dimension, vec![0; passing.len()]));
             (!passing).set_indices().for_each(|code| factors[code] = constant.wrapping_neg());
         }
-        Some(())
     }
 
     /// Each product's coefficient and dimension.

@@ -10,17 +10,20 @@
 //!
 //! is tabulated over (kind, discount) × (false, true), and what is left for a term is to add a bit to its code.
 //!
+//! Dimensions that are too large to cross, or that are runs, are first *projected*: the few values that the expression
+//! reads of them become a dimension of their own. Millions of customers have only some hundred plans between them.
+//!
 //! A dimension may hold rows that no term reaches, or that a `CASE` would have spared. So where computing fails, the
 //! expression is not hoisted: the rows that really reach it then decide whether there is an error.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Column, Expr, Function, Type, Value, Vector};
 
 use super::ranges::RangeTest;
 use super::{Codes, Digit, Frame, Step};
 use crate::context::Context;
-use crate::table::{Columns, Dimension, Table};
+use crate::table::{Classes, Columns, Dimension, Table};
 
 /// Dimensions are crossed only if the result has this many times fewer rows than the frame.
 const CROSS_SAVING: usize = 8;
@@ -55,9 +58,11 @@ impl Frame {
             let (Some(&home), 1, Some(test)) = (homes.first(), homes.len(), self.dimension_of(column)) else {
                 continue;
             };
-            let ((_, table), (Codes(digits), truths)) = (&self.dimensions[home], &self.dimensions[test]);
+            let (_, table) = &self.dimensions[home];
+            let (codes, truths) = &self.dimensions[test];
             if home < test
-                && matches!(digits[..], [(Digit::Test(_), _)])
+                && matches!(codes.digit(), Some(Digit::Test(_)))
+                && self.runs(home).is_none()
                 && !keys.iter().any(|key| table.has(*key) || truths.has(*key))
                 && self.may_cross(table.rows * truths.rows)
             {
@@ -68,7 +73,7 @@ impl Frame {
     }
 
     fn may_cross(&self, rows: usize) -> bool {
-        rows <= CROSS_ROWS_MAX.min(self.rows / CROSS_SAVING)
+        rows <= CROSS_ROWS_MAX.min(self.live_rows() / CROSS_SAVING)
     }
 
     fn fold_constants(&self, expr: &mut Expr) {
@@ -109,33 +114,72 @@ impl Frame {
         let mut factors = Factors::default();
         self.find_factors(&expr, &mut factors)?;
         let Factors { mut dimensions, conditions } = factors;
+        let conditions: Vec<Expr> = conditions.into_iter().cloned().collect();
         let digits: Vec<_> = conditions.iter().map(|condition| self.digit(condition)).collect();
-        let sizes = dimensions.iter().map(|index| self.dimensions[*index].1.rows);
-        let rows = sizes.chain(digits.iter().map(|(_, values)| values.len())).fold(1, usize::saturating_mul);
-        let worth_it = match (&dimensions[..], &digits[..]) {
-            ([_], []) | ([], [(Digit::Test(_), _)]) => true,
-            ([], _) => false,
-            _ => self.may_cross(rows),
-        };
-        worth_it.then_some(())?;
-
+        let truths = digits.iter().map(|(_, values)| values.len()).fold(1, usize::saturating_mul);
+        match (&dimensions[..], &digits[..]) {
+            ([_], []) | ([], [(Digit::Test(_), _)]) => {}
+            ([], _) => return None,
+            _ => self.make_crossable(&mut dimensions, &mut [&mut expr], truths, context)?,
+        }
         for (condition, (digit, values)) in conditions.into_iter().zip(digits) {
             let column = context.fresh.column(Type::Bool);
             let table = Table::flat(values.len(), [(column, Vector::from_values(values, Type::Bool))]);
-            dimensions.push(self.add_dimension(Codes(vec![(digit, 1)]), table));
-            self.hoisted.push((condition.clone(), column));
+            dimensions.push(self.add_dimension(digit.into(), table));
+            self.hoisted.push((condition, column));
         }
         expr.replace(&mut |part| self.known(part).map(Expr::Column));
+        let united = self.cross_all(dimensions, context);
+        let column = self.dimensions[united].1.compute(expr, &mut context.fresh).ok()?;
+        self.hoisted.push((whole.clone(), column));
+        context.trace.hoisted += 1;
+        Some(column)
+    }
+
+    /// Projects some of the dimensions, if all can then be crossed with each other and with a table of so many rows.
+    /// The expressions are made to read the projections.
+    fn make_crossable(
+        &mut self,
+        dimensions: &mut [usize],
+        exprs: &mut [&mut Expr],
+        rows: usize,
+        context: &mut Context,
+    ) -> Option<()> {
+        let read: Columns = exprs.iter().flat_map(|expr| expr.columns()).collect();
+        let size = |dimension: usize| self.dimensions[dimension].1.rows;
+        let projected_size = |dimension: usize| self.dimensions[dimension].1.combinations_max(&read);
+        let mut to_project: Vec<usize> = dimensions.iter().copied().filter(|own| self.runs(*own).is_some()).collect();
+        loop {
+            let sizes =
+                dimensions.iter().map(|own| if to_project.contains(own) { projected_size(*own) } else { size(*own) });
+            if self.may_cross(sizes.fold(rows, usize::saturating_mul)) {
+                break;
+            }
+            let others = dimensions.iter().copied().filter(|own| !to_project.contains(own));
+            to_project.push(others.max_by_key(|own| size(*own) / projected_size(*own).max(1))?);
+        }
+        for dimension in dimensions.iter_mut().filter(|own| to_project.contains(own)) {
+            let (codes, table) = &self.dimensions[*dimension];
+            let own = read.iter().filter(|column| table.has(**column));
+            let names: BTreeMap<Column, Column> =
+                own.map(|column| (*column, context.fresh.column(column.ty))).collect();
+            let Classes { ids, keys } = table.classes(&read);
+            let codes = ids.map_or_else(|| codes.clone(), |ids| codes.recoded(ids));
+            *dimension = self.add_dimension(codes, keys.renamed(&|column| vec![names[&column]]));
+            exprs.iter_mut().for_each(|expr| rename(expr, &names));
+        }
+        Some(())
+    }
+
+    /// Makes one of some dimensions, and tells which it is.
+    fn cross_all(&mut self, mut dimensions: Vec<usize>, context: &mut Context) -> usize {
         // From the last down, since each crossing takes the later of its two out of the list.
         dimensions.sort_unstable();
         for pair in dimensions.windows(2).rev() {
             self.cross(pair[0], pair[1]);
             context.trace.crossed += 1;
         }
-        let column = self.dimensions[dimensions[0]].1.compute(expr, &mut context.fresh).ok()?;
-        self.hoisted.push((whole.clone(), column));
-        context.trace.hoisted += 1;
-        Some(column)
+        dimensions[0]
     }
 
     /// None if the expression needs more of a row than its codes and some conditions.
@@ -180,4 +224,10 @@ impl Frame {
             Dimension { codes: major_codes.into(), table: major },
         ];
     }
+}
+
+fn rename(expr: &mut Expr, names: &BTreeMap<Column, Column>) {
+    expr.replace(&mut |part| {
+        if let Expr::Column(column) = part { Some(Expr::Column(*names.get(column)?)) } else { None }
+    });
 }

@@ -5,6 +5,7 @@
 //! a chunk at a time, so their results never leave the cache.
 
 mod block;
+mod codes;
 mod hoist;
 mod pick;
 mod ranges;
@@ -12,23 +13,29 @@ mod scan;
 
 use std::sync::Arc;
 
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::buffer::BooleanBuffer;
 use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
 use crate::index::Index;
 use crate::integers::{self, Bounds, Integers};
-use crate::segment::{Arrived, Packed, StoredColumn};
+use crate::runs::{RowRanges, Runs};
+use crate::segment::{LoadOrdered, Packed, StoredColumn};
 use crate::table::{Columns, Table};
-#[cfg(target_arch = "x86_64")]
-pub use block::CodeBits;
 pub use block::{Block, Reads};
-use ranges::RangeTest;
+pub use codes::Codes;
+use codes::Digit;
 pub use scan::{Chunk, Scan};
 
+/// Some rows on their way through a plan. Cheap to clone.
+#[derive(Clone)]
 pub struct Frame {
-    /// Before any step has dropped some.
+    /// Before any filter has dropped some.
     pub rows: usize,
+    /// The rows that are left, if a filter has skipped some runs. The others' codes mean nothing.
+    ranges: Option<RowRanges>,
+    /// Whether its rows are a segment's terms.
+    pub is_stored: bool,
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
     steps: Vec<Step>,
@@ -41,7 +48,7 @@ pub struct Frame {
 #[derive(Clone)]
 enum Plain {
     Stored(StoredColumn),
-    Arrived(Arc<Arrived>),
+    LoadOrdered(Arc<LoadOrdered>),
     Memory(Vector),
 }
 
@@ -51,6 +58,7 @@ pub enum ByRow<'a> {
     Memory(&'a Vector),
 }
 
+#[derive(Clone)]
 enum Step {
     Extend(Column, Expr),
     Filter(Expr),
@@ -58,41 +66,6 @@ enum Step {
     Sift(Arc<Index>, Column),
     /// A column with the first row that the index has for these keys.
     LookUp(Column, Arc<Index>, Vec<Column>),
-}
-
-/// How to find a row's code: the sum of some digits, each times its radix. The first radix is 1.
-pub struct Codes(Vec<(Digit, u32)>);
-
-enum Digit {
-    Stored(Packed),
-    Memory(ScalarBuffer<u32>),
-    /// 1 where the test holds, and otherwise 0.
-    Test(RangeTest),
-    /// A condition on plain columns: 0 for false, 1 for true and 2 for NULL.
-    Truth(Expr),
-}
-
-impl Digit {
-    /// The bits that are read for it, if they are known.
-    fn packed(&self) -> Option<&Packed> {
-        match self {
-            Digit::Stored(codes) => Some(codes),
-            Digit::Test(test) => Some(test.values()),
-            Digit::Memory(_) | Digit::Truth(_) => None,
-        }
-    }
-}
-
-impl From<Packed> for Codes {
-    fn from(codes: Packed) -> Codes {
-        Codes(vec![(Digit::Stored(codes), 1)])
-    }
-}
-
-impl From<ScalarBuffer<u32>> for Codes {
-    fn from(codes: ScalarBuffer<u32>) -> Codes {
-        Codes(vec![(Digit::Memory(codes), 1)])
-    }
 }
 
 impl From<Table> for Frame {
@@ -123,7 +96,21 @@ fn first_rows(index: &Index, rows: usize, keys: &[Column], input: impl Fn(Column
 
 impl Frame {
     pub fn new(rows: usize) -> Frame {
-        Frame { rows, plain: vec![], dimensions: vec![], steps: vec![], hoisted: vec![], totals: vec![] }
+        Frame {
+            rows,
+            ranges: None,
+            is_stored: false,
+            plain: vec![],
+            dimensions: vec![],
+            steps: vec![],
+            hoisted: vec![],
+            totals: vec![],
+        }
+    }
+
+    /// How many rows a scan will read.
+    pub fn live_rows(&self) -> usize {
+        self.ranges.as_ref().map_or(self.rows, |ranges| ranges.iter().map(ExactSizeIterator::len).sum())
     }
 
     pub fn add_stored(&mut self, column: Column, stored: &StoredColumn) {
@@ -138,8 +125,8 @@ impl Frame {
         }
     }
 
-    pub fn add_arrived(&mut self, column: Column, arrived: &Arc<Arrived>) {
-        self.plain.push((column, Plain::Arrived(arrived.clone())));
+    pub fn add_load_ordered(&mut self, column: Column, load_ordered: &Arc<LoadOrdered>) {
+        self.plain.push((column, Plain::LoadOrdered(load_ordered.clone())));
     }
 
     pub fn add_dimension(&mut self, codes: Codes, table: Table) -> usize {
@@ -154,7 +141,7 @@ impl Frame {
     pub fn by_row(&self, column: Column) -> Option<ByRow<'_>> {
         Some(match self.plain(column)? {
             Plain::Stored(stored) => ByRow::Stored(stored),
-            Plain::Arrived(arrived) => ByRow::Stored(arrived.by_row()),
+            Plain::LoadOrdered(load_ordered) => ByRow::Stored(load_ordered.by_row()),
             Plain::Memory(vector) => ByRow::Memory(vector),
         })
     }
@@ -177,7 +164,7 @@ impl Frame {
     pub fn is_never_null(&self, column: Column) -> bool {
         match self.plain(column) {
             Some(Plain::Stored(stored)) => stored.valid.is_none(),
-            Some(Plain::Arrived(_)) => true,
+            Some(Plain::LoadOrdered(_)) => true,
             Some(Plain::Memory(vector)) => vector.validity().is_none(),
             None => self
                 .dimensions
@@ -188,11 +175,17 @@ impl Frame {
 
     /// A dimension's codes, if they are just as a segment has them.
     pub fn stored_codes(&self, dimension: usize) -> Option<&Packed> {
-        if let [(Digit::Stored(codes), _)] = &self.dimensions[dimension].0.0[..] { Some(codes) } else { None }
+        if let Digit::Stored(codes) = self.dimensions[dimension].0.digit()? { Some(codes) } else { None }
     }
 
-    pub fn has_steps(&self) -> bool {
-        !self.steps.is_empty()
+    /// A dimension's codes, if they are held as runs.
+    pub fn runs(&self, dimension: usize) -> Option<&Runs> {
+        self.dimensions[dimension].0.runs()
+    }
+
+    /// Whether its columns and codes are all there is to it: no row is dropped, and nothing is still to be computed.
+    pub fn is_settled(&self) -> bool {
+        self.steps.is_empty() && self.ranges.is_none()
     }
 
     pub fn dimension_of(&self, column: Column) -> Option<usize> {
@@ -253,13 +246,13 @@ impl Frame {
             if self.steps.is_empty() && index + 1 == conditions.len() {
                 self.plain.retain(|(column, _)| needed.contains(column));
             }
-            self.pick(&rows, context);
+            self.pick(rows, context);
         }
     }
 
     pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
         match self.few_in_ranges(condition) {
-            Some(rows) => self.pick(&rows, context),
+            Some(rows) => self.pick(rows, context),
             None => self.filter_each(condition, context),
         }
     }
@@ -267,21 +260,22 @@ impl Frame {
     fn filter_each(&mut self, condition: &Expr, context: &mut Context) {
         match self.hoist(condition, context) {
             Expr::Literal(Value::Bool(true), _) => {}
-            Expr::Literal(..) if self.can_pick() => self.pick(&[], context),
-            Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(&rows, context),
+            Expr::Literal(..) if self.can_pick() => self.pick(vec![], context),
+            Expr::Column(column) if self.skip_runs(column, context) => {}
+            Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(rows, context),
             condition => self.steps.push(Step::Filter(condition)),
         }
     }
 
     /// Takes out the filters that read only a dimension, as which of its rows pass, for the caller to apply last.
     /// `later` is what the caller will compute for each row: rejected rows must not make that fail, or slow.
-    pub fn take_filters(&mut self, later: &[&Expr]) -> Vec<(usize, BooleanBuffer)> {
+    pub fn take_filters(&mut self, later: &[&Expr], may_take: impl Fn(usize) -> bool) -> Vec<(usize, BooleanBuffer)> {
         let (mut filters, mut rejected_rows_cost) = (vec![], !later.is_empty());
         let mut is_guard = later.iter().any(|expr| expr.can_fail());
         for index in (0..self.steps.len()).rev() {
             if !is_guard
                 && let Step::Filter(Expr::Column(column)) = self.steps[index]
-                && let Some(dimension) = self.dimension_of(column)
+                && let Some(dimension) = self.dimension_of(column).filter(|own| may_take(*own))
                 && let passing = self.dimensions[dimension].1.vector(column).truths()
                 && (!rejected_rows_cost || passing.count_set_bits() * 2 >= passing.len())
             {
@@ -305,16 +299,12 @@ impl Frame {
             dimensions.filter(|(_, table)| !table.is_bare()).map(|(index, table)| (index, table, vec![])).collect();
         let (mut rows, mut parts) = (0, vec![vec![]; own.len()]);
 
-        let scan = Scan::new(self);
-        for start in scan.starts() {
-            let chunk = scan.chunk(start)?;
-            context.claim(chunk.rows(), own.len() + dimensions.len())?;
-            if chunk.rows() > 0 {
-                rows += chunk.rows();
-                parts.iter_mut().zip(&own).for_each(|(parts, column)| parts.push(chunk.vector(*column)));
-                dimensions.iter_mut().for_each(|(index, _, codes)| codes.extend_from_slice(chunk.codes(*index)));
-            }
-        }
+        Scan::new(self).for_each(context, |chunk, context| {
+            rows += chunk.rows();
+            parts.iter_mut().zip(&own).for_each(|(parts, column)| parts.push(chunk.vector(*column)));
+            dimensions.iter_mut().for_each(|(index, _, codes)| codes.extend_from_slice(chunk.codes(*index)));
+            context.claim(chunk.rows(), own.len() + dimensions.len())
+        })?;
         context.trace.rows_materialised += rows as u64;
         let mut table =
             Table::flat(rows, own.iter().zip(parts).map(|(name, parts)| (*name, Vector::concat(&parts, name.ty))));
@@ -324,13 +314,13 @@ impl Frame {
 
     /// The frame as it is, if there is nothing to run or unpack.
     fn as_table(&self) -> Option<Table> {
-        let mut table = self.steps.is_empty().then(|| Table::new(self.rows))?;
+        let mut table = self.is_settled().then(|| Table::new(self.rows))?;
         for (column, plain) in &self.plain {
             let Plain::Memory(vector) = plain else { return None };
             table.columns.push((*column, vector.clone()));
         }
-        for (Codes(digits), dimension) in &self.dimensions {
-            let [(Digit::Memory(codes), _)] = &digits[..] else { return None };
+        for (codes, dimension) in &self.dimensions {
+            let Digit::Memory(codes) = codes.digit()? else { return None };
             table.attach(codes.clone(), dimension.clone());
         }
         Some(table)

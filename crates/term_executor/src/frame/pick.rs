@@ -1,79 +1,108 @@
-//! Filters that few rows pass, applied at once so that all that follows costs in proportion to those rows.
+//! Filters that are applied at once, so that all that follows costs in proportion to the rows that pass.
+//!
+//! A filter on runs leaves ranges of rows, which stay where they are. A filter that only scattered rows pass is worth
+//! applying at once only if they are few, since they must be copied out.
 
-use arrow::util::bit_chunk_iterator::BitChunks;
+use arrow::buffer::BooleanBuffer;
 use exact::{Column, Expr, Vector, lanes};
 
 use super::ranges::RangeTest;
-use super::{Codes, Digit, Frame, Plain};
+use super::{Frame, Plain};
 use crate::context::Context;
-use crate::segment::{BLOCK_ROWS, COMB_ROWS, Packed};
-use crate::table::{Table, compose, push_set_rows, set_rows};
+use crate::runs::intersection;
+use crate::segment::{BLOCK_ROWS, Packed};
+use crate::table::{Table, set_rows};
 
 /// A filter is selective if it keeps at most one row in this many.
 const SELECTIVE: usize = 32;
+/// Runs are skipped if that spares one row in this many. Fewer cost less to compute than to leave out.
+const SPARED_ONE_IN: usize = 4;
 
 impl Frame {
     /// The rows that pass a condition on a stored column, if they are few.
     pub(super) fn few_in_ranges(&self, condition: &Expr) -> Option<Vec<u32>> {
-        self.can_pick().then(|| RangeTest::new(condition, self)?.rows(self.rows / SELECTIVE))?
+        self.can_pick().then(|| RangeTest::new(condition, self)?.rows(self.live_rows() / SELECTIVE))?
     }
 
     /// The rows in which a column of a dimension is true, if they are few.
     pub(super) fn few_with(&self, column: Column) -> Option<Vec<u32>> {
-        let dimension = self.dimension_of(column)?;
+        let dimension = self.dimension_of(column).filter(|_| self.ranges.is_none())?;
         let (codes, table) = (self.stored_codes(dimension)?, &self.dimensions[dimension].1);
         let at_home = self.can_pick().then(|| table.source(column))??.truths();
         (at_home.count_set_bits() <= at_home.len() / SELECTIVE).then_some(())?;
         sift(codes, &table.vector(column), self.rows / SELECTIVE)
     }
 
-    /// Earlier steps will see only the rows picked, so they must have no error to raise on the others.
-    pub(super) fn can_pick(&self) -> bool {
-        let is_plain =
-            |(Codes(digits), _): &(Codes, Table)| matches!(digits[..], [(Digit::Stored(_) | Digit::Memory(_), _)]);
-        self.dimensions.iter().all(is_plain) && self.steps.iter().all(|step| !step.can_fail())
+    /// Whether a filter may be applied before the steps. They will then see only the rows that pass, so they must have
+    /// no error to raise on the others.
+    fn can_filter_first(&self) -> bool {
+        self.steps.iter().all(|step| !step.can_fail())
     }
 
-    /// Keeps only these rows. Large dimensions dissolve as the rows are copied out.
-    pub(super) fn pick(&mut self, rows: &[u32], context: &mut Context) {
-        let column = |(column, plain): &(Column, Plain)| match plain {
-            Plain::Stored(stored) => (*column, stored.take(rows)),
-            Plain::Arrived(arrived) => (*column, arrived.take(rows)),
-            Plain::Memory(vector) => (*column, vector.take(rows)),
-        };
-        let is_stored = self.plain.iter().any(|(_, plain)| !matches!(plain, Plain::Memory(_)))
-            || self.dimensions.iter().any(|(Codes(digits), _)| matches!(digits[0], (Digit::Stored(_), _)));
-        let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
-        for (Codes(digits), table) in self.dimensions.drain(..) {
-            let codes = match &digits[..] {
-                [(Digit::Stored(codes), _)] => codes.take(rows).into_iter().map(|code| code as u32).collect(),
-                [(Digit::Memory(codes), _)] => compose(codes, rows),
-                _ => unreachable!("computed codes cannot be picked"),
-            };
-            picked.attach(codes, table);
+    pub(super) fn can_pick(&self) -> bool {
+        self.dimensions.iter().all(|(codes, _)| codes.stands_alone()) && self.can_filter_first()
+    }
+
+    /// Skips the runs in which a column of their dimension is not true. False if it has not, and the filter is still to
+    /// be applied.
+    pub(super) fn skip_runs(&mut self, column: Column, context: &mut Context) -> bool {
+        let Some(dimension) = self.dimension_of(column).filter(|_| self.can_filter_first()) else { return false };
+        let Some(runs) = self.runs(dimension).cloned() else { return false };
+        let passing: BooleanBuffer =
+            lanes::take_bits(&self.dimensions[dimension].1.vector(column).truths(), &runs.codes);
+        let mut ranges = runs.ranges(&passing);
+        if let Some(earlier) = &self.ranges {
+            ranges = intersection(earlier, &ranges);
         }
-        let skipped = if is_stored { (self.rows - rows.len()) as u64 } else { 0 };
-        context.trace.terms_skipped += skipped;
-        context.trace.terms_read -= skipped;
+        let skipped = self.live_rows() - ranges.iter().map(ExactSizeIterator::len).sum::<usize>();
+        if skipped == 0 || (skipped < self.rows / SPARED_ONE_IN && self.ranges.is_none()) {
+            return skipped == 0;
+        }
+        self.count_skipped(skipped, context);
+        // What is hoisted later is computed for fewer rows too.
+        let chosen = set_rows(&passing);
+        let (codes, table) = &mut self.dimensions[dimension];
+        if !chosen.is_empty() && chosen.len() * 2 <= table.rows {
+            *table = table.take(&lanes::take(&runs.codes, &chosen, 0));
+            *codes = runs.only(&chosen).into();
+        }
+        self.ranges = Some(ranges);
+        true
+    }
+
+    /// Keeps only these rows, which ascend. Large dimensions dissolve as the rows are copied out.
+    pub(super) fn pick(&mut self, mut rows: Vec<u32>, context: &mut Context) {
+        if let Some(ranges) = &self.ranges {
+            let range_of = |row: usize| ranges.get(ranges.partition_point(|range| range.end <= row));
+            rows.retain(|row| range_of(*row as usize).is_some_and(|range| range.start <= *row as usize));
+        }
+        self.count_skipped(self.live_rows() - rows.len(), context);
+        let column = |(column, plain): &(Column, Plain)| match plain {
+            Plain::Stored(stored) => (*column, stored.take(&rows)),
+            Plain::LoadOrdered(stored) => (*column, stored.take(&rows)),
+            Plain::Memory(vector) => (*column, vector.take(&rows)),
+        };
+        let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
+        self.dimensions.drain(..).for_each(|(codes, table)| picked.attach(codes.take(&rows), table));
         *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };
+    }
+
+    fn count_skipped(&self, rows: usize, context: &mut Context) {
+        if self.is_stored {
+            context.trace.terms_skipped += rows as u64;
+            // The copies of a frame share the terms that it has read.
+            context.trace.terms_read = context.trace.terms_read.saturating_sub(rows as u64);
+        }
     }
 }
 
 /// The rows whose code passes, unless they are more than `limit`.
 fn sift(codes: &Packed, passing: &Vector, limit: usize) -> Option<Vec<u32>> {
-    let (passing, mut rows) = (passing.truths(), vec![]);
+    let passing = passing.truths();
+    let mut rows = vec![];
     for start in (0..codes.len()).step_by(BLOCK_ROWS) {
-        if let Some(firsts) = codes.combs(start / BLOCK_ROWS) {
-            let mut combs = (start as u32..).step_by(COMB_ROWS);
-            for like in firsts.chunk_by(u32::eq) {
-                let offset = passing.offset() + like[0] as usize;
-                let teeth = BitChunks::new(passing.values(), offset, COMB_ROWS).remainder_bits();
-                combs.by_ref().take(like.len()).for_each(|comb| push_set_rows(&mut rows, teeth, comb));
-            }
-        } else {
-            let codes = codes.read_codes(start, BLOCK_ROWS.min(codes.len() - start));
-            rows.extend(set_rows(&lanes::take_bits(&passing, &codes)).iter().map(|row| start as u32 + row));
-        }
+        let codes = codes.read_codes(start, BLOCK_ROWS.min(codes.len() - start));
+        rows.extend(set_rows(&lanes::take_bits(&passing, &codes)).iter().map(|row| start as u32 + row));
         (rows.len() <= limit).then_some(())?;
     }
     Some(rows)

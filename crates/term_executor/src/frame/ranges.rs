@@ -1,14 +1,13 @@
 //! Conditions that ask whether one stored column lies in some ranges, which zone maps can mostly answer.
 
-use std::cell::{Cell, OnceCell};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use exact::{Column, Expr, Function, Value};
 
 use super::{Frame, Plain};
 use crate::integers;
-use crate::segment::{Arrived, BLOCK_ROWS, Between, Packed, prefetch};
+use crate::segment::{BLOCK_ROWS, Between, LoadOrdered, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
@@ -20,39 +19,31 @@ const SIEVE_SLOTS: usize = 1 << 15;
 type Ranges = Vec<(i64, i64)>;
 
 /// Never NULL, and never an error.
+#[derive(Clone, Debug)]
 pub struct RangeTest {
     values: Packed,
     /// Present if the values are not in the order of the rows.
-    arrived: Option<Arc<Arrived>>,
+    load_ordered: Option<Arc<LoadOrdered>>,
     ranges: Ranges,
     /// Whether the test is for lying outside the ranges. `NOT IN` is then as few values as `IN`.
     outside: bool,
     /// By a value's low bits, whether it could be in some range.
-    sieve: OnceCell<Vec<bool>>,
-    /// The first range that reached into the last block that was looked at, or would have.
-    guess: Cell<usize>,
+    sieve: OnceLock<Vec<bool>>,
 }
 
 impl RangeTest {
     pub fn new(condition: &Expr, frame: &Frame) -> Option<RangeTest> {
         let columns = condition.columns();
         let column = *columns.first().filter(|_| columns.len() == 1)?;
-        let (stored, arrived) = match frame.plain(column)? {
+        let (stored, load_ordered) = match frame.plain(column)? {
             Plain::Stored(stored) => (stored, None),
-            Plain::Arrived(arrived) => (&arrived.column, Some(arrived.clone())),
+            Plain::LoadOrdered(load_ordered) => (&load_ordered.column, Some(load_ordered.clone())),
             Plain::Memory(_) => return None,
         };
         let ranges = ranges(condition, column).filter(|_| stored.valid.is_none())?;
         let outside = matches!(ranges[..], [(i64::MIN, _), .., (_, i64::MAX)]);
         let ranges = if outside { complement(&ranges) } else { ranges };
-        Some(RangeTest {
-            values: stored.values.clone(),
-            arrived,
-            ranges,
-            outside,
-            sieve: OnceCell::new(),
-            guess: 0.into(),
-        })
+        Some(RangeTest { values: stored.values.clone(), load_ordered, ranges, outside, sieve: OnceLock::new() })
     }
 
     pub fn values(&self) -> &Packed {
@@ -62,28 +53,30 @@ impl RangeTest {
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
         let runs = self.runs(limit, limit)?;
-        Some(match &self.arrived {
-            Some(arrived) => arrived.rows_ranked(&arrived.ranks_of(&runs)),
+        Some(match &self.load_ordered {
+            Some(load_ordered) => load_ordered.rows_ranked(&load_ordered.ranks_of(&runs)),
             None => runs.into_iter().flatten().collect(),
         })
     }
 
     /// The same test, on values that are in the order of the rows.
     pub fn by_row(self) -> RangeTest {
-        let Some(arrived) = self.arrived.clone() else { return self };
-        let (outside, inside) = (self.outside, RangeTest { outside: false, arrived: None, ..self });
+        let Some(load_ordered) = self.load_ordered.clone() else { return self };
+        let (outside, inside) = (self.outside, RangeTest { outside: false, load_ordered: None, ..self });
         let Some(places) = inside.runs(usize::MAX, inside.values.blocks().len()) else {
-            return RangeTest { values: arrived.by_row().values.clone(), outside, ..inside };
+            return RangeTest { values: load_ordered.by_row().values.clone(), outside, ..inside };
         };
-        let ranges = arrived.ranks_of(&places).into_iter().map(|run| (run.start.into(), i64::from(run.end) - 1));
-        let (values, ranges) = (arrived.order.ranks.clone(), union(ranges.collect()));
-        RangeTest { values, ranges, outside, arrived: None, sieve: OnceCell::new(), guess: 0.into() }
+        let ranges = load_ordered.ranks_of(&places).into_iter().map(|run| (run.start.into(), i64::from(run.end) - 1));
+        let (values, ranges) = (load_ordered.order.ranks.clone(), union(ranges.collect()));
+        RangeTest { values, ranges, outside, load_ordered: None, sieve: OnceLock::new() }
     }
 
     /// The runs of `values` that pass, unless they are too many or too long.
     fn runs(&self, rows_max: usize, runs_max: usize) -> Option<Vec<Range<u32>>> {
+        let mut guess = 0;
         let zone = |index| {
-            let near = self.near(index);
+            let near = self.near(index, guess);
+            guess = near.start;
             (self.outside || !near.is_empty()).then_some((index, near))
         };
         let blocks: Vec<_> = (0..self.values.blocks().len()).filter_map(zone).collect();
@@ -113,7 +106,7 @@ impl RangeTest {
     pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
         let (base, step) = self.steps(radix);
         for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
-            let near = self.near(index);
+            let near = self.near(index, 0);
             if let Ok(codes) = <&mut [u32; BLOCK_ROWS]>::try_from(&mut *codes)
                 && self.is_scattered(index, near.clone())
             {
@@ -126,18 +119,6 @@ impl RangeTest {
             } else {
                 self.passing(index, near, &mut |run| add(&mut codes[run], radix));
             }
-        }
-    }
-
-    /// What it adds to all of a block's codes, and what more to those that pass a test of its bits, if that is all.
-    #[inline(always)]
-    pub fn in_place(&self, index: usize, radix: u32) -> Option<(u32, Option<(Between<'_>, u32)>)> {
-        let (base, step) = self.steps(radix);
-        match self.ranges[self.near(index)] {
-            [] => Some((base, None)),
-            [range] if self.covers(range, index) => Some((base.wrapping_add(step), None)),
-            [range] => Some((base, Some((self.values.between(index, range)?, step)))),
-            _ => None,
         }
     }
 
@@ -158,11 +139,10 @@ impl RangeTest {
             && !self.ranges[near].iter().any(|range| self.covers(*range, index))
     }
 
-    /// The ranges that reach into a block's zone. In a column that ascends, they begin about where the last block's did.
-    fn near(&self, index: usize) -> Range<usize> {
+    /// The ranges that reach into a block's zone. In a column that ascends, the last block's first is a good `guess`.
+    fn near(&self, index: usize, guess: usize) -> Range<usize> {
         let block = &self.values.blocks()[index];
-        let start = partition_near(&self.ranges, self.guess.get(), |(_, high)| *high < block.min);
-        self.guess.set(start);
+        let start = partition_near(&self.ranges, guess, |(_, high)| *high < block.min);
         start..partition_near(&self.ranges, start, |(low, _)| *low <= block.max)
     }
 

@@ -1,12 +1,15 @@
 //! Runs a frame's steps, a chunk of rows at a time. Nothing is unpacked or looked up until something asks for it.
 
 use std::cell::{OnceCell, RefCell};
+use std::ops::Range;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Result, Vector};
 
-use super::{ByRow, Codes, Digit, Frame, Step, first_rows};
-use crate::segment::{Ahead, BLOCK_ROWS};
+use super::{ByRow, Digit, Frame, Step, first_rows};
+use crate::context::Context;
+use crate::runs::{RowRanges, Runs};
+use crate::segment::{BLOCK_ROWS, Prefetcher, in_ranges};
 use crate::table::{compose, set_rows};
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
@@ -30,8 +33,11 @@ impl Memo {
     }
 }
 
+/// A frame, cut into chunks.
 pub struct Scan {
     frame: Frame,
+    /// Each chunk's rows.
+    chunks: Vec<RowRanges>,
     /// Columns of nested dimensions, brought up to the outermost so that a row needs one look-up.
     flattened: Memo,
 }
@@ -39,38 +45,66 @@ pub struct Scan {
 /// Those rows of a chunk that pass the filters.
 pub struct Chunk<'a> {
     scan: &'a Scan,
-    start: usize,
+    ranges: &'a [Range<usize>],
     /// Before filtering.
     len: usize,
-    /// Counted from `start`. None for all.
+    /// Counted among the rows of the ranges. None for all.
     passing: Option<ScalarBuffer<u32>>,
-    /// What each filter kept of the rows that reached it.
+    /// What each filter kept of the rows that reached it, as rows and as bits.
     selections: Vec<ScalarBuffer<u32>>,
+    masks: Vec<BooleanBuffer>,
     vectors: Memo,
     /// By dimension, the codes of all rows, and of those that pass.
     all_codes: Vec<OnceCell<ScalarBuffer<u32>>>,
     codes: Vec<OnceCell<ScalarBuffer<u32>>>,
+    /// By dimension, the runs of the rows that pass.
+    runs: Vec<OnceCell<Runs>>,
 }
 
 impl Scan {
     pub fn new(frame: Frame) -> Scan {
-        Scan { frame, flattened: Memo::default() }
+        let all = 0..frame.rows;
+        let chunks = cut(frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)));
+        Scan { frame, chunks, flattened: Memo::default() }
     }
 
-    pub fn frame(&self) -> &Frame {
-        &self.frame
+    /// The numbers of its chunks.
+    pub fn indices(&self) -> Range<usize> {
+        0..self.chunks.len()
     }
 
-    pub fn starts(&self) -> impl Iterator<Item = usize> + use<> {
-        (0..self.frame.rows).step_by(CHUNK_ROWS)
+    /// Visits each chunk that has rows.
+    pub fn for_each(
+        &self,
+        context: &mut Context,
+        mut visit: impl FnMut(&Chunk, &mut Context) -> Result<()>,
+    ) -> Result<()> {
+        for index in self.indices() {
+            context.check_cancel()?;
+            let chunk = self.chunk(index)?;
+            if chunk.rows() > 0 {
+                visit(&chunk, context)?;
+            }
+        }
+        Ok(())
     }
 
     /// If it has no rows, then the steps' columns may be missing.
-    pub fn chunk(&self, start: usize) -> Result<Chunk<'_>> {
-        let (len, codes) =
-            (CHUNK_ROWS.min(self.frame.rows - start), vec![OnceCell::new(); self.frame.dimensions.len()]);
-        let (vectors, all_codes) = (Memo::default(), codes.clone());
-        let mut chunk = Chunk { scan: self, start, len, passing: None, selections: vec![], vectors, all_codes, codes };
+    pub fn chunk(&self, index: usize) -> Result<Chunk<'_>> {
+        let ranges = &self.chunks[index];
+        let dimensions = self.frame.dimensions.len();
+        let mut chunk = Chunk {
+            scan: self,
+            ranges,
+            len: ranges.iter().map(Range::len).sum(),
+            passing: None,
+            selections: vec![],
+            masks: vec![],
+            vectors: Memo::default(),
+            all_codes: vec![OnceCell::new(); dimensions],
+            codes: vec![OnceCell::new(); dimensions],
+            runs: vec![OnceCell::new(); dimensions],
+        };
         for step in &self.frame.steps {
             match step {
                 Step::Filter(condition) => chunk.keep(&chunk.evaluate(condition)?.truths()),
@@ -88,6 +122,25 @@ impl Scan {
     }
 }
 
+/// The same rows, [`CHUNK_ROWS`] at a time.
+fn cut(ranges: &[Range<usize>]) -> Vec<RowRanges> {
+    let mut chunks: Vec<RowRanges> = vec![];
+    let mut room = 0;
+    for mut range in ranges.iter().cloned() {
+        while !range.is_empty() {
+            if room == 0 {
+                chunks.push(vec![]);
+                room = CHUNK_ROWS;
+            }
+            let end = range.end.min(range.start + room);
+            chunks.last_mut().expect("one was begun").push(range.start..end);
+            room -= end - range.start;
+            range.start = end;
+        }
+    }
+    chunks
+}
+
 impl Chunk<'_> {
     pub fn rows(&self) -> usize {
         self.passing.as_ref().map_or(self.len, |rows| rows.len())
@@ -98,13 +151,13 @@ impl Chunk<'_> {
     }
 
     pub fn vector(&self, column: Column) -> Vector {
-        let Scan { frame, flattened } = self.scan;
+        let Scan { frame, flattened, .. } = self.scan;
         self.vectors.get_or(column, &self.selections, || match (frame.dimension_of(column), &self.passing) {
             (Some(index), _) => {
                 flattened.get_or(column, &[], || frame.dimensions[index].1.vector(column)).take(self.codes(index))
             }
-            (None, Some(passing)) => frame.read(column, self.start, self.len).take(passing),
-            (None, None) => frame.read(column, self.start, self.len),
+            (None, Some(passing)) => frame.read(column, self.ranges).take(passing),
+            (None, None) => frame.read(column, self.ranges),
         })
     }
 
@@ -115,31 +168,43 @@ impl Chunk<'_> {
     /// Each is below the number of rows in that dimension.
     pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
         self.codes[dimension].get_or_init(|| {
+            if let Some(runs) = self.runs(dimension) {
+                return runs.expand();
+            }
             let all = self.all_codes[dimension].get_or_init(|| self.unfiltered_codes(dimension));
             self.passing.as_ref().map_or_else(|| all.clone(), |passing| compose(all, passing))
         })
     }
 
+    /// The same codes, if the frame holds them as runs.
+    pub fn runs(&self, dimension: usize) -> Option<&Runs> {
+        let all = self.scan.frame.runs(dimension)?;
+        let passing = || self.masks.iter().fold(all.within(self.ranges), |runs, mask| runs.filter(mask));
+        Some(self.runs[dimension].get_or_init(passing))
+    }
+
     /// The next chunk's bits, of all that has been read of this one.
-    pub fn ahead(&self) -> Ahead<'_> {
-        let (frame, mut packed) = (&self.scan.frame, vec![]);
+    pub fn ahead(&self) -> Prefetcher<'_> {
+        let [Range { end, .. }] = self.ranges else { return Prefetcher::default() };
+        let frame = &self.scan.frame;
+        let mut packed = vec![];
         for (column, ..) in self.vectors.0.borrow().iter() {
             if let Some(ByRow::Stored(stored)) = frame.by_row(*column) {
                 packed.push(&stored.values);
             }
         }
         let read = frame.dimensions.iter().zip(&self.all_codes).filter(|(_, codes)| codes.get().is_some());
-        packed.extend(read.flat_map(|((Codes(digits), _), _)| digits).filter_map(|(digit, _)| digit.packed()));
-        Ahead(packed.into_iter().map(|packed| packed.bits_of(self.start + CHUNK_ROWS, CHUNK_ROWS)).collect())
+        packed.extend(read.flat_map(|((codes, _), _)| codes.packed()));
+        Prefetcher(packed.into_iter().map(|packed| packed.bits_of(*end, CHUNK_ROWS)).collect())
     }
 
     fn unfiltered_codes(&self, dimension: usize) -> ScalarBuffer<u32> {
-        let (frame, mut codes) = (&self.scan.frame, vec![]);
-        if let [(Digit::Memory(codes), _)] = &frame.dimensions[dimension].0.0[..] {
-            return codes.slice(self.start, self.len);
+        let frame = &self.scan.frame;
+        let (codes, _) = &frame.dimensions[dimension];
+        match (codes.digit(), self.ranges) {
+            (Some(Digit::Memory(codes)), [only]) => codes.slice(only.start, only.len()),
+            _ => in_ranges(self.ranges, frame.rows, |rows, buffer| codes.read(frame, rows, buffer)),
         }
-        frame.read_codes(dimension, self.start, self.len, &mut codes);
-        codes.into()
     }
 
     fn keep(&mut self, truths: &BooleanBuffer) {
@@ -148,53 +213,22 @@ impl Chunk<'_> {
         }
         let rows = set_rows(truths);
         self.codes.fill(OnceCell::new());
+        self.runs.fill(OnceCell::new());
+        self.masks.push(truths.clone());
         self.passing = Some(self.passing.as_ref().map_or_else(|| rows.clone(), |passing| compose(passing, &rows)));
         self.selections.push(rows);
     }
 }
 
 impl Frame {
-    /// `len` values of a plain column from `start`, where a block begins.
-    fn read(&self, column: Column, start: usize, len: usize) -> Vector {
-        match self.by_row(column).expect("the plan defines the column") {
-            ByRow::Stored(stored) => stored.read(start, len),
-            ByRow::Memory(vector) => vector.slice(start, len),
-        }
-    }
-
-    /// Likewise a dimension's codes, which replace those in the buffer.
-    pub(super) fn read_codes(&self, dimension: usize, start: usize, len: usize, codes: &mut Vec<u32>) {
-        let mut digits = &self.dimensions[dimension].0.0[..];
-        codes.clear();
-        match digits {
-            [(Digit::Memory(first), _), rest @ ..] => {
-                codes.extend_from_slice(&first[start..][..len]);
-                digits = rest;
-            }
-            [(Digit::Stored(first), _), rest @ ..] => {
-                first.read_codes_into(start, len, codes);
-                digits = rest;
-            }
-            _ => codes.resize(len, 0),
-        }
-        for (digit, radix) in digits {
-            match digit {
-                Digit::Stored(digits) => add_digits(codes, &digits.read_codes(start, len), *radix),
-                Digit::Memory(digits) => add_digits(codes, &digits[start..], *radix),
-                Digit::Test(test) => test.add_to(codes, start, *radix),
-                Digit::Truth(condition) => {
-                    let truth = condition.evaluate(len, &|column| self.read(column, start, len));
-                    let truth = truth.expect("it cannot fail");
-                    truth.truths().set_indices().for_each(|row| codes[row] += radix);
-                    (!&truth.present()).set_indices().for_each(|row| codes[row] += 2 * radix);
-                }
+    /// A plain column's values in some ranges of rows, one after another.
+    pub(super) fn read(&self, column: Column, ranges: &[Range<usize>]) -> Vector {
+        match (self.by_row(column).expect("the plan defines the column"), ranges) {
+            (ByRow::Stored(stored), _) => stored.read_ranges(ranges),
+            (ByRow::Memory(vector), [only]) => vector.slice(only.start, only.len()),
+            (ByRow::Memory(vector), _) => {
+                vector.take(&ranges.iter().flat_map(|range| range.start as u32..range.end as u32).collect::<Vec<_>>())
             }
         }
-    }
-}
-
-vectorised! {
-    fn add_digits(codes: &mut [u32], digits: &[u32], radix: u32) {
-        codes.iter_mut().zip(digits).for_each(|(code, digit)| *code += digit * radix);
     }
 }

@@ -1,9 +1,11 @@
 //! A stored column of integers, and the staging of any column on its way into a segment.
 
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use std::ops::Range;
+
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use exact::{Type, Vector};
 
-use super::packed::{BLOCK_ROWS, Packed, Packer};
+use super::packed::{BLOCK_ROWS, Packed, Packer, in_ranges};
 use crate::integers::Integers;
 use crate::numbering::Interner;
 
@@ -22,11 +24,20 @@ pub struct StoredColumn {
 impl StoredColumn {
     /// `len` rows from `start`, where a block begins.
     pub fn read(&self, start: usize, len: usize) -> Vector {
-        self.vector(self.values.range_of(start, len), |packed| packed.read(start, len))
+        self.vector(self.values.range_of(start, len), |packed| packed.read(start, len).into())
+    }
+
+    /// The rows of some ranges, one after another.
+    pub fn read_ranges(&self, ranges: &[Range<usize>]) -> Vector {
+        let start = ranges[0].start;
+        let range = self.values.range_of(start, ranges[ranges.len() - 1].end - start);
+        self.vector(range, |packed| {
+            in_ranges(ranges, packed.len(), |rows, values| packed.read_into(rows.start, rows.len(), values))
+        })
     }
 
     pub fn take(&self, rows: &[u32]) -> Vector {
-        self.vector(self.values.range(), |packed| packed.take(rows))
+        self.vector(self.values.range(), |packed| packed.take(rows).into())
     }
 
     /// A column of only these rows.
@@ -67,11 +78,11 @@ impl StoredColumn {
         visit(Integers { values, nulls: None }.into_vector(self.ty, (min, max)));
     }
 
-    fn vector(&self, range: (i64, i64), read: impl Fn(&Packed) -> Vec<i64>) -> Vector {
+    fn vector(&self, range: (i64, i64), read: impl Fn(&Packed) -> ScalarBuffer<i64>) -> Vector {
         let valid = self.valid.as_ref().map(&read);
         let nulls = valid.map(|valid| NullBuffer::new(BooleanBuffer::collect_bool(valid.len(), |row| valid[row] != 0)));
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        Integers { values: read(&self.values).into(), nulls }.into_vector(self.ty, range)
+        Integers { values: read(&self.values), nulls }.into_vector(self.ty, range)
     }
 }
 

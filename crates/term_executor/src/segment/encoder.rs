@@ -1,40 +1,46 @@
 //! From rows to segments.
 //!
-//! Rows are only packed as they come. When a segment is full, the layout's groups are tried from the innermost out,
-//! with all rows at hand: a group becomes a dimension if its distinct rows are few. A column that is nearly unique is
-//! first taken out of its group and stored plain, and a group that fails hands its members to the group around it.
+//! Rows are only packed as they come. When a segment is full, it is factored with all its rows at hand. Some columns
+//! become a dimension if their distinct rows are few, and a column that is nearly unique stays plain.
+//!
+//! The keys of the runs come first: as many of them, from the first on, as leave a few terms to a run. Then each of the
+//! layout's other dimensions is tried, whole and else column by column. For terms that are single calls,
 //!
 //! ```text
-//! Group[ Group[ Group[customer…], Group[month] ], Group[call_id, seconds, kind] ]
+//! runs: customer_id, month        dimensions: [customer_id, region, plan_id], [month], [call_id, seconds, kind]
 //! ```
 //!
-//! becomes, for terms that are single calls: `call_id`, a code for (customer, month), and a code for (seconds, kind).
+//! becomes a run for each (customer, month), a code for (seconds, kind), and a plain `call_id`.
 
 use bytes::Bytes;
 use exact::{Type, Vector};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::coding::{exceeds, number};
 use super::column::{Staged, Staging, StoredColumn};
 use super::dictionary::Dictionary;
-use super::format::{self, DEPTH_MAX, SEGMENT_ROWS_MAX, StoredTable};
+use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
+use super::order::into_runs;
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
-use super::reorder;
 use crate::{Batch, Summary};
 
 /// A dimension pays for its codes only if its rows are used this often on average.
 const USES_PER_ROW_MIN: usize = 3;
+/// The dimension of the runs nests one deeper for each group of keys, and the format bounds that.
+const RUN_LEVELS_MAX: usize = 8;
 /// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does.
-const STAGED_BYTES_MAX: usize = 48 << 20;
+const STAGED_BYTES_MAX: usize = 64 << 20;
 /// How many rows are staged between looks at that bound.
 const PUSH_ROWS_MAX: usize = 1 << 14;
 
-/// Which columns vary together. Only speed and size depend on it. Columns that it does not name are stored loose.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Layout {
-    /// By position.
-    Column(usize),
-    Group(Vec<Layout>),
+/// How terms should be stored, by the positions of their columns. Only speed and size depend on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Columns that vary together, such as those from one table. Columns that it does not name are stored loose.
+    pub dimensions: Vec<Vec<usize>>,
+    /// The keys by which each segment's terms are sorted. Without any, they keep their order.
+    pub runs: Vec<usize>,
 }
 
 /// Turns a stream of rows into segments. The rows may change their order.
@@ -103,19 +109,24 @@ impl Encoder {
         for (position, column) in self.positions.iter().zip(&mut staged) {
             unplaced[*position] = Some(Member::new(*position, column));
         }
+        let mut homes: Vec<usize> = (0..self.types.len()).collect();
         for (dictionary, numbers) in self.dictionaries.iter().zip(staged) {
             let Staged::Integers(numbers) = numbers else { unreachable!("numbers are integers") };
             unplaced[dictionary.positions[0]] = Some(Member::looked_up(&numbers.values, dictionary));
+            dictionary.positions.iter().for_each(|position| homes[*position] = dictionary.positions[0]);
         }
-        let mut factoring = Factoring { rows, unplaced, plain: vec![] };
+        let mut factoring = Factoring { rows, unplaced, homes };
 
-        let mut members = factoring.place(&self.layout, 1);
-        let loose: Vec<_> = factoring.unplaced.drain(..).flatten().collect();
-        for member in loose.into_iter().chain(factoring.plain) {
-            absorb(member, &mut members, rows);
+        let mut members = Vec::from_iter(factoring.runs(&self.layout));
+        let has_runs = !members.is_empty();
+        self.layout.dimensions.iter().for_each(|positions| members.extend(factoring.place(positions)));
+        for member in factoring.unplaced.into_iter().flatten() {
+            let plain = absorb(member, &mut members, rows);
+            members.extend(plain);
         }
         self.summary.rows += rows as u64;
-        format::write(&self.types, &reorder::in_combs(table(members, rows, None, &mut self.summary)))
+        let terms = table(members, rows, None, &mut self.summary);
+        format::write(&self.types, &if has_runs { into_runs(terms, 0, &self.layout.runs, &self.types) } else { terms })
     }
 }
 
@@ -177,31 +188,58 @@ struct Factoring {
     rows: usize,
     /// By position.
     unplaced: Vec<Option<Member>>,
-    /// Columns with too many values for any dimension.
-    plain: Vec<Member>,
+    /// By position, where in `unplaced` the column is. The columns of a dictionary are one member.
+    homes: Vec<usize>,
 }
 
 impl Factoring {
-    /// The dimensions that a part of the layout comes to.
-    fn place(&mut self, layout: &Layout, depth: usize) -> Vec<Member> {
-        let mut members = vec![];
-        let parts = match layout {
-            Layout::Group(parts) => parts,
-            Layout::Column(_) => std::slice::from_ref(layout),
-        };
-        for part in parts {
-            match part {
-                Layout::Group(_) => members.extend(self.place(part, depth + 1)),
-                Layout::Column(position) => match self.unplaced.get_mut(*position).and_then(Option::take) {
-                    Some(column) if column.has_more_values_than(self.rows / USES_PER_ROW_MIN) => {
-                        self.plain.push(column)
-                    }
-                    column => members.extend(column),
-                },
+    /// The dimension of the runs, with all columns that its keys decide.
+    fn runs(&mut self, layout: &Layout) -> Option<Member> {
+        let dimension_of = |key: &usize| layout.dimensions.iter().position(|positions| positions.contains(key));
+        let mut runs: Option<Member> = None;
+        for keys in layout.runs.chunk_by(|a, b| dimension_of(a) == dimension_of(b)).take(RUN_LEVELS_MAX) {
+            let mut homes: Vec<usize> = keys.iter().map(|key| self.homes[*key]).unique().collect();
+            homes.retain(|home| self.unplaced[*home].is_some());
+            let wanted = homes.len();
+            homes.truncate(homes.iter().take_while(|home| self.repeats(**home)).count());
+            while !homes.is_empty() && !self.split_runs(&mut runs, &homes) {
+                homes.pop();
+            }
+            for member in &mut self.unplaced {
+                *member = member.take().and_then(|member| absorb(member, runs.as_mut_slice(), self.rows));
+            }
+            if homes.len() < wanted {
+                break;
             }
         }
-        if depth + 2 >= DEPTH_MAX {
-            return members;
+        runs
+    }
+
+    /// Makes some members further keys of the runs, unless that would leave the runs too short.
+    fn split_runs(&mut self, runs: &mut Option<Member>, homes: &[usize]) -> bool {
+        let Some((codes, firsts)) = self.number(homes.iter().flat_map(|home| &self.unplaced[*home])) else {
+            return false;
+        };
+        let both = runs.as_ref().map(|runs| number(&[runs.parts()[0], &codes], self.rows / USES_PER_ROW_MIN));
+        if matches!(both, Some(None)) {
+            return false;
+        }
+        let members = homes.iter().flat_map(|home| self.unplaced[*home].take()).collect();
+        let keys = Member::Dimension { codes, firsts, members };
+        *runs = Some(match runs.take().zip(both.flatten()) {
+            Some((coarser, (codes, firsts))) => Member::Dimension { codes, firsts, members: vec![coarser, keys] },
+            None => keys,
+        });
+        true
+    }
+
+    /// The dimensions that some columns come to.
+    fn place(&mut self, positions: &[usize]) -> Vec<Member> {
+        let mut members = vec![];
+        for &position in positions {
+            if self.repeats(position) {
+                members.extend(self.unplaced[position].take());
+            }
         }
         match self.dimension(members) {
             Ok(dimension) => vec![dimension],
@@ -212,29 +250,39 @@ impl Factoring {
         }
     }
 
+    /// Whether a member is yet to be placed, and has few enough values for a dimension.
+    fn repeats(&self, home: usize) -> bool {
+        self.unplaced[home].as_ref().is_some_and(|member| !member.has_more_values_than(self.rows / USES_PER_ROW_MIN))
+    }
+
+    fn number<'a>(&self, members: impl Iterator<Item = &'a Member>) -> Option<(Packed, Vec<u32>)> {
+        number(&members.flat_map(Member::parts).collect::<Vec<_>>(), self.rows / USES_PER_ROW_MIN)
+    }
+
     /// Gives the members back if there is nothing to gain.
     fn dimension(&self, members: Vec<Member>) -> Result<Member, Vec<Member>> {
-        if matches!(members[..], [] | [Member::Coded(..) | Member::LookedUp(..) | Member::Dimension { .. }]) {
+        if matches!(members[..], [] | [Member::Coded(..) | Member::LookedUp(..)]) {
             return Err(members);
         }
-        match number(&members.iter().flat_map(Member::parts).collect::<Vec<_>>(), self.rows / USES_PER_ROW_MIN) {
+        match self.number(members.iter()) {
             Some((codes, firsts)) => Ok(Member::Dimension { codes, firsts, members }),
             None => Err(members),
         }
     }
 }
 
-/// Moves a column into a dimension whose code decides its value, or else adds it to the terms' own.
-fn absorb(column: Member, members: &mut Vec<Member>, rows: usize) {
+/// Moves a column into one of the dimensions whose code decides its value, or else gives it back.
+fn absorb(column: Member, dimensions: &mut [Member], rows: usize) -> Option<Member> {
     let constant = column.parts().iter().all(|part| part.range().0 == part.range().1);
-    for member in members.iter_mut().filter(|_| !constant) {
-        if let Member::Dimension { codes, firsts, members } = member
+    for dimension in dimensions.iter_mut().filter(|_| !constant) {
+        if let Member::Dimension { codes, firsts, members } = dimension
             && column.parts().iter().all(|part| decides(codes, firsts, part, rows))
         {
-            return members.push(column);
+            members.push(column);
+            return None;
         }
     }
-    members.push(column);
+    Some(column)
 }
 
 fn decides(codes: &Packed, firsts: &[u32], part: &Packed, rows: usize) -> bool {

@@ -1,7 +1,7 @@
 //! The bytes of a segment: packed bits and lists of values, then a header that says where each lies, then a footer.
 //!
 //! ```text
-//! bits … | header (postcard) | header's length (u32) | "WIT3"
+//! bits … | header (postcard) | header's length (u32) | "WIT4"
 //! ```
 //!
 //! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
@@ -12,14 +12,14 @@ use bytes::Bytes;
 use exact::{Error, Result, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
-use super::ahead::CACHE_LINE_BYTES;
-use super::arrived::Arrived;
 use super::column::StoredColumn;
+use super::load_order::LoadOrdered;
 use super::packed::{Directory, Packed};
-use super::reorder::Order;
+use super::permutation::Permutation;
+use super::prefetch::CACHE_LINE_BYTES;
 use crate::integers;
 
-const MAGIC: &[u8; 4] = b"WIT3";
+const MAGIC: &[u8; 4] = b"WIT4";
 
 /// The encoder starts a new segment here, which bounds its memory.
 pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
@@ -35,8 +35,24 @@ pub struct StoredTable {
     /// Columns that are not made of integers, as serialised values. Only dimensions have them.
     pub lists: Vec<(usize, Bytes)>,
     pub dimensions: Vec<(Packed, StoredTable)>,
+    /// The dimension that the rows are sorted by, with the length of each of its rows' run. Only the terms may have one.
+    pub runs: Option<Box<(Packed, StoredTable)>>,
     /// A column that is not in the order of the rows. Only the terms may have one.
-    pub arrived: Option<(usize, Arc<Arrived>)>,
+    pub load_ordered: Option<(usize, Arc<LoadOrdered>)>,
+}
+
+impl StoredTable {
+    /// Its dimensions, that of the runs first.
+    pub fn all_dimensions(&self) -> impl Iterator<Item = &(Packed, StoredTable)> {
+        self.runs.as_deref().into_iter().chain(&self.dimensions)
+    }
+
+    /// Whether the column at this position lies here or in a dimension.
+    pub fn has(&self, position: usize) -> bool {
+        self.columns.iter().any(|(own, _)| *own == position)
+            || self.lists.iter().any(|(own, _)| *own == position)
+            || self.all_dimensions().any(|(_, dimension)| dimension.has(position))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,8 +60,10 @@ struct Header {
     types: Vec<Type>,
     /// Each comes after its dimensions, so that they can be read back without recursion.
     tables: Vec<TableHeader>,
+    /// The lengths of the runs, whose dimension then comes before all other tables.
+    runs: Option<PackedHeader>,
     /// Its position, and its values, buckets and ranks.
-    arrived: Option<(usize, [PackedHeader; 3])>,
+    load_ordered: Option<(usize, [PackedHeader; 3])>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,10 +84,12 @@ pub fn damaged() -> Error {
 
 pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
     let mut writer = Writer { bytes: Vec::with_capacity(room_bytes(terms)), tables: vec![] };
+    terms.runs.iter().for_each(|runs| writer.table(&runs.1));
     writer.table(terms);
-    let arrived =
-        (terms.arrived.as_ref()).map(|(position, own)| (*position, own.parts().map(|part| writer.packed(part))));
-    let header = Header { types: types.to_vec(), tables: writer.tables, arrived };
+    let runs = terms.runs.as_ref().map(|runs| writer.packed(&runs.0));
+    let load_ordered =
+        (terms.load_ordered.as_ref()).map(|(position, own)| (*position, own.parts().map(|part| writer.packed(part))));
+    let header = Header { types: types.to_vec(), tables: writer.tables, runs, load_ordered };
     let header = postcard::to_stdvec(&header).expect("a header serialises");
     let mut bytes = writer.bytes;
     bytes.extend([&header[..], &(header.len() as u32).to_le_bytes(), MAGIC].concat());
@@ -78,13 +98,13 @@ pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
 
 /// About what a table will take, and seldom less. A segment that grew by doubling would need three times its size.
 fn room_bytes(table: &StoredTable) -> usize {
-    let codes = table.dimensions.iter().map(|(codes, _)| codes);
+    let codes = table.all_dimensions().map(|(codes, _)| codes);
     let packed = table.columns.iter().flat_map(|(_, column)| column.parts()).chain(codes);
-    let packed = packed.chain(table.arrived.iter().flat_map(|(_, own)| own.parts()));
+    let packed = packed.chain(table.load_ordered.iter().flat_map(|(_, own)| own.parts()));
     let packed = packed.map(|packed| packed.parts().1.len() + size_of_val(packed.blocks()));
     let extents =
         packed.chain(table.lists.iter().map(|(_, list)| list.len())).map(|bytes| bytes + 2 * CACHE_LINE_BYTES);
-    extents.chain(table.dimensions.iter().map(|(_, dimension)| room_bytes(dimension))).sum()
+    extents.chain(table.all_dimensions().map(|(_, dimension)| room_bytes(dimension))).sum()
 }
 
 struct Writer {
@@ -120,7 +140,7 @@ impl Writer {
 pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
     let (rest, length) = bytes.strip_suffix(MAGIC)?.split_last_chunk()?;
     let header = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
-    let Header { types, tables, arrived } = postcard::from_bytes(header).ok()?;
+    let Header { types, tables, runs, load_ordered } = postcard::from_bytes(header).ok()?;
 
     let mut reader = Reader { bytes, unseen: types.iter().copied().map(Some).collect() };
     let mut stack: Vec<(StoredTable, usize)> = vec![];
@@ -131,10 +151,16 @@ pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
         stack.push((reader.table(table, dimensions.into_iter().map(|(dimension, _)| dimension))?, depth));
     }
     let (mut terms, _) = stack.pop()?;
-    if let Some((position, [values, buckets, ranks])) = arrived {
+    if let Some(lengths) = runs {
+        let (dimension, _) = stack.pop()?;
+        let lengths = reader.packed(dimension.rows, lengths).filter(|lengths| lengths.holds_codes(terms.rows + 1))?;
+        terms.runs = Some(Box::new((lengths, dimension)));
+    }
+    if let Some((position, [values, buckets, ranks])) = load_ordered {
         let column = reader.column(terms.rows, (position, values, None))?;
-        let order = Order { buckets: reader.packed(terms.rows, buckets)?, ranks: reader.packed(terms.rows, ranks)? };
-        terms.arrived = Some((position, Arc::new(Arrived::new(column, order)?)));
+        let order =
+            Permutation { buckets: reader.packed(terms.rows, buckets)?, ranks: reader.packed(terms.rows, ranks)? };
+        terms.load_ordered = Some((position, Arc::new(LoadOrdered::new(column, order)?)));
     }
     (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().all(Option::is_none)).then_some((types, terms))
 }

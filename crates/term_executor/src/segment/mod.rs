@@ -1,32 +1,34 @@
 //! Terms as immutable bytes.
 
-mod ahead;
-mod arrived;
 mod bits;
 mod coding;
 mod column;
 mod dictionary;
 mod encoder;
 mod format;
+mod load_order;
+mod order;
 mod packed;
-mod reorder;
+mod permutation;
+mod prefetch;
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use exact::{Column, Error, Result, Type};
 
-pub use ahead::{Ahead, prefetch};
-pub use arrived::Arrived;
-pub use bits::{Between, Bits};
+pub use bits::Between;
 pub use column::StoredColumn;
 pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
-pub use packed::{BLOCK_COMBS, BLOCK_ROWS, COMB_ROWS, Packed};
+pub use load_order::LoadOrdered;
+pub use packed::{BLOCK_ROWS, Packed, in_ranges};
+pub use prefetch::{Prefetcher, prefetch};
 
 use crate::Batch;
-use crate::frame::{Frame, Scan};
+use crate::frame::{Codes, Frame, Scan};
+use crate::runs::Runs;
 use crate::table::{Dimension, Table};
 
 /// One segment, open for reading, and where its columns are stored if not at their own positions. Cheap to clone.
@@ -38,7 +40,7 @@ struct Segment {
     types: Vec<Type>,
     terms: StoredTable,
     /// The terms' dimensions in memory, with each column's position as its number.
-    dimensions: OnceLock<Result<Vec<Table>>>,
+    dimensions: OnceLock<Result<Vec<(Codes, Table)>>>,
 }
 
 impl Terms {
@@ -74,17 +76,18 @@ impl Terms {
             table.rows * row_bytes + lists + dimension_bytes(table)
         }
         fn dimension_bytes(table: &StoredTable) -> usize {
-            table.dimensions.iter().map(|(_, dimension)| decoded_bytes(dimension)).sum()
+            table.all_dimensions().map(|(_, dimension)| decoded_bytes(dimension)).sum()
         }
         let terms = &self.0.terms;
         let blocks = terms.rows.div_ceil(BLOCK_ROWS) * (terms.columns.len() + terms.dimensions.len());
-        let arrived_bytes = terms.arrived.as_ref().map_or(0, |(_, arrived)| arrived.size_bytes());
-        blocks * size_of::<packed::Block>() + dimension_bytes(terms) + arrived_bytes
+        let load_ordered_bytes = terms.load_ordered.as_ref().map_or(0, |(_, load_ordered)| load_ordered.size_bytes());
+        let runs_bytes = terms.runs.as_ref().map_or(0, |runs| runs.1.rows * 2 * size_of::<u32>());
+        blocks * size_of::<packed::Block>() + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
     }
 
     /// Decodes now what would otherwise be decoded on first use.
     pub fn prepare(&self) -> Result<()> {
-        self.0.terms.arrived.iter().for_each(|(_, arrived)| _ = arrived.marks());
+        self.0.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
         self.frame(&[]).map(drop)
     }
 
@@ -99,8 +102,8 @@ impl Terms {
             Err(error) => (None, Some(Err(error))),
         };
         let batches = scan.map(|scan| {
-            scan.starts().map(move |start| {
-                let chunk = scan.chunk(start)?;
+            scan.indices().map(move |index| {
+                let chunk = scan.chunk(index)?;
                 Ok(Batch {
                     rows: chunk.rows(),
                     columns: columns.iter().map(|(_, column)| chunk.vector(*column)).collect(),
@@ -117,26 +120,38 @@ impl Terms {
         if columns.iter().any(|(position, column)| types.get(*position) != Some(&column.ty)) {
             return Err(Error::internal(format!("a plan reads {columns:?} from terms of {types:?}")));
         }
-        let decode_all = || terms.dimensions.iter().map(|(_, dimension)| decode(dimension, types)).collect();
-        let dimensions = dimensions.get_or_init(decode_all).as_ref().map_err(Error::clone)?;
+        let dimensions = dimensions.get_or_init(|| decode_dimensions(terms, types)).as_ref().map_err(Error::clone)?;
         let names =
             |stored: usize| columns.iter().filter(move |(position, _)| *position == stored).map(|(_, name)| *name);
 
         let mut frame = Frame::new(terms.rows);
+        frame.is_stored = true;
         for (position, stored) in &terms.columns {
             names(*position).for_each(|name| frame.add_stored(name, stored));
         }
-        if let Some((position, arrived)) = &terms.arrived {
-            names(*position).for_each(|name| frame.add_arrived(name, arrived));
+        if let Some((position, load_ordered)) = &terms.load_ordered {
+            names(*position).for_each(|name| frame.add_load_ordered(name, load_ordered));
         }
-        for ((codes, _), dimension) in terms.dimensions.iter().zip(dimensions) {
+        for (codes, dimension) in dimensions {
             let dimension = dimension.renamed(&|column| names(column.id as usize).collect());
             if !dimension.is_bare() {
-                frame.add_dimension(codes.clone().into(), dimension);
+                frame.add_dimension(codes.clone(), dimension);
             }
         }
         Ok(frame)
     }
+}
+
+fn decode_dimensions(terms: &StoredTable, types: &[Type]) -> Result<Vec<(Codes, Table)>> {
+    let mut dimensions = vec![];
+    if let Some((lengths, dimension)) = terms.runs.as_deref() {
+        let runs = Runs::of_lengths(&lengths.read_codes(0, lengths.len()), terms.rows).ok_or_else(format::damaged)?;
+        dimensions.push((runs.into(), decode(dimension, types)?));
+    }
+    for (codes, dimension) in &terms.dimensions {
+        dimensions.push((codes.clone().into(), decode(dimension, types)?));
+    }
+    Ok(dimensions)
 }
 
 fn decode(stored: &StoredTable, types: &[Type]) -> Result<Table> {

@@ -7,12 +7,12 @@
 //! words. Thirty-two neighbouring values then sit at the same shift in neighbouring words, so one loop unpacks every
 //! width, the compiler vectorises it, and a single value can still be found without reading the rest. Distances of more
 //! than 32 bits are two such planes, the low one first.
-//!
-//! A block of codes that is all combs (`reorder`) holds only the first code of each.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::ArrowNativeType;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +22,6 @@ use crate::integers::{self, Bounds};
 
 pub const BLOCK_ROWS: usize = 1024;
 pub(super) const LANES: usize = 32;
-pub const COMB_ROWS: usize = 32;
-/// Their first codes fill a stripe.
-pub const BLOCK_COMBS: usize = BLOCK_ROWS / COMB_ROWS;
 /// One word of every lane. A block has one for each bit of its width.
 pub(super) const STRIPE_BYTES: usize = LANES * size_of::<u32>();
 /// Differences must be summed to be read, which is worth it only if they save this many bits a value.
@@ -48,8 +45,6 @@ enum Holds {
     Distances,
     /// The differences between values that ascend.
     Steps,
-    /// The distance of each comb's first value.
-    Combs,
 }
 
 /// All of a packed column but its bits.
@@ -77,7 +72,6 @@ impl Packed {
             let has_room = match block.holds {
                 Holds::Distances => block.width <= 64,
                 Holds::Steps => block.width <= DELTA_BITS_MAX,
-                Holds::Combs => block.width == 1 && block.span() >= COMB_ROWS as u64 - 1,
             };
             block.min <= block.max && has_room && end <= bits.len()
         };
@@ -109,21 +103,6 @@ impl Packed {
 
     pub fn mostly_ascends(&self) -> bool {
         self.blocks().iter().filter(|block| block.ascends()).count() * 2 > self.blocks().len()
-    }
-
-    pub fn is_mostly_combs(&self) -> bool {
-        self.blocks().iter().filter(|block| block.holds == Holds::Combs).count() * 2 > self.blocks().len()
-    }
-
-    /// The first code of each comb, if the block is all combs. For a column that [`Packed::holds_codes`].
-    #[inline(always)]
-    pub fn combs(&self, index: usize) -> Option<[u32; BLOCK_COMBS]> {
-        let block = &self.blocks()[index];
-        let is_whole = (index + 1) * BLOCK_ROWS <= self.len;
-        (block.holds == Holds::Combs && is_whole).then(|| {
-            let (stripe, last) = (self.stripes(block)[0], block.span() as u32 - (COMB_ROWS as u32 - 1));
-            std::array::from_fn(|comb| block.min as u32 + word(&stripe, comb).min(last))
-        })
     }
 
     /// The bits of those of `len` rows from `start` that there are.
@@ -160,8 +139,13 @@ impl Packed {
     /// `len` values from `start`, where a block begins.
     pub fn read(&self, start: usize, len: usize) -> Vec<i64> {
         let mut values = vec![];
-        self.read_with(start, len, &mut values, unpack_values);
+        self.read_into(start, len, &mut values);
         values
+    }
+
+    /// They replace those in the buffer.
+    pub fn read_into(&self, start: usize, len: usize, values: &mut Vec<i64>) {
+        self.read_with(start, len, values, unpack_values);
     }
 
     /// As [`Packed::read`], for a column that [`Packed::holds_codes`].
@@ -233,9 +217,6 @@ impl Packed {
             }
             let (index, place) = (row as usize / BLOCK_ROWS, row as usize % BLOCK_ROWS);
             let block = &self.blocks()[index];
-            if block.holds == Holds::Combs {
-                return block.first_of(self.stripes(block), place / COMB_ROWS) + (place % COMB_ROWS) as i64;
-            }
             if !block.ascends() {
                 let (low, high) = planes(self.stripes(block));
                 return block.at(u64::from(pick(low, place)) | u64::from(pick(high, place)) << 32);
@@ -261,6 +242,36 @@ impl Packed {
     }
 }
 
+/// The values in some ranges of a column with so many rows, one after another. `read` fills a buffer with those of some
+/// rows that begin where a block does.
+pub fn in_ranges<T: ArrowNativeType>(
+    ranges: &[Range<usize>],
+    rows: usize,
+    mut read: impl FnMut(Range<usize>, &mut Vec<T>),
+) -> ScalarBuffer<T> {
+    let mut buffer = vec![];
+    if let [only] = ranges {
+        let before = only.start % BLOCK_ROWS;
+        read(only.start - before..only.end, &mut buffer);
+        return ScalarBuffer::from(buffer).slice(before, only.len());
+    }
+    let mut values = Vec::with_capacity(ranges.iter().map(Range::len).sum());
+    let mut held = 0..0;
+    for mut range in ranges.iter().cloned() {
+        while !range.is_empty() {
+            if !held.contains(&range.start) {
+                let start = range.start / BLOCK_ROWS * BLOCK_ROWS;
+                held = start..rows.min(start + BLOCK_ROWS);
+                read(held.clone(), &mut buffer);
+            }
+            let end = range.end.min(held.end);
+            values.extend_from_slice(&buffer[range.start - held.start..end - held.start]);
+            range.start = end;
+        }
+    }
+    values.into()
+}
+
 impl Block {
     /// Whether its values are known to ascend.
     pub fn ascends(&self) -> bool {
@@ -280,11 +291,6 @@ impl Block {
     #[inline(always)]
     fn at(&self, distance: u64) -> i64 {
         self.min.wrapping_add_unsigned(distance.min(self.span()))
-    }
-
-    #[inline(always)]
-    fn first_of(&self, stripes: &Plane, comb: usize) -> i64 {
-        self.at(u64::from(word(&stripes[0], comb)).min(self.span() - (COMB_ROWS as u64 - 1)))
     }
 }
 
@@ -325,23 +331,8 @@ fn unpack_plane<T>(plane: &Plane, out: &mut Vec<T>, value: impl Fn(u32) -> T) {
     unsafe { out.set_len(out.len() + BLOCK_ROWS) };
 }
 
-#[inline(always)]
-fn unpack_combs<T: Default + Clone>(stripes: &Plane, block: &Block, out: &mut Vec<T>, value: impl Fn(i64) -> T) {
-    let start = out.len();
-    out.resize(start + BLOCK_ROWS, T::default());
-    for (comb, slots) in out[start..].as_chunks_mut::<COMB_ROWS>().0.iter_mut().enumerate() {
-        let first = block.first_of(stripes, comb);
-        for (tooth, slot) in slots.iter_mut().enumerate() {
-            *slot = value(first + tooth as i64);
-        }
-    }
-}
-
 vectorised! {
     fn unpack_codes(stripes: &Plane, block: &Block, out: &mut Vec<u32>) {
-        if block.holds == Holds::Combs {
-            return unpack_combs(stripes, block, out, |code| code as u32);
-        }
         let (min, span) = (block.min as u32, (block.max - block.min) as u32);
         unpack_plane(stripes, out, |distance| min + distance.min(span));
     }
@@ -350,9 +341,6 @@ vectorised! {
 vectorised! {
     fn unpack_values(stripes: &Plane, block: &Block, out: &mut Vec<i64>) {
         let (block, (low, high), start) = (*block, planes(stripes), out.len());
-        if block.holds == Holds::Combs {
-            return unpack_combs(stripes, &block, out, |value| value);
-        }
         if block.is_narrow() {
             let span = u32::try_from(block.span()).unwrap_or(u32::MAX);
             return unpack_plane(low, out, |distance| block.min + i64::from(distance.min(span)));
@@ -495,11 +483,7 @@ impl Packer {
 
         let bits = |distance: u64| u64::BITS - distance.leading_zeros();
         let (mut holds, mut width) = (Holds::Distances, bits(max.abs_diff(min)));
-        let combs = values.as_chunks::<COMB_ROWS>().0;
-        let is_comb = |comb: &[i64; COMB_ROWS]| comb.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
-        if self.for_codes && width <= 32 && combs.iter().all(is_comb) {
-            (holds, width) = (Holds::Combs, 1);
-        } else if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
+        if !self.for_codes && width > DELTA_SAVING_BITS && values.is_sorted() {
             let step = bits(any_step(values));
             if step <= DELTA_BITS_MAX.into() && step + DELTA_SAVING_BITS <= width {
                 (holds, width) = (Holds::Steps, step);
@@ -507,10 +491,7 @@ impl Packer {
         }
         let stripe = (self.bits.len() / STRIPE_BYTES) as u32;
         let block = Block { min, max, holds, width: width as u8, stripe };
-        match holds {
-            Holds::Combs => self.bits.extend(combs.iter().flat_map(|comb| ((comb[0] - min) as u32).to_le_bytes())),
-            _ => pack_values(values, &block, &mut self.bits),
-        }
+        pack_values(values, &block, &mut self.bits);
         self.directory.blocks.push(block);
         values.clear();
     }

@@ -1,8 +1,8 @@
 //! The executor against its naive twin, the fast paths one by one, and the stored format.
 
-mod combs;
 mod paths;
 mod random;
+mod runs;
 mod segments;
 mod twin;
 
@@ -43,8 +43,9 @@ fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {
     term_executor::run(plan, inputs, Limits { memory_bytes: 1 << 30 })
 }
 
-fn group(positions: impl IntoIterator<Item = usize>) -> Layout {
-    Layout::Group(positions.into_iter().map(Layout::Column).collect())
+/// These dimensions, with runs by so many of the first.
+fn layout(dimensions: &[&[usize]], runs: usize) -> Layout {
+    Layout { dimensions: dimensions.iter().map(|own| own.to_vec()).collect(), runs: dimensions[..runs].concat() }
 }
 
 /// Rows in an order that does not depend on how they were found.

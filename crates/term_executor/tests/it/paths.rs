@@ -6,7 +6,7 @@ use rand::prelude::*;
 use term_executor::{Inputs, Layout, Limits, Trace};
 
 use crate::twin::{self, Tables};
-use crate::{Rows, call, group, rows, run, sorted, stored};
+use crate::{Rows, call, layout, rows, run, sorted, stored};
 
 const ORDERS: usize = 20_000;
 
@@ -31,13 +31,17 @@ impl Shop {
         };
         let orders: Rows = (0..ORDERS as i64).map(order).collect();
         let prices: Rows = (0..10).map(|product| vec![Value::Int(product), Value::Int(100 + product)]).collect();
-        let layout = Layout::Group(vec![Layout::Group(vec![group([1, 2])]), group([0, 3])]);
-        let segments = orders.chunks(ORDERS / 2).flat_map(|orders| stored(orders, &[Type::Int8; 5], &layout)).collect();
+        let unsorted = layout(&[&[1, 2], &[0, 3]], 0);
+        let segments =
+            orders.chunks(ORDERS / 2).flat_map(|orders| stored(orders, &[Type::Int8; 5], &unsorted)).collect();
         let mut fresh = Fresh::default();
         let [id, shop, product, size, amount] = [Type::Int8; 5].map(|ty| fresh.column(ty));
         Shop {
-            inputs: [(Source::Terms(0), segments), (Source::Terms(1), stored(&prices, &[Type::Int8; 2], &group([])))]
-                .into(),
+            inputs: [
+                (Source::Terms(0), segments),
+                (Source::Terms(1), stored(&prices, &[Type::Int8; 2], &Layout::default())),
+            ]
+            .into(),
             tables: [(Source::Terms(0), orders), (Source::Terms(1), prices)].into(),
             fresh,
             id,

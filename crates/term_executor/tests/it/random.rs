@@ -7,7 +7,7 @@ use rand::prelude::*;
 use term_executor::{Inputs, Layout, Part};
 
 use crate::twin::{self, Tables};
-use crate::{Rows, batch, group, rows, run, sorted, stored};
+use crate::{Rows, batch, rows, run, sorted, stored};
 
 const MONEY: Type = Type::Decimal { precision: Some(12), scale: 2 };
 const HUGE: Type = Type::Decimal { precision: None, scale: 1 };
@@ -56,8 +56,10 @@ pub fn table(rng: &mut StdRng, rows: usize) -> Rows {
 pub fn layout(rng: &mut StdRng) -> Layout {
     let mut positions: Vec<usize> = (0..TYPES.len()).collect();
     positions.shuffle(rng);
-    let mut some = || group(positions.split_off(positions.len().saturating_sub(rng.random_range(0..4))));
-    Layout::Group(vec![Layout::Group(vec![Layout::Group(vec![some(), some()]), some()]), some(), some()])
+    let some = |_| positions.split_off(positions.len().saturating_sub(rng.random_range(0..4)));
+    let dimensions: Vec<Vec<usize>> = (0..5).map(some).collect();
+    let runs = dimensions.iter().flatten().copied().take(rng.random_range(0..5)).collect();
+    Layout { dimensions, runs }
 }
 
 struct Maker {

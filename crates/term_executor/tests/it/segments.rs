@@ -1,16 +1,14 @@
 //! The stored format.
 
-use std::collections::HashSet;
-
 use algebra::{Fresh, Plan, Source};
 use exact::{Aggregate, Expr, Fold, Function, Type, Value, Vector};
 use proptest::prelude::{any, prop, proptest};
 use rand::prelude::*;
 use term_executor::{Batch, Encoder, Inputs, Layout, Part, Terms};
 
-use crate::random::{TYPES, layout, table};
+use crate::random::{self, TYPES, table};
 use crate::twin;
-use crate::{Rows, batch, encode, group, rows, run, sorted, stored};
+use crate::{Rows, batch, encode, layout, rows, run, sorted, stored};
 
 fn decode(segments: Vec<bytes::Bytes>, width: usize) -> Rows {
     let positions: Vec<_> = (0..width).collect();
@@ -27,7 +25,7 @@ proptest! {
     fn rows_come_back_as_they_went_in(seed: u64, size in 0..3000_usize) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rows = table(rng, size);
-        assert!(decode(encode(&rows, &TYPES, &layout(rng)), TYPES.len()) == rows);
+        assert!(sorted(decode(encode(&rows, &TYPES, &random::layout(rng)), TYPES.len())) == sorted(rows));
     }
 
     #[test]
@@ -37,13 +35,13 @@ proptest! {
             values.sort_unstable();
         }
         let rows: Rows = values.into_iter().map(|value| vec![Value::Int(value)]).collect();
-        assert!(decode(encode(&rows, &[Type::Int8], &group([0])), 1) == rows);
+        assert!(decode(encode(&rows, &[Type::Int8], &layout(&[&[0]], 0)), 1) == rows);
     }
 
     #[test]
     fn damaged_bytes_never_panic(seed: u64) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let sound = encode(&table(rng, 1500), &TYPES, &layout(rng)).remove(0);
+        let sound = encode(&table(rng, 1500), &TYPES, &random::layout(rng)).remove(0);
         for _ in 0..40 {
             let mut bytes = sound.to_vec();
             for _ in 0..rng.random_range(1..4) {
@@ -86,7 +84,7 @@ fn a_long_stream_is_cut_into_small_segments() {
         integers(owners.iter().map(|owner| owner % 200)),
         integers(owners.iter().map(|owner| owner * 7)),
     ];
-    let mut encoder = Encoder::new(&[Type::Int8; 4], &group(0..3));
+    let mut encoder = Encoder::new(&[Type::Int8; 4], &layout(&[&[0, 1, 2]], 0));
     let mut segments = encoder.push(&Batch { rows: ROWS, columns });
     let (last, summary) = encoder.finish();
     segments.extend(last);
@@ -101,24 +99,23 @@ fn a_long_stream_is_cut_into_small_segments() {
 }
 
 #[test]
-fn terms_are_combed_by_their_largest_dimension() {
+fn terms_are_sorted_by_the_keys_of_the_runs() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let amount = |rng: &mut StdRng| if rng.random_bool(0.1) { Value::Null } else { Value::Int(rng.random_range(0..9)) };
-    for ty in [Type::Int8, Type::Text] {
+    // With few days they are part of the runs' dimension, with more they have their own, and with many they are plain.
+    for (ty, days) in [(Type::Int8, 3), (Type::Text, 3), (Type::Int8, 300), (Type::Text, 1 << 30)] {
         let owner = |id: i64| if ty == Type::Text { Value::Text(id.to_string().into()) } else { Value::Int(id) };
-        let rows: Rows = (0..30_000).map(|_| vec![owner(rng.random_range(0..5000)), amount(rng)]).collect();
-        let decoded = decode(encode(&rows, &[ty, Type::Int8], &group([0])), 2);
-        assert!(begin_with_combs(&decoded, 0));
+        let row = |_| {
+            let amount = if rng.random_bool(0.1) { Value::Null } else { Value::Int(rng.random_range(0..9)) };
+            vec![owner(rng.random_range(0..500)), Value::Int(rng.random_range(-days..days)), amount]
+        };
+        let rows: Rows = (0..30_000).map(row).collect();
+        let decoded = decode(encode(&rows, &[ty, Type::Int8, Type::Int8], &layout(&[&[0], &[1], &[2]], 2)), 3);
+        assert!(decoded.is_sorted_by(|a, b| a[0].compare(&b[0]).then(a[1].compare(&b[1])).is_le()));
         assert!(sorted(decoded) == sorted(rows));
     }
 }
 
-fn begin_with_combs(rows: &Rows, position: usize) -> bool {
-    let comb = |start: usize| rows[start..start + 32].iter().map(|row| &row[position]).collect::<Vec<_>>();
-    comb(0) == comb(32) && HashSet::<_>::from_iter(comb(0)).len() == 32
-}
-
-/// Ids that ascend but for one step back, each with one of so many owners that the terms are combed.
+/// Ids that ascend but for one step back, each with an owner.
 fn owned_ids(rng: &mut StdRng) -> Rows {
     let row = |row: i64| {
         let id = row % 100_000 * 5 + rng.random_range(0..5);
@@ -128,13 +125,13 @@ fn owned_ids(rng: &mut StdRng) -> Rows {
 }
 
 #[test]
-fn combed_terms_keep_their_ids() {
+fn sorted_terms_keep_their_ids() {
     let rng = &mut StdRng::seed_from_u64(3);
-    let (terms, types, layout) = (owned_ids(rng), [Type::Int8; 3], group([1]));
+    let (terms, types, layout) = (owned_ids(rng), [Type::Int8; 3], layout(&[&[1]], 1));
     let segments = encode(&terms, &types, &layout);
     assert!(segments[0].len() < terms.len() * 4, "the id is as small as in its own order");
     let decoded = decode(segments, 3);
-    assert!(begin_with_combs(&decoded, 1));
+    assert!(decoded.is_sorted_by(|a, b| a[1].compare(&b[1]).is_le()));
     assert!(sorted(decoded) == sorted(terms.clone()));
 
     let inputs = Inputs::from([(Source::Terms(0), stored(&terms, &types, &layout))]);
@@ -177,9 +174,9 @@ fn combed_terms_keep_their_ids() {
 }
 
 #[test]
-fn damaged_combs_never_panic() {
+fn damaged_runs_never_panic() {
     let rng = &mut StdRng::seed_from_u64(4);
-    let sound = encode(&owned_ids(rng), &[Type::Int8; 3], &group([1])).remove(0);
+    let sound = encode(&owned_ids(rng), &[Type::Int8; 3], &layout(&[&[1]], 1)).remove(0);
     for _ in 0..50 {
         let mut bytes = sound.to_vec();
         let from = if rng.random() { 0 } else { bytes.len() - 10_000 };
@@ -191,7 +188,7 @@ fn damaged_combs_never_panic() {
 #[test]
 fn summaries_merge() {
     let summary = |values: &[Value]| {
-        let mut encoder = Encoder::new(&[Type::Int4], &Layout::Group(vec![]));
+        let mut encoder = Encoder::new(&[Type::Int4], &Layout::default());
         encoder.push(&batch(&values.iter().map(|value| vec![value.clone()]).collect::<Rows>(), &[Type::Int4]));
         encoder.finish().1
     };

@@ -7,23 +7,11 @@ pub const CACHE_LINE_BYTES: usize = 64;
 /// They are asked for a few lines at a time. Asked for all at once, they would fill the queue of cache misses, and
 /// the processor would wait just as long.
 #[derive(Default)]
-pub struct Ahead<'a>(pub Vec<&'a [u8]>);
+pub struct Prefetcher<'a>(pub Vec<&'a [u8]>);
 
-impl Ahead<'_> {
+impl Prefetcher<'_> {
     pub fn lines(&self) -> usize {
         self.0.iter().map(|bytes| bytes.len().div_ceil(CACHE_LINE_BYTES)).sum()
-    }
-
-    /// Asks for one of so many equal parts of each slice, if that is no more than two lines.
-    #[inline(always)]
-    pub fn fetch_part(&self, part: usize, parts: usize) {
-        for bytes in &self.0 {
-            let start = bytes.len() / parts * part;
-            exact::lanes::prefetch(bytes, start);
-            if bytes.len() > parts * CACHE_LINE_BYTES {
-                exact::lanes::prefetch(bytes, start + CACHE_LINE_BYTES);
-            }
-        }
     }
 
     #[inline]

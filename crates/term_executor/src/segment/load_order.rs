@@ -1,7 +1,7 @@
-//! An id that stays in its order of arrival, while the rest of its term goes into a comb.
+//! An id that stays in its order of loading, while the rest of its term goes into a run.
 //!
 //! Ascending ids are small, and a few listed ones are found without reading the others. In the rows' order they would be
-//! neither. So they are stored as they came, and beside them the [`Order`] that tells where each term went:
+//! neither. So they are stored as they came, and beside them the [`Permutation`] that tells where each term went:
 //!
 //! ```text
 //! place    0   1   2   3   4   5          row      0   1   2 │  3   4   5
@@ -10,7 +10,8 @@
 //! ```
 //!
 //! A place's rank is found by counting the earlier places with the same bucket, and its row by searching that bucket for
-//! the rank. A range of ids is one range of ranks in each bucket. All this costs about the bits that combed codes save.
+//! the rank. A range of ids is one range of ranks in each bucket. All this costs a byte more than the id would in
+//! the order of the rows.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -21,8 +22,8 @@ use exact::{Vector, lanes};
 use super::bits::Bits;
 use super::column::StoredColumn;
 use super::packed::{BLOCK_ROWS, LANES, Packed, Packer};
+use super::permutation::{BUCKETS_MAX, Permutation, bucket_rows};
 use super::prefetch;
-use super::reorder::{BUCKETS_MAX, Order, bucket_rows};
 
 /// The buckets of a place are asked for this many places before they are counted.
 const PLACES_AHEAD: usize = 3;
@@ -30,22 +31,22 @@ const PLACES_AHEAD: usize = 3;
 const RUNS_TRIED_MAX: usize = 48;
 
 #[derive(Debug)]
-pub struct Arrived {
+pub struct LoadOrdered {
     /// By place. It has no NULLs.
     pub column: StoredColumn,
-    pub order: Order,
+    pub order: Permutation,
     /// For each bucket, the rank that it has got to at the start of each block of places, and at the end.
     marks: OnceLock<Vec<u32>>,
     by_row: OnceLock<StoredColumn>,
 }
 
-impl Arrived {
+impl LoadOrdered {
     /// None if the parts do not fit together.
-    pub fn new(column: StoredColumn, order: Order) -> Option<Arrived> {
+    pub fn new(column: StoredColumn, order: Permutation) -> Option<LoadOrdered> {
         let is_sound = column.valid.is_none()
             && order.buckets.holds_codes(BUCKETS_MAX)
             && order.ranks.holds_codes(order.ranks.len());
-        is_sound.then(|| Arrived { column, order, marks: OnceLock::new(), by_row: OnceLock::new() })
+        is_sound.then(|| LoadOrdered { column, order, marks: OnceLock::new(), by_row: OnceLock::new() })
     }
 
     pub fn parts(&self) -> [&Packed; 3] {

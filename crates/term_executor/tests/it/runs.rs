@@ -1,12 +1,12 @@
-//! Terms that are stored in combs, and added up in vectors.
+//! Terms that are stored in runs.
 
 use algebra::{Fresh, Plan, Source};
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Trace};
+use term_executor::{Inputs, Trace};
 
 use crate::twin::{self, Tables};
-use crate::{Rows, call, group, rows, run, sorted, stored};
+use crate::{Rows, call, layout, rows, run, sorted, stored};
 
 /// Purchases by owners of whom some buy far more than others.
 struct Purchases {
@@ -22,10 +22,10 @@ struct Purchases {
 }
 
 impl Purchases {
-    /// With many owners the ids ascend, and with few they do not.
+    /// With an odd count the ids ascend, and with an even one they do not.
     fn new(rng: &mut StdRng, count: i64, owners: i64) -> Purchases {
         let purchase = |row: i64| {
-            let id = if owners > 10_000 { row * 3 } else { row * 7919 % count * 3 };
+            let id = if count % 2 == 1 { row * 3 } else { row * 7919 % count * 3 };
             let owner = if rng.random_bool(0.1) { rng.random_range(0..40) } else { rng.random_range(0..owners) };
             let least = if owner % 1000 == 999 { -99_999 } else { 0 };
             let (amount, weight) = (rng.random_range(least..999_999), rng.random_range(-1 << 33..1 << 33));
@@ -34,7 +34,7 @@ impl Purchases {
         let purchases: Rows = (0..count).map(purchase).collect();
         let mut fresh = Fresh::default();
         let [id, owner, size, amount, weight] = [Type::Int8; 5].map(|ty| fresh.column(ty));
-        let segments = stored(&purchases, &[Type::Int8; 5], &Layout::Group(vec![group([1]), group([2])]));
+        let segments = stored(&purchases, &[Type::Int8; 5], &layout(&[&[1], &[2]], 1));
         let (inputs, tables) = ([(Source::Terms(0), segments)].into(), [(Source::Terms(0), purchases)].into());
         Purchases { tables, inputs, fresh, id, owner, size, amount, weight }
     }
@@ -62,16 +62,24 @@ impl Purchases {
         for _ in 0..rng.random_range(1..4) {
             let other = Expr::integer(rng.random_range(-400..1000));
             let factor = call(Function::Case, [condition.clone(), other, self.size.into()]);
-            let argument = match rng.random_range(0..6) {
+            let argument = match rng.random_range(0..8) {
                 0 | 1 => factor,
+                6 => call(
+                    Function::Greatest,
+                    [self.amount.into(), call(Function::Multiply, [self.owner.into(), factor])],
+                ),
+                7 => call(Function::NullIf, [factor, self.size.into()]),
                 2 | 3 => call(Function::Multiply, [self.amount.into(), factor]),
                 4 => call(Function::Multiply, [self.weight.into(), factor]),
                 _ => call(Function::Subtract, [factor, self.amount.into()]),
             };
-            sums.push(Aggregate::new(Fold::Sum, argument, false).unwrap());
+            let fold = *[Fold::Sum, Fold::Sum, Fold::Sum, Fold::Count, Fold::Min, Fold::Max].choose(rng).unwrap();
+            sums.push(Aggregate::new(fold, argument, false).unwrap());
         }
-        let filters = [call(Function::Greater, [self.size.into(), Expr::integer(20)]), condition];
-        let filters = filters.into_iter().filter(|_| rng.random_bool(0.25)).collect();
+        let some_owners = call(Function::Modulo, [self.owner.into(), Expr::integer(rng.random_range(2..40))]);
+        let some_owners = call(Function::Less, [some_owners, Expr::integer(rng.random_range(0..9))]);
+        let filters = [call(Function::Greater, [self.size.into(), Expr::integer(20)]), some_owners, condition];
+        let filters = filters.into_iter().filter(|_| rng.random_bool(0.3)).collect();
         let columns = [self.id, self.owner, self.size, self.amount, self.weight].into_iter().enumerate().collect();
         let sums = sums.into_iter().map(|sum| (self.fresh.column(sum.ty), sum)).collect();
         Plan::Scan { source: Source::Terms(0), columns }.filter(filters).aggregate(vec![self.owner], sums)
@@ -84,22 +92,22 @@ impl Purchases {
     }
 }
 
-fn most_sums_are_added_in_vectors(count: i64, owners: i64, plans: usize) {
+fn most_sums_are_added_by_run(count: i64, owners: i64, plans: usize) {
     let rng = &mut StdRng::seed_from_u64(5);
     let mut purchases = Purchases::new(rng, count, owners);
     let plans: Vec<_> = (0..plans).map(|_| purchases.random_sums(rng)).collect();
-    let combed = plans.iter().filter(|plan| purchases.check(plan).terms_combed == count as u64).count();
-    assert!(combed > plans.len() / 2, "{combed}");
+    let by_run = plans.iter().filter(|plan| purchases.check(plan).terms_added_by_run > 0).count();
+    assert!(by_run > plans.len() / 2, "{by_run}");
 }
 
 #[test]
-fn sums_over_combs_are_the_twins() {
-    most_sums_are_added_in_vectors(20_001, 2000, 120);
+fn sums_over_runs_are_the_twins() {
+    most_sums_are_added_by_run(20_000, 2000, 120);
 }
 
 #[test]
-fn sums_over_combs_beside_an_id_are_the_twins() {
-    most_sums_are_added_in_vectors(150_001, 36_000, 30);
+fn sums_over_runs_beside_an_id_are_the_twins() {
+    most_sums_are_added_by_run(50_001, 900, 60);
 }
 
 #[test]
@@ -110,11 +118,11 @@ fn a_filter_on_the_id_becomes_part_of_the_factors() {
     let sum = Aggregate::new(Fold::Sum, purchases.size.into(), false).unwrap();
     let plan = Plan::Scan { source: Source::Terms(0), columns }.filter(vec![early]);
     let plan = plan.aggregate(vec![purchases.owner], vec![(purchases.fresh.column(sum.ty), sum)]);
-    assert_eq!(purchases.check(&plan).terms_combed, 20_001);
+    assert_eq!(purchases.check(&plan).terms_added_by_run, 20_001);
 }
 
 #[test]
-fn a_few_owners_terms_are_picked_from_their_combs() {
+fn a_few_owners_terms_are_read_from_their_runs() {
     let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(6), 20_001, 2000);
     let columns = vec![(1, purchases.owner), (3, purchases.amount)];
     let listed = call(Function::In([3, 77, 78, 1999].map(Value::Int).to_vec().into()), [purchases.owner.into()]);

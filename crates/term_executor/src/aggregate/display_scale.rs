@@ -19,7 +19,7 @@ const VALUES_MAX: usize = 4;
 
 /// The places that each row shows.
 #[derive(Clone)]
-pub enum Shown {
+pub enum DisplayScale {
     Always(i64),
     /// A dimension, and the places for each of its rows, which are not all the same.
     ByCode(usize, ScalarBuffer<i64>),
@@ -28,57 +28,59 @@ pub enum Shown {
 /// Some of a dimension's rows.
 pub type Mask = (usize, BooleanBuffer);
 
-impl Shown {
-    fn by_code(dimension: usize, places: ScalarBuffer<i64>) -> Shown {
+impl DisplayScale {
+    fn by_code(dimension: usize, places: ScalarBuffer<i64>) -> DisplayScale {
         let (least, most) = lanes::extremes(&places);
-        if least == most { Shown::Always(least) } else { Shown::ByCode(dimension, places) }
+        if least == most { DisplayScale::Always(least) } else { DisplayScale::ByCode(dimension, places) }
     }
 
     /// Of a column in a dimension, or without one of a plain column, whose rows must then all be alike.
-    pub fn of(vector: &Vector, dimension: Option<usize>) -> Option<Shown> {
-        let shown = match &vector.data {
-            Data::Scaled(scaled) => Shown::by_code(dimension.unwrap_or(0), Integers::of(&scaled.places)?.values),
-            _ => Shown::Always(vector.ty.scale().into()),
+    pub fn of(vector: &Vector, dimension: Option<usize>) -> Option<DisplayScale> {
+        let display = match &vector.data {
+            Data::Scaled(scaled) => DisplayScale::by_code(dimension.unwrap_or(0), Integers::of(&scaled.places)?.values),
+            _ => DisplayScale::Always(vector.ty.scale().into()),
         };
         match vector.validity() {
-            Some(nulls) => Shown::choose(&(dimension?, nulls.into_inner()), &shown, &Shown::Always(NULL)),
-            None => (dimension.is_some() || matches!(shown, Shown::Always(_))).then_some(shown),
+            Some(nulls) => {
+                DisplayScale::choose(&(dimension?, nulls.into_inner()), &display, &DisplayScale::Always(NULL))
+            }
+            None => (dimension.is_some() || matches!(display, DisplayScale::Always(_))).then_some(display),
         }
     }
 
     /// None if the two depend on different dimensions. The result is NULL where either is.
-    pub fn with(&self, other: &Shown, combine: impl Fn(i64, i64) -> i64 + Copy) -> Option<Shown> {
+    pub fn with(&self, other: &DisplayScale, combine: impl Fn(i64, i64) -> i64 + Copy) -> Option<DisplayScale> {
         let strict = move |a: i64, b: i64| if a.min(b) == NULL { NULL } else { combine(a, b) };
         Some(match (self, other) {
-            (Shown::Always(a), Shown::Always(b)) => Shown::Always(strict(*a, *b)),
-            (Shown::ByCode(dimension, a), &Shown::Always(b)) => {
-                Shown::by_code(*dimension, lanes::map(a, move |a| strict(a, b)))
+            (DisplayScale::Always(a), DisplayScale::Always(b)) => DisplayScale::Always(strict(*a, *b)),
+            (DisplayScale::ByCode(dimension, a), &DisplayScale::Always(b)) => {
+                DisplayScale::by_code(*dimension, lanes::map(a, move |a| strict(a, b)))
             }
-            (Shown::Always(_), Shown::ByCode(..)) => other.with(self, combine)?,
-            (Shown::ByCode(dimension, a), Shown::ByCode(same, b)) => {
-                (dimension == same).then(|| Shown::by_code(*dimension, lanes::map_pairs(a, b, strict)))?
+            (DisplayScale::Always(_), DisplayScale::ByCode(..)) => other.with(self, combine)?,
+            (DisplayScale::ByCode(dimension, a), DisplayScale::ByCode(same, b)) => {
+                (dimension == same).then(|| DisplayScale::by_code(*dimension, lanes::map_pairs(a, b, strict)))?
             }
         })
     }
 
     /// `yes` in the mask's rows and `no` in the others. None if either depends on another dimension.
-    pub fn choose((dimension, mask): &Mask, yes: &Shown, no: &Shown) -> Option<Shown> {
+    pub fn choose((dimension, mask): &Mask, yes: &DisplayScale, no: &DisplayScale) -> Option<DisplayScale> {
         let mut places = no.over(*dimension, mask.len())?.to_vec();
         let chosen = yes.over(*dimension, mask.len())?;
         mask.set_indices().for_each(|code| places[code] = chosen[code]);
-        Some(Shown::by_code(*dimension, places.into()))
+        Some(DisplayScale::by_code(*dimension, places.into()))
     }
 
     fn over(&self, dimension: usize, codes: usize) -> Option<ScalarBuffer<i64>> {
         match self {
-            Shown::Always(places) => Some(vec![*places; codes].into()),
-            Shown::ByCode(own, places) => (*own == dimension).then(|| places.clone()),
+            DisplayScale::Always(places) => Some(vec![*places; codes].into()),
+            DisplayScale::ByCode(own, places) => (*own == dimension).then(|| places.clone()),
         }
     }
 
     /// The rows that are not NULL, if some are and some are not.
     pub fn present(&self) -> Option<Mask> {
-        let Shown::ByCode(dimension, places) = self else { return None };
+        let DisplayScale::ByCode(dimension, places) = self else { return None };
         let present = lanes::test(places, |places| places != NULL);
         (present.count_set_bits() < present.len()).then_some((*dimension, present))
     }
@@ -86,8 +88,8 @@ impl Shown {
     /// The fewest places, and each greater number with the rows that show at least so many. None if those are many.
     pub fn steps(&self) -> Option<(i64, Vec<(i64, Mask)>)> {
         let (dimension, places) = match self {
-            Shown::Always(places) => return Some((*places, vec![])),
-            Shown::ByCode(dimension, places) => (*dimension, places),
+            DisplayScale::Always(places) => return Some((*places, vec![])),
+            DisplayScale::ByCode(dimension, places) => (*dimension, places),
         };
         let (least, most) = lanes::extremes(places);
         let (mut steps, mut below) = (vec![], least);

@@ -1,0 +1,52 @@
+//! Folding each run of a vector's rows into one value.
+
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+
+use super::{Digits, Number, lanes};
+use crate::{Fold, Type, Vector};
+
+/// The sum, least or greatest of each run, which is NULL if all its values are. `ends` has the row after each run's
+/// last, and no run is empty. A sum's type has no precision.
+pub(crate) fn fold_runs(fold: Fold, values: &Vector, ends: &[u32]) -> Option<Vector> {
+    let Number { digits, scale, places } = Number::of(values)?;
+    let nulls = values.validity();
+    let folded =
+        |fold: Fold, digits: &Digits, neutral: i128| match (fold, digits.or_under_nulls(neutral, nulls.as_ref())) {
+            (Fold::Min | Fold::Max, Digits::Constant(value)) => Some(Digits::Constant(value)),
+            (Fold::Min, Digits::Narrow { values, .. }) => Some(extremes(&values, ends, i64::min)),
+            (Fold::Max, Digits::Narrow { values, .. }) => Some(extremes(&values, ends, i64::max)),
+            (Fold::Sum, digits @ Digits::Narrow { .. }) => sums(&digits, ends),
+            _ => None,
+        };
+    let (least, greatest) = digits.range();
+    let number = match (fold, &places) {
+        (Fold::Sum, Digits::Constant(_)) => Number { digits: folded(fold, &digits, 0)?, scale, places },
+        (Fold::Sum, _) => Number { digits: folded(fold, &digits, 0)?, scale, places: folded(Fold::Max, &places, 0)? },
+        (Fold::Min, Digits::Constant(_)) => Number { digits: folded(fold, &digits, greatest)?, scale, places },
+        (Fold::Max, Digits::Constant(_)) => Number { digits: folded(fold, &digits, least)?, scale, places },
+        // Of equal values the last is kept, with its places.
+        _ => return None,
+    };
+    let nulls = nulls.map(|nulls| {
+        let mut before = 0;
+        let counts = lanes::set_bits_before(nulls.inner(), ends);
+        counts.into_iter().map(|after| std::mem::replace(&mut before, after) < after).collect::<NullBuffer>()
+    });
+    let ty = if fold == Fold::Sum && values.ty != Type::Numeric { Type::decimal(None, scale) } else { values.ty };
+    Some(number.into_vector(ty, ends.len(), nulls.filter(|nulls| nulls.null_count() > 0)))
+}
+
+fn sums(digits: &Digits, ends: &[u32]) -> Option<Digits> {
+    let Digits::Narrow { values, .. } = digits else { return None };
+    if digits.magnitude() * values.len() as u128 > i64::MAX as u128 {
+        return None;
+    }
+    let mut sums = Vec::with_capacity(ends.len());
+    lanes::sum_runs(values, None, ends, 0, &mut vec![], &mut sums);
+    Some(Digits::from_narrow(sums.into()))
+}
+
+fn extremes(values: &[i64], ends: &[u32], better: impl Fn(i64, i64) -> i64 + Copy) -> Digits {
+    let folded: ScalarBuffer<i64> = lanes::reduce_runs(values, ends, better).into();
+    Digits::from_narrow(folded)
+}

@@ -1,0 +1,185 @@
+//! Codes that change seldom, as run lengths.
+//!
+//! A segment's terms are sorted by one of their dimensions, so all the calls of one customer in one month are
+//! neighbours: a *run*. That makes three things cheap. A filter on the dimension skips whole ranges of terms, a value
+//! that the dimension decides is a constant within a run, and a sum by its keys needs one addition to memory for each
+//! run and not for each term.
+//!
+//! ```text
+//! row      0  1  2  3  4  5  6
+//! code     4  4  4  0  7  7  7        codes [4, 0, 7], ends [3, 4, 7]
+//! ```
+
+use std::ops::Range;
+
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use exact::lanes;
+
+/// Ranges of rows: ascending, apart, and none empty.
+pub type RowRanges = Vec<Range<usize>>;
+
+/// A code for each row. No run is empty, and a code may have several. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Runs {
+    /// By run.
+    pub codes: ScalarBuffer<u32>,
+    /// By run, the row after its last.
+    pub ends: ScalarBuffer<u32>,
+}
+
+/// Runs in the making. It leaves out empty ones and joins neighbours with the same code.
+#[derive(Default)]
+struct Builder {
+    codes: Vec<u32>,
+    ends: Vec<u32>,
+}
+
+impl Builder {
+    #[inline]
+    fn push(&mut self, code: u32, end: u32) {
+        match (self.codes.last(), self.ends.last_mut()) {
+            (_, Some(last)) if *last == end => {}
+            (Some(&same), Some(last)) if same == code => *last = end,
+            _ if end == 0 => {}
+            _ => {
+                self.codes.push(code);
+                self.ends.push(end);
+            }
+        }
+    }
+
+    fn finish(self) -> Runs {
+        Runs { codes: self.codes.into(), ends: self.ends.into() }
+    }
+}
+
+impl Runs {
+    /// One run for each code in turn. None if one is empty, or unless they come to so many rows.
+    pub fn of_lengths(lengths: &[u32], rows: usize) -> Option<Runs> {
+        let mut end = 0_u32;
+        let next = |length: &u32| {
+            end = end.checked_add(*length).filter(|_| *length > 0)?;
+            Some(end)
+        };
+        let ends: Vec<u32> = lengths.iter().map(next).collect::<Option<_>>()?;
+        (end as usize == rows).then(|| Runs { codes: (0..lengths.len() as u32).collect(), ends: ends.into() })
+    }
+
+    /// The same codes as runs.
+    pub fn of_codes(codes: &[u32]) -> Runs {
+        let Some(later) = codes.get(1..) else { return Builder::default().finish() };
+        let changes = lanes::test(&lanes::map_pairs(codes, later, |a, b| a ^ b), |change| change != 0);
+        let lasts: Vec<u32> = changes.set_indices_u32().chain([later.len() as u32]).collect();
+        Runs { codes: lanes::take(codes, &lasts, 0), ends: lanes::map(&lasts, |last| last + 1) }
+    }
+
+    /// How many runs there are.
+    pub fn count(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// How many rows they have.
+    pub fn rows(&self) -> usize {
+        self.ends.last().map_or(0, |end| *end as usize)
+    }
+
+    /// The rows of one run.
+    pub fn rows_of(&self, run: usize) -> Range<usize> {
+        run.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[run] as usize
+    }
+
+    /// The run that a row lies in, which is no earlier than `from`. Near runs are found soonest.
+    pub fn run_at(&self, row: usize, from: usize) -> usize {
+        let ends = &self.ends[from..];
+        let mut bound = 1;
+        while bound < ends.len() && ends[bound - 1] as usize <= row {
+            bound *= 4;
+        }
+        from + ends[..bound.min(ends.len())].partition_point(|end| *end as usize <= row)
+    }
+
+    /// The runs of these rows, put one after another.
+    pub fn within(&self, ranges: &[Range<usize>]) -> Runs {
+        if let [rows] = ranges {
+            let first = self.run_at(rows.start, 0);
+            let last = self.run_at(rows.end - 1, first);
+            let ends = lanes::map(&self.ends[first..=last], |end| end.min(rows.end as u32) - rows.start as u32);
+            return Runs { codes: self.codes.slice(first, ends.len()), ends };
+        }
+        let mut kept = Builder::default();
+        let mut run = 0;
+        let mut rows = 0;
+        for range in ranges {
+            run = self.run_at(range.start, run);
+            while (self.ends[run] as usize) < range.end {
+                kept.push(self.codes[run], (rows + self.ends[run] as usize - range.start) as u32);
+                run += 1;
+            }
+            rows += range.len();
+            kept.push(self.codes[run], rows as u32);
+        }
+        kept.finish()
+    }
+
+    /// The runs of the rows that pass.
+    pub fn filter(&self, passing: &BooleanBuffer) -> Runs {
+        let mut kept = Builder::default();
+        self.codes
+            .iter()
+            .zip(lanes::set_bits_before(passing, &self.ends))
+            .for_each(|(code, end)| kept.push(*code, end));
+        kept.finish()
+    }
+
+    /// With `new[code]` in the place of each code.
+    pub fn recoded(&self, new: &[u32]) -> Runs {
+        let Runs { codes, ends: lasts } = Runs::of_codes(&lanes::take(new, &self.codes, 0));
+        Runs { codes, ends: lanes::take(&self.ends, &lanes::map(&lasts, |end| end - 1), 0) }
+    }
+
+    /// The rows of some runs.
+    pub fn ranges(&self, chosen: &BooleanBuffer) -> RowRanges {
+        chosen.set_slices().map(|(first, end)| self.rows_of(first).start..self.ends[end - 1] as usize).collect()
+    }
+
+    /// Only some of the runs, numbered anew. Each takes over the rows of the others before it, so that all rows still
+    /// have a code.
+    pub fn only(&self, chosen: &[u32]) -> Runs {
+        let mut ends = lanes::take(&self.ends, chosen, 0).to_vec();
+        ends.last_mut().into_iter().for_each(|end| *end = self.rows() as u32);
+        Runs { codes: (0..chosen.len() as u32).collect(), ends: ends.into() }
+    }
+
+    /// The codes of some rows, which ascend.
+    pub fn take(&self, rows: &[u32]) -> ScalarBuffer<u32> {
+        let mut run = 0;
+        let code = |row: &u32| {
+            run = self.run_at(*row as usize, run);
+            self.codes[run]
+        };
+        rows.iter().map(code).collect()
+    }
+
+    /// Each row's code.
+    pub fn expand(&self) -> ScalarBuffer<u32> {
+        let mut codes = vec![0; self.rows()];
+        lanes::repeat(&self.codes, &self.ends, 0, &mut codes);
+        codes.into()
+    }
+}
+
+/// The rows that are in both.
+pub fn intersection(a: &[Range<usize>], b: &[Range<usize>]) -> RowRanges {
+    let mut both = vec![];
+    let mut others = b.iter().peekable();
+    for range in a {
+        while let Some(other) = others.peek().filter(|other| other.start < range.end) {
+            both.extend(Some(range.start.max(other.start)..range.end.min(other.end)).filter(|part| !part.is_empty()));
+            if other.end > range.end {
+                break;
+            }
+            others.next();
+        }
+    }
+    both
+}

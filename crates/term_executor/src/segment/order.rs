@@ -1,0 +1,167 @@
+//! The order of a segment's terms.
+//!
+//! The encoder has chosen a dimension for the [runs](crate::runs). Here that dimension's rows are sorted by the
+//! layout's keys, the terms by their codes in it, and the terms of each run by the keys that remain:
+//!
+//! ```text
+//! keys     customer, month │ started_at
+//!          the dimension's │ within a run
+//! ```
+//!
+//! Only speed depends on any of this, since the operators look at the rows before they rely on an order. So the keys
+//! within a run get a fixed number of bits, and terms that those cannot tell apart keep their order of loading.
+//!
+//! Where a plain column ascends, as an id does, that column alone keeps its order (`load_order`).
+
+use std::sync::Arc;
+
+use algebra::SortKey;
+use exact::{Column, Type, lanes};
+
+use super::column::StoredColumn;
+use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
+use super::load_order::LoadOrdered;
+use super::packed::{BLOCK_ROWS, Packed, Packer, pack_codes};
+use super::permutation::Permutation;
+use crate::sort::{order_by_ranks, ranks};
+use crate::table::Table;
+
+/// A term is sorted within its run as one word, with its place in these bits and its keys above them.
+const PLACE_BITS: u32 = SEGMENT_ROWS_MAX.ilog2();
+
+/// Makes runs of the dimension at `index`. `keys` are positions of columns.
+pub fn into_runs(mut terms: StoredTable, index: usize, keys: &[usize], types: &[Type]) -> StoredTable {
+    let (codes, mut dimension) = terms.dimensions.remove(index);
+    let keys: Vec<Column> = keys.iter().map(|key| Column { id: *key as u32, ty: types[*key] }).collect();
+    let decoded = decoded(&dimension, types);
+    let (major, minor) = keys.split_at(keys.iter().take_while(|key| decoded.has(**key)).count());
+    let by_keys = order_by_ranks(decoded.rows, major.iter().map(|key| ascending_ranks(&decoded, *key)));
+    reorder_rows(&mut dimension, &by_keys);
+
+    let mut next_rows = vec![0_u32; dimension.rows];
+    codes.for_each_block(|codes| codes.iter().for_each(|code| next_rows[*code as usize] += 1));
+    let lengths = lanes::take(&next_rows, &by_keys, 0);
+    let mut start = 0;
+    for (code, length) in by_keys.iter().zip(&lengths) {
+        next_rows[*code as usize] = start;
+        start += length;
+    }
+    let mut buffer = vec![];
+    let by_codes = move |block: usize, rows: &mut Vec<u32>| {
+        rows.extend(codes.read_block(block, &mut buffer).iter().map(|code| {
+            next_rows[*code as usize] += 1;
+            next_rows[*code as usize] - 1
+        }));
+    };
+    let digits = digits(&terms, minor.iter().filter(|key| !decoded.has(**key)), types);
+    let permutation = if digits.is_empty() {
+        Permutation::new(terms.rows, by_codes)
+    } else {
+        let rows = sort_within_runs(terms.rows, by_codes, &lengths, &digits);
+        Permutation::new(terms.rows, |block, out| out.extend(rows[block * BLOCK_ROWS..].iter().take(BLOCK_ROWS)))
+    };
+    drop(digits);
+
+    let id = terms.columns.iter().position(|(_, column)| column.valid.is_none() && column.values.mostly_ascends());
+    let id = id.map(|index| terms.columns.remove(index));
+    for_each_packed(&mut terms, |packed, packer| permutation.apply(packed, packer));
+    terms.runs = Some(Box::new((pack_codes(&lengths), dimension)));
+    if let Some((position, column)) = id {
+        let by_row = LoadOrdered::new(column, permutation).expect("it was just made");
+        terms.load_ordered = Some((position, Arc::new(by_row)));
+    }
+    terms
+}
+
+fn decoded(dimension: &StoredTable, types: &[Type]) -> Table {
+    super::decode(dimension, types).expect("it was just made")
+}
+
+fn ascending_ranks(table: &Table, column: Column) -> (Vec<u32>, usize) {
+    ranks(table, &SortKey { column, descending: false, nulls_first: false }).expect("stored values can be ordered")
+}
+
+/// Replaces each of a table's columns and codes. `make` is also told how to pack it.
+fn for_each_packed(table: &mut StoredTable, make: impl Fn(&Packed, fn() -> Packer) -> Packed) {
+    for (_, StoredColumn { values, valid, .. }) in &mut table.columns {
+        std::iter::once(values).chain(valid).for_each(|packed| *packed = make(packed, Packer::default));
+    }
+    table.dimensions.iter_mut().for_each(|(codes, _)| *codes = make(codes, Packer::for_codes));
+}
+
+fn reorder_rows(dimension: &mut StoredTable, rows: &[u32]) {
+    for_each_packed(dimension, |packed, packer| {
+        let mut sorted = packer();
+        sorted.extend(&lanes::take(&packed.read(0, packed.len()), rows, 0));
+        sorted.finish()
+    });
+    dimension.lists.iter_mut().for_each(|(_, list)| *list = format::take_from_list(list, rows));
+}
+
+/// One key's part in the word that a term is sorted by.
+struct Digit {
+    /// Its values, or the codes of the dimension that it lies in.
+    values: Packed,
+    /// By code, if there are codes.
+    ranks: Option<Vec<u32>>,
+    /// The low bits for which there was no room, and where the others lie.
+    dropped_bits: u32,
+    shift: u32,
+}
+
+/// For as many of the keys as a word has room for.
+fn digits<'a>(terms: &StoredTable, keys: impl Iterator<Item = &'a Column>, types: &[Type]) -> Vec<Digit> {
+    let mut digits = vec![];
+    let mut shift = u64::BITS;
+    for key in keys {
+        let position = key.id as usize;
+        let plain = terms.columns.iter().find(|(own, _)| *own == position);
+        let (values, ranks, span) = if let Some((_, StoredColumn { values, .. })) = plain {
+            (values, None, values.range().1.abs_diff(values.range().0))
+        } else if let Some((codes, dimension)) = terms.dimensions.iter().find(|(_, table)| table.has(position)) {
+            let (ranks, count) = ascending_ranks(&decoded(dimension, types), *key);
+            (codes, Some(ranks), count as u64 - 1)
+        } else {
+            continue;
+        };
+        let bits = u64::BITS - span.leading_zeros();
+        let kept_bits = bits.min(shift - PLACE_BITS);
+        if kept_bits > 0 {
+            shift -= kept_bits;
+            digits.push(Digit { values: values.clone(), ranks, dropped_bits: bits - kept_bits, shift });
+        }
+    }
+    digits
+}
+
+/// Each place's row. `by_codes` gives the rows as they would be without the digits, as for [`Permutation::new`].
+fn sort_within_runs(
+    count: usize,
+    mut by_codes: impl FnMut(usize, &mut Vec<u32>),
+    lengths: &[u32],
+    digits: &[Digit],
+) -> Vec<u32> {
+    let mut sorted = vec![0_u64; count];
+    let mut rows = vec![];
+    let mut buffer = vec![];
+    for block in 0..count.div_ceil(BLOCK_ROWS) {
+        rows.clear();
+        by_codes(block, &mut rows);
+        let mut words: Vec<u64> = (block as u64 * BLOCK_ROWS as u64..).take(rows.len()).collect();
+        for Digit { values, ranks, dropped_bits, shift } in digits {
+            let least = values.range().0;
+            for (word, value) in words.iter_mut().zip(values.read_block(block, &mut buffer)) {
+                let key = ranks.as_ref().map_or(value.abs_diff(least), |ranks| ranks[*value as usize].into());
+                *word |= key >> dropped_bits << shift;
+            }
+        }
+        rows.iter().zip(words).for_each(|(row, word)| sorted[*row as usize] = word);
+    }
+    let mut rest = &mut sorted[..];
+    for length in lengths {
+        rest.split_off_mut(..*length as usize).expect("the runs have all rows").sort_unstable();
+    }
+    let mut rows = vec![0; count];
+    (0..).zip(sorted).for_each(|(row, word)| rows[word as usize % SEGMENT_ROWS_MAX] = row);
+    rows
+}

@@ -1,0 +1,73 @@
+//! Moving packed columns from the order of loading into the order of the rows.
+
+use exact::lanes;
+
+use super::packed::{BLOCK_ROWS, Packed, Packer};
+
+/// Each bucket in the making holds a block of 8 KiB.
+pub const BUCKETS_MAX: usize = 256;
+
+/// Which row each term goes to from its *place* in the order of loading.
+///
+/// It is a move in two steps, so that no column is ever held unpacked: into a *bucket* of neighbouring rows, and then
+/// within that. A term's *rank* is where the first step leaves it. So a bucket's terms rank in their order of loading.
+#[derive(Debug)]
+pub struct Permutation {
+    /// By place.
+    pub buckets: Packed,
+    /// By row.
+    pub ranks: Packed,
+}
+
+/// How many rows a bucket has. A power of two, so that ranks fill their bits.
+pub fn bucket_rows(rows: usize) -> usize {
+    rows.div_ceil(BUCKETS_MAX).next_power_of_two().max(4 * BLOCK_ROWS)
+}
+
+impl Permutation {
+    /// Of so many terms. `next_rows` appends those of a block of places, and must give every row once.
+    pub fn new(rows: usize, mut next_rows: impl FnMut(usize, &mut Vec<u32>)) -> Permutation {
+        let size = bucket_rows(rows);
+        let mut parts: Vec<_> = (0..rows.div_ceil(size)).map(|_| Packer::for_codes()).collect();
+        let mut buckets = Packer::for_codes();
+        let mut block = vec![];
+        for index in 0..rows.div_ceil(BLOCK_ROWS) {
+            block.clear();
+            next_rows(index, &mut block);
+            block.iter().for_each(|row| parts[(row >> size.ilog2()) as usize].push((*row).into()));
+            buckets.extend(&lanes::map(&block, move |row| row >> size.ilog2()));
+        }
+        let mut ranks = Packer::for_codes();
+        let mut own = vec![0; size];
+        for (part, start) in parts.into_iter().map(Packer::finish).zip((0_u32..).step_by(size)) {
+            (start..).zip(part.read_codes(0, part.len())).for_each(|(rank, row)| own[(row - start) as usize] = rank);
+            ranks.extend(&own[..part.len()]);
+        }
+        Permutation { buckets: buckets.finish(), ranks: ranks.finish() }
+    }
+
+    /// Values by place, in the order of the rows.
+    pub fn apply(&self, packed: &Packed, packer: fn() -> Packer) -> Packed {
+        let mut parts: Vec<_> = (0..=self.buckets.range().1).map(|_| packer()).collect();
+        let (mut start, mut own) = (0, vec![]);
+        packed.for_each_block(|values| {
+            self.buckets.read_codes_into(start, values.len(), &mut own);
+            values.iter().zip(&own).for_each(|(value, bucket)| parts[*bucket as usize].push(*value));
+            start += values.len();
+        });
+        let (mut whole, mut by_rank, mut start) = (packer(), vec![], 0);
+        for part in parts.into_iter().map(Packer::finish) {
+            part.for_each_block(|values| by_rank.extend_from_slice(values));
+            // Only in a damaged segment does a part hold anything but one bucket.
+            while let len @ 1.. = bucket_rows(packed.len()).min(packed.len() - start)
+                && by_rank.len() >= len
+            {
+                let ranks = lanes::map(&self.ranks.read_codes(start, len), move |rank| rank.wrapping_sub(start as u32));
+                whole.extend(&lanes::take(&by_rank, &ranks, by_rank[0]));
+                by_rank.drain(..len);
+                start += len;
+            }
+        }
+        whole.finish()
+    }
+}
