@@ -8,11 +8,14 @@ use std::collections::hash_map::Entry;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
+use crate::fused::{self, Operand};
 use crate::kernel::{self, lanes};
 use crate::{Code, Column, Data, Error, Expr, Function, Result, Type, Value, Vector, scalar};
 
 /// What the texts or numerics of one vector may take. Without a bound, a short statement could fill any memory.
 const MAX_VECTOR_BYTES: usize = 128 << 20;
+/// Fewer calls on plain vectors are as quick one by one as they are fused.
+const FUSED_CALLS_MIN: usize = 3;
 
 impl Expr {
     /// Its value for each of `rows` rows, whose columns `input` supplies.
@@ -20,21 +23,46 @@ impl Expr {
         if rows == 0 {
             return Ok(Vector::from_values(&[], self.ty()));
         }
-        Batch { rows, input, careful: false }.evaluate(self)
+        let operands = |column| Operand::Each(input(column));
+        Batch { rows, input, fusing: Some((&operands, FUSED_CALLS_MIN)), careful: false }.evaluate(self)
+    }
+
+    /// As [`Expr::evaluate`], for at least one row. `operands` supplies the same columns in whatever form they are held,
+    /// which spares most arithmetic from making vectors of them.
+    pub fn evaluate_factored<'a>(
+        &self,
+        rows: usize,
+        input: &dyn Fn(Column) -> Vector,
+        operands: &dyn Fn(Column) -> Operand<'a>,
+    ) -> Result<Vector> {
+        Batch { rows, input, fusing: Some((operands, 1)), careful: false }.evaluate(self)
     }
 }
 
 #[derive(Clone, Copy)]
-struct Batch<'a> {
+struct Batch<'a, 'b> {
     rows: usize,
     input: &'a dyn Fn(Column) -> Vector,
+    /// The columns for parts that are fused, and the fewest calls that such a part must have.
+    fusing: Option<(&'a dyn Fn(Column) -> Operand<'b>, usize)>,
     /// Set in a second attempt, so that nested branches are not each tried twice again.
     careful: bool,
 }
 
-impl Batch<'_> {
+impl Batch<'_, '_> {
+    fn fused(self, expr: &Expr) -> Option<Result<Vector>> {
+        let (operands, _) = self.fusing.filter(|(_, calls_min)| fused::suits(expr, self.rows, *calls_min))?;
+        let plainly = |rows, input: &dyn Fn(Column) -> Vector| {
+            Batch { rows, input, fusing: None, careful: self.careful }.evaluate(expr)
+        };
+        fused::evaluate(expr, self.rows, operands, plainly)
+    }
+
     fn evaluate(self, expr: &Expr) -> Result<Vector> {
         governor::checkpoint();
+        if let Some(outcome) = self.fused(expr) {
+            return outcome;
+        }
         match expr {
             Expr::Column(column) => Ok((self.input)(*column)),
             Expr::Literal(value, ty) => Ok(Vector::constant(value.clone(), *ty, self.rows)),
@@ -74,7 +102,7 @@ impl Batch<'_> {
         }
         let rows: Vec<u32> = live.set_indices_u32().collect();
         let input = |column| (self.input)(column).take(&rows);
-        let values = Batch { rows: rows.len(), input: &input, careful: true }.evaluate(expr)?;
+        let values = Batch { rows: rows.len(), input: &input, fusing: None, careful: true }.evaluate(expr)?;
         let mut places = vec![0; self.rows];
         rows.iter().zip(0..).for_each(|(row, place)| places[*row as usize] = place);
         Ok(values.take(&places))

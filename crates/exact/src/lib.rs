@@ -3,7 +3,8 @@
 //! Loads, plain queries, captures and scenarios all compute through [`Expr::evaluate`], so they cannot disagree with
 //! each other, and this crate alone has to agree with PostgreSQL.
 //!
-//! `signature` types a call, `scalar` defines what it computes, and `kernel` computes the same faster.
+//! `signature` types a call, `scalar` defines what it computes, and `kernel` computes the same faster. `fused`
+//! computes whole expressions faster still.
 
 mod accumulator;
 mod aggregate;
@@ -13,6 +14,7 @@ mod error;
 mod evaluate;
 mod expr;
 mod function;
+mod fused;
 mod hash;
 mod interval;
 mod kernel;
@@ -36,6 +38,7 @@ pub use bounds::Bounds;
 pub use error::{Code, Error, Result};
 pub use expr::{Column, Expr};
 pub use function::Function;
+pub use fused::{Floats, Operand};
 pub use interval::Interval;
 pub use kernel::lanes;
 pub use members::Members;

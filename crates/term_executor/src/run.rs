@@ -43,7 +43,7 @@ pub struct Answer {
 /// Runs a plan without `Vary` or parameters.
 ///
 /// It declines with `Code::OUT_OF_MEMORY` if the plan needs more memory than allowed, and an error for which
-/// `Code::is_about_data` holds may come from a row that the plan would never reach. In both cases the general executor
+/// `Code::is_about_data` holds may come from a row that the plan would never reach. In both cases the table executor
 /// has the last word. An answer is always right.
 pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Answer> {
     let mut run = Run { inputs, context: Context::new(plan, limits) };

@@ -16,12 +16,12 @@ pub(crate) const FLOAT_EXACT: u128 = 1 << 49;
 const BIAS: f64 = (3u64 << 51) as f64;
 
 #[inline(always)]
-fn float(whole: i64) -> f64 {
+pub(crate) fn float(whole: i64) -> f64 {
     f64::from_bits(BIAS.to_bits().wrapping_add(whole as u64)) - BIAS
 }
 
 #[inline(always)]
-fn whole(float: f64) -> i64 {
+pub(crate) fn whole(float: f64) -> i64 {
     (float + BIAS).to_bits().wrapping_sub(BIAS.to_bits()) as i64
 }
 

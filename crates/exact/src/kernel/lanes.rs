@@ -16,6 +16,8 @@ macro_rules! vectorised {
     )*};
 }
 
+pub(crate) use vectorised;
+
 /// One side of a loop over two.
 #[derive(Clone, Copy)]
 pub(crate) enum Lane<'a, T> {

@@ -13,6 +13,7 @@ pub(crate) mod text;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 pub(crate) use self::digits::Digits;
+pub(crate) use self::divide::{FLOAT_EXACT, float, whole};
 pub(crate) use self::number::Number;
 pub(crate) use self::runs::fold_runs;
 use self::text::Texts;

@@ -4,4 +4,5 @@ mod foreign;
 mod generate;
 mod postgresql;
 mod stopping;
+mod ties;
 mod twin;

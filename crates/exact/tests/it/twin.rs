@@ -99,8 +99,16 @@ proptest! {
             let (mut accumulator, mut seen) = (Accumulator::new(&aggregate), Vec::new());
             for rows in [0, 3, 40, 9] {
                 let values = generate::values(rng, ty, rows);
-                let groups: Vec<u32> = (0..rows).map(|_| rng.random_range(0..group_count)).collect();
-                accumulator.update(&generate::vector(rng, &values, ty), &groups, group_count as usize).unwrap();
+                let mut groups: Vec<u32> = (0..rows).map(|_| rng.random_range(0..group_count)).collect();
+                let vector = generate::vector(rng, &values, ty);
+                if rows > 0 && rng.random() {
+                    groups.sort_unstable();
+                    let runs = groups.chunk_by(u32::eq).map(|run| run[0]);
+                    let ends: Vec<u32> = runs.clone().map(|run| groups.partition_point(|own| *own <= run) as u32).collect();
+                    accumulator.update_runs(&vector, &ends, &runs.collect::<Vec<_>>(), group_count as usize).unwrap();
+                } else {
+                    accumulator.update(&vector, &groups, group_count as usize).unwrap();
+                }
                 seen.extend(groups.into_iter().zip(values));
             }
             let of_group = |group| seen.iter().filter(move |(of, _)| *of == group).map(|(_, value)| value.clone());

@@ -42,11 +42,22 @@ impl Frame {
     pub fn hoist(&mut self, expr: &Expr, context: &mut Context) -> Expr {
         let mut expr = expr.clone();
         self.fold_constants(&mut expr);
-        expr.replace(&mut |part| {
-            matches!(part, Expr::Call { .. }).then(|| self.tabulate(part, context)).flatten().map(Expr::Column)
-        });
+        self.hoist_parts(&mut expr, false, context);
         self.fold_constants(&mut expr);
         expr
+    }
+
+    /// A quotient that is rounded or compared further up stays where it is, since floats make light work of it there.
+    fn hoist_parts(&mut self, expr: &mut Expr, is_rounded: bool, context: &mut Context) {
+        if matches!(expr, Expr::Call { .. })
+            && !(is_rounded && expr.is_quotient() && !expr.can_fail())
+            && let Some(column) = self.tabulate(expr, context)
+        {
+            *expr = column.into();
+        } else if let Expr::Call { args, ty, .. } = expr {
+            let is_rounded = is_rounded || *ty != Type::Numeric;
+            args.iter_mut().for_each(|arg| self.hoist_parts(arg, is_rounded, context));
+        }
     }
 
     /// Crosses each condition that rows are filtered by with the one dimension that these factors lie in. The filter can

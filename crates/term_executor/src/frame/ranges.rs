@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use exact::{Column, Expr, Function, Value};
+use exact::{Column, Expr, Function, Type, Value};
 
 use super::{Frame, Plain};
 use crate::integers;
@@ -238,13 +238,19 @@ fn ranges(condition: &Expr, column: Column) -> Option<Ranges> {
             let point = |member| integers::of_value(member, column.ty).map(|value| (value, value));
             Some(union(members.iter().map(point).collect::<Option<_>>()?))
         }
-        (_, [arg, Expr::Literal(value, _)]) if is_column(arg) => {
-            compared(function, integers::of_value(value, column.ty)?, false)
-        }
-        (_, [Expr::Literal(value, _), arg]) if is_column(arg) => {
-            compared(function, integers::of_value(value, column.ty)?, true)
-        }
+        (_, [arg, Expr::Literal(value, _)]) if is_column(arg) => compared(function, stored_as(value, column)?, false),
+        (_, [Expr::Literal(value, _), arg]) if is_column(arg) => compared(function, stored_as(value, column)?, true),
         _ => None,
+    }
+}
+
+/// The integer that stands for a value in the column, if one does exactly.
+fn stored_as(value: &Value, column: Column) -> Option<i64> {
+    match value {
+        Value::Date(_) if column.ty.is_moment() => {
+            integers::of_value(&value.cast(Type::Date, column.ty).ok()?, column.ty)
+        }
+        _ => integers::of_value(value, column.ty),
     }
 }
 

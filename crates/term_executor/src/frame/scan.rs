@@ -1,10 +1,12 @@
 //! Runs a frame's steps, a chunk of rows at a time. Nothing is unpacked or looked up until something asks for it.
 
 use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Expr, Result, Vector};
+use exact::{Column, Expr, Floats, Operand, Result, Vector};
 
 use super::{ByRow, Digit, Frame, Step, first_rows};
 use crate::context::Context;
@@ -13,7 +15,9 @@ use crate::segment::{BLOCK_ROWS, Prefetcher, in_ranges};
 use crate::table::{compose, set_rows};
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
-const CHUNK_ROWS: usize = 4 * BLOCK_ROWS;
+const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
+/// The values of shorter runs are looked up for each row.
+const REPEATED_ROWS_MIN: usize = 4;
 
 /// Columns that were made on first use, each with how many selections had been made by then.
 #[derive(Default)]
@@ -40,6 +44,8 @@ pub struct Scan {
     chunks: Vec<RowRanges>,
     /// Columns of nested dimensions, brought up to the outermost so that a row needs one look-up.
     flattened: Memo,
+    /// The same as floats, if they can be.
+    floats: RefCell<BTreeMap<Column, Option<Arc<Floats>>>>,
 }
 
 /// Those rows of a chunk that pass the filters.
@@ -65,7 +71,12 @@ impl Scan {
     pub fn new(frame: Frame) -> Scan {
         let all = 0..frame.rows;
         let chunks = cut(frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)));
-        Scan { frame, chunks, flattened: Memo::default() }
+        Scan { frame, chunks, flattened: Memo::default(), floats: RefCell::default() }
+    }
+
+    /// A column of a dimension, by code.
+    fn flattened(&self, dimension: usize, column: Column) -> Vector {
+        self.flattened.get_or(column, &[], || self.frame.dimensions[dimension].1.vector(column))
     }
 
     /// The numbers of its chunks.
@@ -147,15 +158,27 @@ impl Chunk<'_> {
     }
 
     pub fn evaluate(&self, expr: &Expr) -> Result<Vector> {
-        expr.evaluate(self.rows(), &|column| self.vector(column))
+        expr.evaluate_factored(self.rows(), &|column| self.vector(column), &|column| self.operand(column))
+    }
+
+    fn operand(&self, column: Column) -> Operand<'_> {
+        let coded = self.scan.frame.dimension_of(column).and_then(|dimension| {
+            let make = || Floats::of(&self.scan.flattened(dimension, column)).map(Arc::new);
+            let floats = self.scan.floats.borrow_mut().entry(column).or_insert_with(make).clone()?;
+            Some(match self.runs(dimension) {
+                Some(runs) if runs.count() * REPEATED_ROWS_MIN <= self.rows() => {
+                    Operand::Runs(floats, &runs.codes, &runs.ends)
+                }
+                _ => Operand::Coded(floats, self.codes(dimension)),
+            })
+        });
+        coded.unwrap_or_else(|| Operand::Each(self.vector(column)))
     }
 
     pub fn vector(&self, column: Column) -> Vector {
-        let Scan { frame, flattened, .. } = self.scan;
+        let frame = &self.scan.frame;
         self.vectors.get_or(column, &self.selections, || match (frame.dimension_of(column), &self.passing) {
-            (Some(index), _) => {
-                flattened.get_or(column, &[], || frame.dimensions[index].1.vector(column)).take(self.codes(index))
-            }
+            (Some(index), _) => self.scan.flattened(index, column).take(self.codes(index)),
             (None, Some(passing)) => frame.read(column, self.ranges).take(passing),
             (None, None) => frame.read(column, self.ranges),
         })

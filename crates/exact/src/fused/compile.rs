@@ -1,0 +1,243 @@
+//! From an expression to a program, by PostgreSQL's rules for scales and NULLs. None, wherever a rule gives up.
+
+use super::bounded::Bounded;
+use super::emit::{Emitter, Lane};
+use super::operand::{Loader, Operand, Part};
+use super::program::{Operation, Program};
+use crate::calendar::DAY;
+use crate::{Column, Expr, Function, Rounding, Type, Value};
+
+/// Far below the scale at which PostgreSQL begins to round products, or stops adding places to quotients.
+const SCALE_MAX: u32 = 60;
+
+/// An expression, ready to run on the operands that it was compiled for.
+pub(super) struct Compiled<'a> {
+    /// Its outputs are the digits, and the places unless those are all the scale.
+    pub program: Program,
+    pub operands: Vec<(Column, Loader<'a>)>,
+    pub scale: u16,
+}
+
+pub(super) struct Compiler<'a, 'b> {
+    input: &'b dyn Fn(Column) -> Operand<'a>,
+    operands: Vec<(Column, Loader<'a>)>,
+    emitter: Emitter,
+}
+
+/// A value in each row: `digits` × 10^-`scale`. Truths and moments have a scale of zero.
+#[derive(Clone, Copy)]
+struct Number {
+    digits: Lane,
+    scale: i32,
+    /// How many places it shows. Those of a quotient are not worked out, so it must be rounded or compared.
+    places: Option<Lane>,
+}
+
+/// Whether the outermost part is one that can be compiled, if its ranges allow.
+pub(super) fn knows(expr: &Expr) -> bool {
+    use Function::*;
+    let has_digits = |ty: Type| ty.is_number() || ty.is_moment() || ty == Type::Bool;
+    match expr {
+        Expr::Call { function, args, ty } if has_digits(*ty) => match function {
+            And | Or | Not | IsNull | Case | Coalesce | NullIf | Greatest | Least => true,
+            Add | Subtract | Multiply | Divide | Modulo | Quotient | Negate | Abs | Floor | Ceil => true,
+            Round | Truncate => args[1..].iter().all(|places| matches!(places.literal(), Some(Value::Int(0..)))),
+            Cast => ty.is_number() && args[0].ty().is_number(),
+            _ => function.is_comparison(),
+        },
+        Expr::Column(_) | Expr::Literal(..) => has_digits(expr.ty()),
+        _ => false,
+    }
+}
+
+impl Number {
+    fn fixed(digits: Lane, scale: i32) -> Number {
+        Number { digits, scale, places: Some(Lane::integer(scale.into())) }
+    }
+}
+
+impl<'a> Compiler<'a, '_> {
+    /// For an expression all of whose parts it [`knows`].
+    pub fn compile(expr: &Expr, input: &dyn Fn(Column) -> Operand<'a>) -> Option<Compiled<'a>> {
+        let mut compiler = Compiler { input, operands: vec![], emitter: Emitter::default() };
+        let Number { digits, scale, places } = compiler.number(expr)?;
+        let places = Some(places?).filter(|places| places.bounded.constant() != Some(scale.into()));
+        digits.bounded.is_exact().then_some(())?;
+        let program = compiler.emitter.finish([digits].into_iter().chain(places));
+        Some(Compiled { program, operands: compiler.operands, scale: scale.try_into().ok()? })
+    }
+
+    fn number(&mut self, expr: &Expr) -> Option<Number> {
+        let number = match expr {
+            Expr::Column(column) => self.column(*column)?,
+            Expr::Literal(Value::Null, ty) => Number::fixed(Lane::NULL, ty.scale().into()),
+            Expr::Literal(Value::Bool(truth), _) => Number::fixed(Lane::integer((*truth).into()), 0),
+            Expr::Literal(value @ Value::Numeric(number), _) => {
+                Number::fixed(Lane::integer(value.digits()?), number.scale.into())
+            }
+            Expr::Literal(value, _) => Number::fixed(Lane::integer(value.digits()?), 0),
+            Expr::Call { function, args, ty } => {
+                let number = self.call(function, args, *ty)?;
+                // An operation on decimals cannot leave its type, whose precision was worked out for it.
+                let legal = ty.digit_range().filter(|_| *function == Function::Cast || !ty.is_numeric());
+                let Bounded { min, max, .. } = number.digits.bounded;
+                let fits = |legal: std::ops::RangeInclusive<i128>| {
+                    number.digits.bounded.is_exact() && legal.contains(&(min as i128)) && legal.contains(&(max as i128))
+                };
+                legal.is_none_or(fits).then_some(number)?
+            }
+            Expr::Parameter(..) => return None,
+        };
+        let has_its_scale = expr.ty() == Type::Numeric || number.scale == i32::from(expr.ty().scale());
+        (has_its_scale && number.scale.unsigned_abs() <= SCALE_MAX && number.digits.is_sound()).then_some(number)
+    }
+
+    fn column(&mut self, column: Column) -> Option<Number> {
+        let index = self.operands.iter().position(|(own, _)| *own == column).unwrap_or(self.operands.len());
+        if index == self.operands.len() {
+            self.operands.push((column, Loader::new((self.input)(column))?));
+        }
+        let ([digits, places], scale) = self.operands[index].1.bounds();
+        Some(Number {
+            digits: self.emitter.emit(Operation::Load(index, Part::Digits), &[], digits),
+            scale: scale.into(),
+            places: Some(self.emitter.emit(Operation::Load(index, Part::Places), &[], places)),
+        })
+    }
+
+    fn call(&mut self, function: &Function, args: &[Expr], ty: Type) -> Option<Number> {
+        use Function::*;
+        if *function == Cast && ty != Type::Numeric {
+            return self.round(&args[0], ty.scale().into(), Rounding::Nearest);
+        }
+        if let Some(rounding) = function.rounding() {
+            let places = args.get(1).map_or(Some(0), |places| places.literal()?.digits()?.try_into().ok())?;
+            return self.round(&args[0], places, rounding);
+        }
+        let mut numbers = args.iter().map(|arg| self.number(arg)).collect::<Option<Vec<_>>>()?;
+        if let [a, b] = args
+            && a.ty().is_moment()
+            && b.ty().is_moment()
+            && (a.ty() == Type::Date) != (b.ty() == Type::Date)
+        {
+            function.is_comparison().then_some(())?;
+            let days = &mut numbers[usize::from(b.ty() == Type::Date)].digits;
+            *days = self.emitter.times(*days, Lane::integer(DAY.into()));
+        }
+        let truth = |digits| Number::fixed(digits, 0);
+        let emitter = &mut self.emitter;
+        Some(match (function, &numbers[..]) {
+            (Cast, &[a]) => a,
+            (Negate, &[a]) => Number { digits: a.digits.negated(), ..a },
+            (Abs, &[a]) => Number { digits: emitter.abs(a.digits), ..a },
+            (Not, &[a]) => truth(emitter.not(a.digits)),
+            (IsNull, &[a]) => truth(emitter.is_null(a.digits)),
+            (And | Or, _) => truth(emitter.connect(*function == Or, numbers.iter().map(|number| number.digits))?),
+            (Add, &[a, b]) => self.aligned(a, b, |emitter, a, b| Some(emitter.plus(a, b)))?,
+            (Subtract, &[a, b]) => self.aligned(a, b, |emitter, a, b| Some(emitter.plus(a, b.negated())))?,
+            (Modulo, &[a, b]) => self.aligned(a, b, Emitter::remainder)?,
+            (Multiply, &[a, b]) => Number {
+                digits: emitter.times(a.digits, b.digits),
+                scale: a.scale + b.scale,
+                places: a.places.zip(b.places).map(|(a, b)| emitter.plus(a, b)),
+            },
+            (Divide, &[a, b]) if ty == Type::Numeric => self.over(a, b)?,
+            (Divide | Quotient, &[a, b]) => self.quotient(a, b, 0, Rounding::Truncate)?,
+            (_, &[a, b]) if function.is_comparison() => truth(self.compare(function, a, b)?),
+            (NullIf, &[a, b]) => {
+                let equal = self.compare(&Equal, a, b)?;
+                Number { digits: self.emitter.choose(equal, Lane::NULL, a.digits), ..a }
+            }
+            (Case, [branches @ .., otherwise]) => {
+                let mut branches = branches.as_chunks().0.iter();
+                branches.try_rfold(*otherwise, |no, [when, yes]| self.choose(when.digits, *yes, no))?
+            }
+            (Coalesce, [first, rest @ ..]) => rest.iter().try_fold(*first, |a, b| self.coalesce(a, *b))?,
+            (Greatest | Least, [first, rest @ ..]) => {
+                rest.iter().try_fold(*first, |a, b| self.extreme(*function == Greatest, a, *b))?
+            }
+            _ => return None,
+        })
+    }
+
+    /// The digits at another scale.
+    fn rescaled(&mut self, number: Number, scale: i32) -> Option<Lane> {
+        let power = Lane::power_of_ten(scale.abs_diff(number.scale));
+        if scale >= number.scale {
+            Some(self.emitter.times(number.digits, power))
+        } else {
+            self.emitter.over(number.digits, power)
+        }
+    }
+
+    /// The digits of both at the larger scale, and that scale.
+    fn align(&mut self, a: Number, b: Number) -> Option<(Lane, Lane, i32)> {
+        let scale = a.scale.max(b.scale);
+        Some((self.rescaled(a, scale)?, self.rescaled(b, scale)?, scale))
+    }
+
+    /// An operation on aligned digits, whose result shows as many places as either operand.
+    fn aligned(&mut self, a: Number, b: Number, f: fn(&mut Emitter, Lane, Lane) -> Option<Lane>) -> Option<Number> {
+        let (left, right, scale) = self.align(a, b)?;
+        let places = a.places.zip(b.places).map(|(a, b)| self.emitter.extreme(true, a, b));
+        Some(Number { digits: f(&mut self.emitter, left, right)?, scale, places })
+    }
+
+    fn compare(&mut self, function: &Function, a: Number, b: Number) -> Option<Lane> {
+        let (a, b, _) = self.align(a, b)?;
+        Some(self.emitter.compare(function, a, b))
+    }
+
+    fn choose(&mut self, when: Lane, yes: Number, no: Number) -> Option<Number> {
+        let (a, b, scale) = self.align(yes, no)?;
+        let places = yes.places.zip(no.places).map(|(a, b)| self.emitter.choose(when, a, b));
+        Some(Number { digits: self.emitter.choose(when, a, b), scale, places })
+    }
+
+    fn coalesce(&mut self, first: Number, second: Number) -> Option<Number> {
+        let (a, b, _) = self.align(first, second)?;
+        let is_null = self.emitter.is_null(a);
+        Some(Number { digits: self.emitter.coalesce(a, b), ..self.choose(is_null, second, first)? })
+    }
+
+    /// Of equal values the first is kept, with its places.
+    fn extreme(&mut self, greatest: bool, first: Number, second: Number) -> Option<Number> {
+        let (a, b, _) = self.align(first, second)?;
+        let digits = self.emitter.extreme(greatest, a, b);
+        let is_first = self.emitter.compare(&Function::Equal, digits, a);
+        Some(Number { digits, ..self.choose(is_first, first, second)? })
+    }
+
+    /// PostgreSQL's `/` of numerics.
+    fn over(&mut self, a: Number, b: Number) -> Option<Number> {
+        Some(Number { digits: self.emitter.over(a.digits, b.digits)?, scale: a.scale - b.scale, places: None })
+    }
+
+    /// The exact quotient, rounded once.
+    fn quotient(&mut self, a: Number, b: Number, places: i32, rounding: Rounding) -> Option<Number> {
+        let shift = places + b.scale - a.scale;
+        let dividend = self.rescaled(a, a.scale + shift.max(0))?;
+        let divisor = self.rescaled(b, b.scale - shift.min(0))?;
+        Some(Number::fixed(self.emitter.quotient(dividend, divisor, rounding)?, places))
+    }
+
+    fn round(&mut self, argument: &Expr, places: i32, rounding: Rounding) -> Option<Number> {
+        (places.unsigned_abs() <= SCALE_MAX).then_some(())?;
+        let (exact, number) = match argument {
+            // Small integers' quotient rounds as PostgreSQL's does (`rounded_quotient`), and even its ties are sure.
+            Expr::Call { function: Function::Divide, args, ty: Type::Numeric } => {
+                let dividend = self.number(&args[0])?;
+                let divisor = self.number(&args[1])?;
+                (self.quotient(dividend, divisor, places, rounding), self.over(dividend, divisor)?)
+            }
+            _ => {
+                let number = self.number(argument)?;
+                (self.quotient(number, Number::fixed(Lane::integer(1), 0), places, rounding), number)
+            }
+        };
+        exact.or_else(|| {
+            let digits = self.rescaled(number, places)?;
+            Some(Number::fixed(self.emitter.round(digits, rounding)?, places))
+        })
+    }
+}

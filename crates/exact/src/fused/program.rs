@@ -1,0 +1,317 @@
+//! Steps over tiles of floats, and their interpreter. A truth is 0 or 1, and NULL is NaN.
+
+use arrow::array::BooleanBufferBuilder;
+
+use super::bounded::Bounded;
+use super::operand::{Loader, Part, Reader};
+use crate::kernel::{lanes, whole};
+use crate::{Column, Rounding};
+
+/// Enough rows to dwarf the choosing of a step, and few enough for a program's tiles to fit the first-level cache.
+const TILE_ROWS: usize = 512;
+
+/// What a step computes from its arguments a, b and c.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Operation {
+    /// By the operand's place.
+    Load(usize, Part),
+    Constant(f64),
+    /// `a × factor + addend`.
+    Affine {
+        factor: f64,
+        addend: f64,
+    },
+    /// `a × factors[0] + b × factors[1]`.
+    Sum {
+        factors: [f64; 2],
+    },
+    Multiply,
+    Divide,
+    Abs,
+    /// The greater of a and b, or the lesser. NULL loses.
+    Extreme {
+        greatest: bool,
+        nullable: bool,
+    },
+    /// `(a × factor + nudge) × inverse`, rounded down. With `symmetric`, that of |a|, with a's sign.
+    Floor {
+        factor: f64,
+        nudge: f64,
+        inverse: f64,
+        symmetric: bool,
+    },
+    /// `a × factor`, rounded. It is doubtful within `tolerance` of where the result changes, unless that is zero.
+    Round {
+        factor: f64,
+        rounding: Rounding,
+        tolerance: f64,
+    },
+    /// a itself, which is doubtful within `tolerance` of zero.
+    AwayFromZero {
+        tolerance: f64,
+    },
+    Less,
+    Equal,
+    And,
+    IsNull,
+    Coalesce,
+    /// b where a is true, and otherwise c.
+    Choose,
+}
+
+/// An operation, and the earlier steps whose results are its arguments.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Step {
+    pub operation: Operation,
+    pub args: Vec<usize>,
+}
+
+/// Steps in an order in which they can be run.
+pub(super) struct Program {
+    /// Each with the tile that it writes. Its arguments are tiles too.
+    steps: Vec<(Step, usize)>,
+    /// What each tile holds at first. Those of constants are never written.
+    tiles: Vec<f64>,
+    outputs: Vec<(usize, Bounded)>,
+}
+
+/// A result's digits or places.
+pub(super) struct Output {
+    pub values: Vec<i64>,
+    pub range: (i64, i64),
+    /// None while no row can be NULL.
+    pub present: Option<BooleanBufferBuilder>,
+}
+
+#[repr(align(64))]
+struct Tile([f64; TILE_ROWS]);
+
+impl Program {
+    /// Of those steps that the checks and outputs need. A tile is used again once its last reader has run.
+    pub fn new(all: Vec<Step>, checks: &[usize], outputs: Vec<(usize, Bounded)>) -> Program {
+        let mut last_readers = vec![None; all.len()];
+        let kept = outputs.iter().map(|(step, _)| step).chain(checks);
+        kept.for_each(|step| last_readers[*step] = Some(usize::MAX));
+        for (index, step) in all.iter().enumerate().rev() {
+            if last_readers[index].is_some() {
+                step.args.iter().for_each(|arg| _ = last_readers[*arg].get_or_insert(index));
+            }
+        }
+        let mut program = Program { steps: vec![], tiles: vec![], outputs: vec![] };
+        let mut tile_of = vec![0; all.len()];
+        let mut free = vec![];
+        for (index, Step { operation, args }) in all.into_iter().enumerate() {
+            if last_readers[index].is_none() {
+                continue;
+            }
+            if let Operation::Constant(value) = operation {
+                tile_of[index] = program.new_tile(value);
+                last_readers[index] = Some(usize::MAX);
+                continue;
+            }
+            tile_of[index] = free.pop().unwrap_or_else(|| program.new_tile(0.0));
+            program
+                .steps
+                .push((Step { operation, args: args.iter().map(|arg| tile_of[*arg]).collect() }, tile_of[index]));
+            for arg in args {
+                free.extend(last_readers[arg].take_if(|last| *last == index).map(|_| tile_of[arg]));
+            }
+        }
+        program.outputs = outputs.into_iter().map(|(step, bounded)| (tile_of[step], bounded)).collect();
+        program
+    }
+
+    fn new_tile(&mut self, value: f64) -> usize {
+        self.tiles.push(value);
+        self.tiles.len() - 1
+    }
+
+    /// The outputs, and the rows in which they are doubtful, which ascend.
+    pub fn run(&self, operands: &[(Column, Loader)], rows: usize) -> (Vec<Output>, Vec<u32>) {
+        let reader = |(step, _): &(Step, usize)| match step.operation {
+            Operation::Load(operand, part) => Some(operands[operand].1.reader(part)),
+            _ => None,
+        };
+        let mut readers: Vec<_> = self.steps.iter().map(reader).collect();
+        let output = |(_, bounded): &(usize, Bounded)| Output {
+            values: Vec::with_capacity(rows),
+            range: (bounded.min as i64, bounded.max as i64),
+            present: bounded.nullable.then(|| BooleanBufferBuilder::new(rows)),
+        };
+        let mut outputs: Vec<_> = self.outputs.iter().map(output).collect();
+        let mut doubtful = run_tiles(self, &mut readers, rows, &mut outputs);
+        doubtful.sort_unstable();
+        doubtful.dedup();
+        (outputs, doubtful)
+    }
+}
+
+lanes::vectorised! {
+    fn run_tiles(program: &Program, readers: &mut [Option<Reader>], rows: usize, outputs: &mut [Output]) -> Vec<u32> {
+        let mut tiles: Vec<Tile> = program.tiles.iter().map(|value| Tile([*value; TILE_ROWS])).collect();
+        let mut doubtful = vec![];
+        for start in (0..rows).step_by(TILE_ROWS) {
+            let len = TILE_ROWS.min(rows - start);
+            for ((step, tile), reader) in program.steps.iter().zip(&mut *readers) {
+                let (out, args) = borrow(&mut tiles, *tile, &step.args, len);
+                if let Some(reader) = reader {
+                    reader.read(start, out);
+                } else if step.operation.apply(out, args) {
+                    let is_doubtful = |row: &usize| step.operation.is_doubtful(args[0][*row]);
+                    doubtful.extend((0..len).filter(is_doubtful).map(|row| (start + row) as u32));
+                }
+            }
+            for (output, (tile, _)) in outputs.iter_mut().zip(&program.outputs) {
+                output.append(&tiles[*tile].0[..len]);
+            }
+        }
+        doubtful
+    }
+}
+
+/// The rows of one tile to write, and those of some others to read.
+#[inline(always)]
+fn borrow<'a>(tiles: &'a mut [Tile], out: usize, args: &[usize], len: usize) -> (&'a mut [f64], [&'a [f64]; 3]) {
+    let (before, rest) = tiles.split_at_mut(out);
+    let (own, after) = rest.split_first_mut().expect("the program has the tile");
+    let mut read: [&[f64]; 3] = [&[]; 3];
+    for (read, &arg) in read.iter_mut().zip(args) {
+        *read = &if arg < out { &before[arg] } else { &after[arg - out - 1] }.0[..len];
+    }
+    (&mut own.0[..len], read)
+}
+
+#[inline(always)]
+fn map(out: &mut [f64], a: &[f64], f: impl Fn(f64) -> f64) {
+    for (out, a) in out.iter_mut().zip(a) {
+        *out = f(*a);
+    }
+}
+
+#[inline(always)]
+fn zip(out: &mut [f64], a: &[f64], b: &[f64], f: impl Fn(f64, f64) -> f64) {
+    for ((out, a), b) in out.iter_mut().zip(a).zip(b) {
+        *out = f(*a, *b);
+    }
+}
+
+/// As [`map`], and tells whether any row is doubtful.
+#[inline(always)]
+fn map_doubting(out: &mut [f64], a: &[f64], f: impl Fn(f64) -> f64, is_doubtful: impl Fn(f64) -> bool) -> bool {
+    let mut any = false;
+    for (out, a) in out.iter_mut().zip(a) {
+        *out = f(*a);
+        any |= is_doubtful(*a);
+    }
+    any
+}
+
+#[inline(always)]
+fn truth(holds: bool) -> f64 {
+    if holds { 1.0 } else { 0.0 }
+}
+
+#[inline(always)]
+fn is_near_half(value: f64, tolerance: f64) -> bool {
+    (value - value.round_ties_even()).abs() >= 0.5 - tolerance
+}
+
+#[inline(always)]
+fn is_near_whole(value: f64, tolerance: f64) -> bool {
+    (value - value.round_ties_even()).abs() <= tolerance
+}
+
+impl Operation {
+    /// Whether any row is doubtful.
+    #[inline(always)]
+    fn apply(self, out: &mut [f64], [a, b, c]: [&[f64]; 3]) -> bool {
+        use Operation::*;
+        match self {
+            Load(..) | Constant(_) => unreachable!("they compute nothing"),
+            Affine { factor, addend } => map(out, a, |a| a * factor + addend),
+            Sum { factors } => zip(out, a, b, |a, b| a * factors[0] + b * factors[1]),
+            Multiply => zip(out, a, b, |a, b| a * b),
+            Divide => zip(out, a, b, |a, b| a / b),
+            Abs => map(out, a, f64::abs),
+            Extreme { greatest: true, nullable: false } => zip(out, a, b, |a, b| if a > b { a } else { b }),
+            Extreme { greatest: false, nullable: false } => zip(out, a, b, |a, b| if a < b { a } else { b }),
+            Extreme { greatest: true, .. } => zip(out, a, b, f64::max),
+            Extreme { .. } => zip(out, a, b, f64::min),
+            Floor { factor, nudge, inverse, symmetric: false } => {
+                map(out, a, |a| ((a * factor + nudge) * inverse).floor())
+            }
+            Floor { factor, nudge, inverse, .. } => {
+                map(out, a, |a| ((a * factor + nudge.copysign(a * factor)) * inverse).trunc())
+            }
+            Round { factor, rounding, tolerance: 0.0 } => match rounding {
+                Rounding::Nearest => map(out, a, |a| (a * factor).round()),
+                Rounding::Truncate => map(out, a, |a| (a * factor).trunc()),
+                Rounding::Floor => map(out, a, |a| (a * factor).floor()),
+                Rounding::Ceil => map(out, a, |a| (a * factor).ceil()),
+            },
+            Round { factor, rounding, tolerance } => {
+                let near_half = |a: f64| is_near_half(a * factor, tolerance);
+                let near_whole = |a: f64| is_near_whole(a * factor, tolerance);
+                return match rounding {
+                    Rounding::Nearest => map_doubting(out, a, |a| (a * factor).round_ties_even(), near_half),
+                    Rounding::Truncate => map_doubting(out, a, |a| (a * factor).trunc(), near_whole),
+                    Rounding::Floor => map_doubting(out, a, |a| (a * factor).floor(), near_whole),
+                    Rounding::Ceil => map_doubting(out, a, |a| (a * factor).ceil(), near_whole),
+                };
+            }
+            AwayFromZero { tolerance } => return map_doubting(out, a, |a| a, |a| a.abs() <= tolerance),
+            Less => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a < b) }),
+            Equal => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a == b) }),
+            And => zip(out, a, b, |a, b| if (a == 0.0) | (b == 0.0) { 0.0 } else { a * b }),
+            IsNull => map(out, a, |a| truth(a.is_nan())),
+            Coalesce => zip(out, a, b, |a, b| if a.is_nan() { b } else { a }),
+            Choose => {
+                for (((out, a), &b), &c) in out.iter_mut().zip(a).zip(b).zip(c) {
+                    *out = if *a == 1.0 { b } else { c };
+                }
+            }
+        }
+        false
+    }
+
+    /// Of a row with this first argument.
+    #[inline(always)]
+    fn is_doubtful(self, a: f64) -> bool {
+        match self {
+            Operation::Round { factor, rounding: Rounding::Nearest, tolerance } => is_near_half(a * factor, tolerance),
+            Operation::Round { factor, tolerance, .. } => is_near_whole(a * factor, tolerance),
+            Operation::AwayFromZero { tolerance } => a.abs() <= tolerance,
+            _ => false,
+        }
+    }
+}
+
+impl Output {
+    #[inline(always)]
+    fn append(&mut self, tile: &[f64]) {
+        let filler = self.range.0;
+        let slots = self.values.spare_capacity_mut()[..tile.len()].iter_mut().zip(tile);
+        if let Some(present) = &mut self.present {
+            present.append_buffer(&lanes::test(tile, |value| !value.is_nan()));
+            for (slot, value) in slots {
+                slot.write(if value.is_nan() { filler } else { whole(*value) });
+            }
+        } else {
+            for (slot, value) in slots {
+                slot.write(whole(*value));
+            }
+        }
+        // SAFETY: that many slots were just written, from the first.
+        unsafe { self.values.set_len(self.values.len() + tile.len()) };
+    }
+
+    /// Replaces a row's value, which is NULL if there is none.
+    pub fn put(&mut self, row: usize, value: Option<i64>) {
+        if let Some(present) = &mut self.present {
+            present.set_bit(row, value.is_some());
+        }
+        let value = value.unwrap_or(self.range.0);
+        self.range = (self.range.0.min(value), self.range.1.max(value));
+        self.values[row] = value;
+    }
+}
