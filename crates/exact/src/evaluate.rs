@@ -16,6 +16,8 @@ use crate::{Code, Column, Data, Error, Expr, Function, Result, Type, Value, Vect
 const MAX_VECTOR_BYTES: usize = 128 << 20;
 /// Fewer calls on plain vectors are as quick one by one as they are fused.
 const FUSED_CALLS_MIN: usize = 3;
+/// Where an expression does not compile, its parts are tried, and theirs. This many failures in a row end that.
+const FUSING_FAILURES_MAX: u8 = 3;
 
 impl Expr {
     /// Its value for each of `rows` rows, whose columns `input` supplies.
@@ -24,7 +26,13 @@ impl Expr {
             return Ok(Vector::from_values(&[], self.ty()));
         }
         let operands = |column| Operand::Each(input(column));
-        Batch { rows, input, fusing: Some((&operands, FUSED_CALLS_MIN)), careful: false }.evaluate(self)
+        Batch {
+            rows,
+            input,
+            fusing: Some(Fusing { operands: &operands, calls_min: FUSED_CALLS_MIN, failures: 0 }),
+            careful: false,
+        }
+        .evaluate(self)
     }
 
     /// As [`Expr::evaluate`], for at least one row. `operands` supplies the same columns in whatever form they are held,
@@ -35,7 +43,8 @@ impl Expr {
         input: &dyn Fn(Column) -> Vector,
         operands: &dyn Fn(Column) -> Operand<'a>,
     ) -> Result<Vector> {
-        Batch { rows, input, fusing: Some((operands, 1)), careful: false }.evaluate(self)
+        Batch { rows, input, fusing: Some(Fusing { operands, calls_min: 1, failures: 0 }), careful: false }
+            .evaluate(self)
     }
 }
 
@@ -43,25 +52,33 @@ impl Expr {
 struct Batch<'a, 'b> {
     rows: usize,
     input: &'a dyn Fn(Column) -> Vector,
-    /// The columns for parts that are fused, and the fewest calls that such a part must have.
-    fusing: Option<(&'a dyn Fn(Column) -> Operand<'b>, usize)>,
+    fusing: Option<Fusing<'a, 'b>>,
     /// Set in a second attempt, so that nested branches are not each tried twice again.
     careful: bool,
 }
 
-impl Batch<'_, '_> {
-    fn fused(self, expr: &Expr) -> Option<Result<Vector>> {
-        let (operands, _) = self.fusing.filter(|(_, calls_min)| fused::suits(expr, self.rows, *calls_min))?;
-        let plainly = |rows, input: &dyn Fn(Column) -> Vector| {
-            Batch { rows, input, fusing: None, careful: self.careful }.evaluate(expr)
-        };
-        fused::evaluate(expr, self.rows, operands, plainly)
-    }
+/// How parts of the expression are to be fused.
+#[derive(Clone, Copy)]
+struct Fusing<'a, 'b> {
+    operands: &'a dyn Fn(Column) -> Operand<'b>,
+    /// The fewest calls that a part must have.
+    calls_min: usize,
+    /// How many of the parts around this one have not compiled.
+    failures: u8,
+}
 
-    fn evaluate(self, expr: &Expr) -> Result<Vector> {
+impl Batch<'_, '_> {
+    fn evaluate(mut self, expr: &Expr) -> Result<Vector> {
         governor::checkpoint();
-        if let Some(outcome) = self.fused(expr) {
-            return outcome;
+        if let Some(fusing) = self.fusing.filter(|fusing| fused::suits(expr, self.rows, fusing.calls_min)) {
+            let plainly = |rows, input: &dyn Fn(Column) -> Vector| {
+                Batch { rows, input, fusing: None, careful: self.careful }.evaluate(expr)
+            };
+            if let Some(outcome) = fused::evaluate(expr, self.rows, fusing.operands, plainly) {
+                return outcome;
+            }
+            let failures = fusing.failures + 1;
+            self.fusing = (failures < FUSING_FAILURES_MAX).then_some(Fusing { failures, ..fusing });
         }
         match expr {
             Expr::Column(column) => Ok((self.input)(*column)),

@@ -34,6 +34,8 @@ use crate::{Column, Expr, Function, Result, Type, Vector};
 
 /// With fewer rows, compiling costs more than it saves.
 const ROWS_MIN: usize = 64;
+/// Longer expressions are compiled in parts, which bounds the time and the tiles that one program takes.
+const CALLS_MAX: usize = 128;
 
 /// Whether the expression has so many calls or more, and is of a form that may compile.
 pub(crate) fn suits(expr: &Expr, rows: usize, calls_min: usize) -> bool {
@@ -44,7 +46,7 @@ pub(crate) fn suits(expr: &Expr, rows: usize, calls_min: usize) -> bool {
     }
     let mut calls = 0;
     expr.walk(&mut |part| calls += usize::from(matches!(part, Expr::Call { .. })));
-    calls >= calls_min
+    (calls_min..=CALLS_MAX).contains(&calls)
 }
 
 impl Expr {

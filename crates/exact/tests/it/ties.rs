@@ -160,7 +160,23 @@ fn a_tie_after_a_division_falls_where_postgresql_puts_it() {
     let charge = call(Function::Multiply, [call(Function::Multiply, [minutes, rate]), Expr::integer(60)]);
     let charge = call(Function::Round, [charge, Expr::integer(2)]);
     let all = Vector::narrow((0..200).collect(), Type::Int4, None);
-    let charges = charge.evaluate(all.len, &|_| all.clone()).unwrap();
+    let operand = |_| Operand::Each(all.clone());
+    let charges = charge.evaluate_factored(all.len, &|_| unreachable!("all of it is fused"), &operand).unwrap();
     let cents = |seconds| charges.value(seconds).digits().unwrap();
     assert_eq!([1, 3, 5].map(cents), [1, 2, 2]);
+}
+
+#[test]
+fn a_date_is_compared_with_a_timestamp_at_its_midnight() {
+    const DAY: i64 = 86_400_000_000;
+    let [day, moment] = [(0, Type::Date), (1, Type::Timestamp)].map(|(id, ty)| Column { id, ty });
+    // Only the earlier moments are exact as floats.
+    for first in [20_000, 2_000_000] {
+        let days = Vector::narrow((first..first + 99).collect(), day.ty, None);
+        let moments = Vector::narrow((first..first + 99).map(|day| day * DAY + day % 3 - 1).collect(), moment.ty, None);
+        let operand = |column| Operand::Each(if column == day { days.clone() } else { moments.clone() });
+        let is_later = call(Function::Greater, [moment.into(), day.into()]);
+        let truths = is_later.evaluate_factored(99, &|_| unreachable!("all of it is fused"), &operand).unwrap();
+        assert!(truths.values().eq((first..first + 99).map(|day| Value::Bool(day % 3 == 2))));
+    }
 }

@@ -50,16 +50,15 @@ fn by_run(
     let reads = sums.reads();
     if general.is_empty() && frame.is_settled() {
         let slots = groups.slots_of_runs(frame.runs(dimension).expect("the dimension has runs"));
-        sums.add(Block::of_frame(&frame, &reads), &slots, Prefetcher::default());
-        return context.check_cancel().map(|()| sums.finish(groups.count()));
+        sums.add(Block::of_frame(&frame, &reads), &slots, Prefetcher::default(), context)?;
+        return Ok(sums.finish(groups.count()));
     }
-    Scan::new(frame).for_each(context, |chunk, _| {
+    Scan::new(frame).for_each(context, |chunk, context| {
         let slots = groups.slots_of_runs(chunk.runs(dimension).expect("the dimension has runs"));
         for (_, accumulator, argument) in &mut *general {
             accumulator.update_runs(&chunk.evaluate(argument)?, &slots.ends, &slots.codes, groups.slots())?;
         }
-        sums.add(Block::of_chunk(chunk, &reads), &slots, chunk.ahead());
-        Ok(())
+        sums.add(Block::of_chunk(chunk, &reads), &slots, chunk.ahead(), context)
     })?;
     Ok(sums.finish(groups.count()))
 }

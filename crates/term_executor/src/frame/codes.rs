@@ -108,7 +108,7 @@ impl Codes {
         codes.into()
     }
 
-    /// The codes of some of a frame's rows, in place of what the buffer held. The rows begin where a block does.
+    /// The codes of some of a frame's rows, in place of what the buffer held. The rows are whole blocks.
     pub(super) fn read(&self, frame: &Frame, rows: Range<usize>, codes: &mut Vec<u32>) {
         self.0[0].0.read(frame, rows.clone(), codes);
         let mut digits = vec![];

@@ -105,9 +105,11 @@ impl RangeTest {
     /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
     pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
         let (base, step) = self.steps(radix);
+        let mut values = vec![];
         for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
             let near = self.near(index, 0);
             if let Ok(codes) = <&mut [u32; BLOCK_ROWS]>::try_from(&mut *codes)
+                && self.values.bits(index).is_some()
                 && self.is_scattered(index, near.clone())
             {
                 if self.outside {
@@ -116,6 +118,10 @@ impl RangeTest {
                 for range in &self.ranges[near] {
                     add_between(codes, self.values.between(index, *range).expect("it has bits"), step);
                 }
+            } else if self.is_scattered(index, near.clone()) && !self.values.blocks()[index].ascends() {
+                add(codes, base);
+                self.values.read_block(index, &mut values);
+                self.ranges[near].iter().for_each(|range| add_inside(codes, &values, *range, step));
             } else {
                 self.passing(index, near, &mut |run| add(&mut codes[run], radix));
             }
@@ -134,8 +140,7 @@ impl RangeTest {
 
     /// Whether a block's rows are in and out of a few ranges in no order, so that there are no runs to speak of.
     fn is_scattered(&self, index: usize, near: Range<usize>) -> bool {
-        self.values.bits(index).is_some()
-            && (1..=RANGES_TRIED_MAX).contains(&near.len())
+        (1..=RANGES_TRIED_MAX).contains(&near.len())
             && !self.ranges[near].iter().any(|range| self.covers(*range, index))
     }
 
@@ -204,6 +209,14 @@ vectorised! {
         bits.for_each(|row, distance| {
             codes[row] = codes[row].wrapping_add(if distance.wrapping_sub(low) <= span { step } else { 0 });
         });
+    }
+}
+
+vectorised! {
+    fn add_inside(codes: &mut [u32], values: &[i64], range: (i64, i64), step: u32) {
+        for (code, value) in codes.iter_mut().zip(values) {
+            *code = code.wrapping_add(if (range.0 <= *value) & (*value <= range.1) { step } else { 0 });
+        }
     }
 }
 

@@ -29,7 +29,7 @@ use crate::{Batch, Summary};
 const USES_PER_ROW_MIN: usize = 3;
 /// The dimension of the runs nests one deeper for each group of keys, and the format bounds that.
 const RUN_LEVELS_MAX: usize = 8;
-/// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does.
+/// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does. Sorting one within its runs takes 12 bytes a term more.
 const STAGED_BYTES_MAX: usize = 64 << 20;
 /// How many rows are staged between looks at that bound.
 const PUSH_ROWS_MAX: usize = 1 << 14;
@@ -65,7 +65,9 @@ impl Encoder {
     pub fn factored(types: &[Type], layout: &Layout, dictionaries: Vec<Dictionary>) -> Encoder {
         let is_plain = |position: &usize| dictionaries.iter().all(|own| !own.positions.contains(position));
         let positions = (0..types.len()).filter(is_plain).collect();
-        let (summary, layout) = (Summary::of_width(types.len()), layout.clone());
+        let summary = Summary::of_width(types.len());
+        let mut layout = layout.clone();
+        layout.dimensions.iter_mut().chain([&mut layout.runs]).for_each(|own| own.retain(|at| *at < types.len()));
         let mut encoder =
             Encoder { types: types.to_vec(), layout, dictionaries, positions, rows: 0, columns: vec![], summary };
         encoder.columns = encoder.empty_columns();

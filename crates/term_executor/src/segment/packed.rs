@@ -243,7 +243,7 @@ impl Packed {
 }
 
 /// The values in some ranges of a column with so many rows, one after another. `read` fills a buffer with those of some
-/// rows that begin where a block does.
+/// whole blocks.
 pub fn in_ranges<T: ArrowNativeType>(
     ranges: &[Range<usize>],
     rows: usize,
@@ -252,7 +252,7 @@ pub fn in_ranges<T: ArrowNativeType>(
     let mut buffer = vec![];
     if let [only] = ranges {
         let before = only.start % BLOCK_ROWS;
-        read(only.start - before..only.end, &mut buffer);
+        read(only.start - before..rows.min(only.end.next_multiple_of(BLOCK_ROWS)), &mut buffer);
         return ScalarBuffer::from(buffer).slice(before, only.len());
     }
     let mut values = Vec::with_capacity(ranges.iter().map(Range::len).sum());

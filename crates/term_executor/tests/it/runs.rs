@@ -111,6 +111,11 @@ fn sums_over_runs_beside_an_id_are_the_twins() {
 }
 
 #[test]
+fn sums_over_short_runs_are_the_twins() {
+    most_sums_are_added_by_run(150_001, 36_000, 30);
+}
+
+#[test]
 fn a_filter_on_the_id_becomes_part_of_the_factors() {
     let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(7), 20_001, 2000);
     let columns = vec![(0, purchases.id), (1, purchases.owner), (2, purchases.size)];
