@@ -74,12 +74,6 @@ impl Context {
         Context { fresh: Fresh::after([plan]), trace: Trace::default(), limits, claimed_bytes: 0, held_bytes: 0 }
     }
 
-    /// Leaves the run if its statement has been stopped.
-    pub fn check_cancel(&self) -> Result<()> {
-        governor::checkpoint();
-        Ok(())
-    }
-
     /// Accounts for rows that are about to be made. A plan that comes near the bound is better served by an executor
     /// that can spill, so the account is rough, and errs on the high side.
     pub fn claim(&mut self, rows: usize, columns: usize) -> Result<()> {

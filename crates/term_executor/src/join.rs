@@ -178,7 +178,7 @@ impl<'a> Join<'a> {
         let read: Columns = self.rest.iter().flat_map(Expr::columns).collect();
         let (left_read, right_read) = (left.project(&read), self.right.project(&read));
         let mut test = |lefts: &mut Vec<u32>, rights: &mut Vec<u32>| {
-            context.check_cancel()?;
+            governor::checkpoint();
             for condition in self.rest {
                 let sides = [left_read.take(lefts), right_read.take(rights)];
                 let input = |column| sides[usize::from(!sides[0].has(column))].vector(column);

@@ -137,7 +137,7 @@ impl Run<'_> {
                 let rows = self.table(input, &within(&and_reads(), input))?;
                 let mut cursor = series.begin(rows.rows, &|column| rows.vector(column))?;
                 while let Some((owners, values)) = cursor.advance(SERIES_ROWS_A_FRAME)? {
-                    self.context.check_cancel()?;
+                    governor::checkpoint();
                     sink(with_columns(rows.take(&owners), [(*column, values)]).into(), &mut self.context)?;
                 }
                 // There has to be a frame, even if there is no value.

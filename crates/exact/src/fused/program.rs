@@ -151,6 +151,7 @@ lanes::vectorised! {
         let mut tiles: Vec<Tile> = program.tiles.iter().map(|value| Tile([*value; TILE_ROWS])).collect();
         let mut doubtful = vec![];
         for start in (0..rows).step_by(TILE_ROWS) {
+            governor::checkpoint();
             let len = TILE_ROWS.min(rows - start);
             for ((step, tile), reader) in program.steps.iter().zip(&mut *readers) {
                 let (out, args) = borrow(&mut tiles, *tile, &step.args, len);

@@ -5,12 +5,11 @@
 //! counts need none unless rows are filtered.
 
 use arrow::buffer::BooleanBuffer;
-use exact::{Column, Result, lanes};
+use exact::{Column, lanes};
 
 use super::Added;
 use super::linear::Linear;
 use super::words::{Lane, Word, Words};
-use crate::context::Context;
 use crate::frame::{Block, Reads};
 use crate::runs::Runs;
 use crate::segment::{BLOCK_ROWS, Prefetcher};
@@ -78,13 +77,7 @@ impl RunSums {
     }
 
     /// Adds all rows that a block moves over. The runs' codes are their slots.
-    pub fn add<'a>(
-        &mut self,
-        mut block: Block<'a>,
-        runs: &Runs,
-        mut prefetcher: Prefetcher<'a>,
-        context: &Context,
-    ) -> Result<()> {
+    pub fn add<'a>(&mut self, mut block: Block<'a>, runs: &Runs, mut prefetcher: Prefetcher<'a>) {
         if self.presence.is_none() {
             let mut start = 0;
             for (slot, end) in runs.codes.iter().zip(&runs.ends) {
@@ -94,7 +87,7 @@ impl RunSums {
         let Buffers { mask, words, totals, sums } = &mut self.buffers;
         let mut first = 0;
         while !self.words.is_empty() && block.advance() {
-            context.check_cancel()?;
+            governor::checkpoint();
             block.look_ahead(&mut prefetcher);
             let lines = prefetcher.lines().div_ceil(3 * self.words.len());
             let start = block.range().start;
@@ -114,7 +107,6 @@ impl RunSums {
                 lanes.iter_mut().for_each(|(lane, by_slot)| add_lane(by_slot, *lane, sums, &runs.codes[first..]));
             }
         }
-        Ok(())
     }
 
     /// Of the first `count` slots.

@@ -50,15 +50,16 @@ fn by_run(
     let reads = sums.reads();
     if general.is_empty() && frame.is_settled() {
         let slots = groups.slots_of_runs(frame.runs(dimension).expect("the dimension has runs"));
-        sums.add(Block::of_frame(&frame, &reads), &slots, Prefetcher::default(), context)?;
+        sums.add(Block::of_frame(&frame, &reads), &slots, Prefetcher::default());
         return Ok(sums.finish(groups.count()));
     }
-    Scan::new(frame).for_each(context, |chunk, context| {
+    Scan::new(frame).for_each(context, |chunk, _| {
         let slots = groups.slots_of_runs(chunk.runs(dimension).expect("the dimension has runs"));
         for (_, accumulator, argument) in &mut *general {
             accumulator.update_runs(&chunk.evaluate(argument)?, &slots.ends, &slots.codes, groups.slots())?;
         }
-        sums.add(Block::of_chunk(chunk, &reads), &slots, chunk.ahead(), context)
+        sums.add(Block::of_chunk(chunk, &reads), &slots, chunk.ahead());
+        Ok(())
     })?;
     Ok(sums.finish(groups.count()))
 }
@@ -86,7 +87,7 @@ fn by_row(
         let mut block = Block::of_frame(&frame, &reads);
         let mut prefetcher = Prefetcher::default();
         while block.advance() {
-            context.check_cancel()?;
+            governor::checkpoint();
             block.look_ahead(&mut prefetcher);
             lanes.add(&block, (!groups.is_one()).then(|| groups.slots_of(&block, &mut buffer)), &mut prefetcher);
         }

@@ -91,7 +91,7 @@ impl Scan {
         mut visit: impl FnMut(&Chunk, &mut Context) -> Result<()>,
     ) -> Result<()> {
         for index in self.indices() {
-            context.check_cancel()?;
+            governor::checkpoint();
             let chunk = self.chunk(index)?;
             if chunk.rows() > 0 {
                 visit(&chunk, context)?;
