@@ -4,13 +4,11 @@
 //! out before a statement is bound; nothing after that knows of names.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
-use cluster::{Change, Cluster};
 use exact::{Code, Error, Result};
 use language::{CreateScenario, Name, Statement, WhatIf};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Kind, unknown};
+use tables::{Body, Entry, Found, Kind, Transaction, unknown};
 
 use crate::stored::Capture;
 
@@ -22,25 +20,25 @@ const TEXT_BYTES_MAX: usize = 256 << 10;
 pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     let name = &create.name.text;
     tables::check_name(name)?;
-    let entries = tables::entries(&call.dataflow.cluster).await?;
+    let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_known(&declarations)?;
-    write_out(&call.dataflow.cluster, create.what_if.clone(), Some(create)).await?;
+    write_out(&call.transaction, create.what_if.clone(), Some(create)).await?;
 
     let (owner, table) = (call.user.name.clone(), language::Table::of_fields(name, &[]));
-    let body = Entry { owner, table, relations: vec![], body: Body::Scenario(create.text.clone()) }.encode();
-    let decide = |current: Option<Arc<Entry>>| match current {
-        Some(entry) if !create.or_replace => Err(entry.already_exists()),
-        Some(entry) => call.user.check_may_remove(&entry, Kind::Scenario).map(|()| Change::Replace(body.clone())),
-        None => Ok(Change::Replace(body.clone())),
+    let entry = Entry { owner, table, relations: vec![], body: Body::Scenario(create.text.clone()) };
+    let may_replace = |current: Option<&Found>| match current {
+        Some(found) if !create.or_replace => Err(found.entry.already_exists()),
+        Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),
+        None => Ok(()),
     };
-    call.commit(call.begin(Kind::Scenario, name).await?, vec![], decide).await
+    call.publish(call.begin(Kind::Scenario, name).await?, &entry, vec![], &[], may_replace).await
 }
 
 /// The statement with its named scenarios written out, after the session's own if it asks a capture.
 pub async fn with_scenarios<'a>(
-    cluster: &Cluster,
+    transaction: &Transaction,
     statement: &'a Statement,
     scope: &Scope,
     selected: Option<&str>,
@@ -52,11 +50,15 @@ pub async fn with_scenarios<'a>(
         (None, _) => return Ok(Cow::Borrowed(statement)),
     };
     let mut statement = statement.clone();
-    statement.command.set_what_if(write_out(cluster, what_if, None).await?);
+    statement.command.set_what_if(write_out(transaction, what_if, None).await?);
     Ok(Cow::Owned(statement))
 }
 
-async fn write_out(cluster: &Cluster, mut what_if: WhatIf, creating: Option<&CreateScenario>) -> Result<WhatIf> {
+async fn write_out(
+    transaction: &Transaction,
+    mut what_if: WhatIf,
+    creating: Option<&CreateScenario>,
+) -> Result<WhatIf> {
     let (mut uses, mut bytes) = (0, creating.map_or(0, |create| create.text.len()));
     loop {
         if uses > USES_MAX || bytes > TEXT_BYTES_MAX {
@@ -68,7 +70,7 @@ async fn write_out(cluster: &Cluster, mut what_if: WhatIf, creating: Option<&Cre
             let message = format!("scenario \"{}\" would be stacked on itself", name.text);
             return Err(Error::new(Code::new(b"42P19"), message).at(name.position));
         }
-        let found = tables::find(cluster, &name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
+        let found = transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
         found.entry.expect(Kind::Scenario).map_err(|error| error.at(name.position))?;
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());

@@ -59,7 +59,7 @@ pub(crate) struct Kept {
 impl Capture {
     /// Absent if the entry is no capture's.
     pub fn of(entry: &Entry) -> Result<Option<&Capture>> {
-        if let Body::Capture(encoded) = &entry.body { encoded.get().map(Some) } else { Ok(None) }
+        if let Body::Capture(_, encoded) = &entry.body { encoded.get().map(Some) } else { Ok(None) }
     }
 
     /// The capture of this name.

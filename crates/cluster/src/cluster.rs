@@ -26,7 +26,7 @@ use crate::placement::losses_survived;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
-use crate::{Place, Result, Segment, Shard, Staged, WriteId};
+use crate::{Names, Place, Result, Segment, Shard, Staged, WriteId};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -170,6 +170,19 @@ impl Cluster {
         self.timed(self.node.manifests.lookup(name)).await
     }
 
+    /// All names at one instant, with every change that was acknowledged before the call. No I/O in the usual case.
+    ///
+    /// After an outage of the catalog, a name that was being changed cannot be read until that is settled. This waits
+    /// for those that are wanted.
+    pub async fn names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
+        self.timed(self.node.manifests.names(is_wanted)).await
+    }
+
+    /// The same from the catalog itself, so also with the changes whose writers died before telling this node.
+    pub async fn fresh_names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
+        Ok(self.timed(self.node.manifests.fresh_names(is_wanted)).await?.1)
+    }
+
     /// Every name, in order.
     pub async fn list(&self) -> Result<Vec<(String, Snapshot)>> {
         let bindings = self.timed(self.node.catalog.bindings(record::NAMES)).await?.into_iter();
@@ -183,12 +196,7 @@ impl Cluster {
         self.timed(self.node.manifests.load(self.node.catalog.pins.pin(id))).await
     }
 
-    /// Drops a name, if `allow` agrees. Tells whether it existed.
-    pub async fn remove(&self, name: &str, allow: impl Fn(&Snapshot) -> Result<()> + Send + Sync) -> Result<bool> {
-        self.timed(self.node.committer.remove(name, &allow)).await
-    }
-
-    /// Registers a write to a name. `note` is kept for [`Cluster::writes`].
+    /// Registers a write. `name` and `note` are kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
         self.timed(self.node.catalog.await_margin()).await?;
         self.begin_scratch(name, note).await

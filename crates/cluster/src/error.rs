@@ -17,6 +17,8 @@ pub enum Error {
     OutcomeUnknown(String),
     /// A write was given up for dead, or kept losing to others. Safe to retry.
     Aborted(String),
+    /// A commit changes more names than the catalog can at once.
+    TooLarge(String),
     /// A disk has no room.
     DiskFull(String),
     /// A disk failed, or gave bytes that make no sense. Another node may do better.
@@ -32,6 +34,7 @@ impl fmt::Display for Error {
         let (Error::Unreachable(reason)
         | Error::OutcomeUnknown(reason)
         | Error::Aborted(reason)
+        | Error::TooLarge(reason)
         | Error::DiskFull(reason)
         | Error::Io(reason)
         | Error::Invalid(reason)

@@ -47,8 +47,9 @@ mod transport;
 
 pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
+pub use commit::change::{Change, Decision};
 pub use commit::committer::WriteStatus;
-pub use commit::write::{Change, Write};
+pub use commit::write::Write;
 pub use config::{Config, Peering};
 pub use control::health::NodeStatus;
 pub use disk::folder::process_using;
@@ -58,6 +59,7 @@ pub use gather::receipt::Complete;
 pub use gather::task::{AnyTask, Handler, Task};
 pub use placement::losses_survived;
 pub use remote::Remote;
+pub use replication::names::Names;
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;
 pub use store::SegmentWriter;

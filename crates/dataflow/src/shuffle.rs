@@ -107,7 +107,7 @@ impl Dataflow {
         }
         metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
         let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
-        let relation = Relation::new(types, Format::Terms, distribution, written.pieces().collect(), &written.summary);
+        let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
         Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, reports.len()))
     }
 

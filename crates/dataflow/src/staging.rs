@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tables::{Piece, from_cluster, from_io};
+use tables::{File, from_cluster, from_io};
 use term_executor::Summary;
 
 use crate::node::Dataflow;
@@ -31,8 +31,8 @@ impl Written {
         self.summary.merge(&other.summary);
     }
 
-    pub fn pieces(&self) -> impl Iterator<Item = Piece> {
-        self.segments.iter().map(|(staged, rows)| Piece { segment: staged.segment(), rows: *rows })
+    pub fn files(&self) -> impl Iterator<Item = File> {
+        self.segments.iter().map(|(staged, rows)| File::new(staged.segment(), *rows))
     }
 
     pub fn staged(&self) -> Vec<Staged> {

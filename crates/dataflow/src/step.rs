@@ -287,7 +287,10 @@ impl Step {
 
     pub fn request(&self) -> Result<StepRequest> {
         let sent = |input: &Input| match input {
-            Input::Committed(found, place) => Ok(Sent::Committed(found.snapshot.id(), *place)),
+            Input::Committed(found, place) => Ok(match &found.snapshot {
+                Some(snapshot) => Sent::Committed(snapshot.id(), *place),
+                None => Sent::Staged(found.entry.relations[*place].clone()),
+            }),
             Input::Staged(relation) | Input::Shuffled { relation, .. } => Ok(Sent::Staged(relation.clone())),
             Input::Rows(held) => Packed::new(&held.batches).map(Sent::Rows),
             Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),

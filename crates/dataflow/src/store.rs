@@ -75,7 +75,7 @@ impl Materialized {
 
     fn stored(&self, written: &Written) -> Stored {
         let (types, distribution) = (self.types.clone(), self.distribution.clone());
-        let relation = Relation::new(types, Format::Terms, distribution, written.pieces().collect(), &written.summary);
+        let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
         Stored { relation: Arc::new(relation), staged: written.staged() }
     }
 }
@@ -123,8 +123,8 @@ impl Dataflow {
                     .written
             }
         };
-        let pieces = written.iter().flatten().flat_map(Written::pieces);
-        check_budget(pieces.map(|piece| piece.segment.bytes()).sum(), budget_bytes)?;
+        let files = written.iter().flatten().flat_map(Written::files);
+        check_budget(files.map(|file| file.segment.bytes()).sum(), budget_bytes)?;
         let own = Materialized::new(&step, staged.distribution, written.remove(0));
         let riders = boarded.into_iter().zip(written).map(|((plan, rider, distribution), written)| {
             (plan.clone(), Materialized::new(&rider, distribution, written).all())

@@ -25,8 +25,8 @@ pub use query::{Field, Query};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{Change, Edit, Scenario};
 pub use statement::{
-    Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration, Format, Layout,
-    Statement, Transaction, TransactionMode, UserAction, UserChange,
+    AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration,
+    Format, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
-pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote};
+pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote, quote_relation};
 pub use table::{Table, TableColumn};

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::syntax::Allow;
+use exact::{Error, Expr, Result};
+
+use crate::syntax::{Allow, quote_relation};
 use crate::{Axis, Condition, Insert, Name, Select, Table, WhatIf};
 
 #[derive(Clone, Debug)]
@@ -25,7 +27,10 @@ pub enum Command {
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     Insert(Insert),
+    Truncate(Vec<Name>),
     CreateCapture(CreateCapture),
+    RefreshCapture(Name),
+    AlterCapture(AlterCapture),
     DropCaptures {
         names: Vec<Name>,
         if_exists: bool,
@@ -144,7 +149,11 @@ pub struct CreateTable {
     pub table: Table,
     /// Absent when the statement leaves the choice open.
     pub layout: Option<Layout>,
+    /// An expression over one row, as [`Table::column`] has them.
+    pub partition_by: Option<Expr>,
     pub if_not_exists: bool,
+    /// The constraints that are accepted and not enforced, as written.
+    pub unenforced: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -202,6 +211,14 @@ pub struct CreateCapture {
     pub(crate) allow: std::sync::Arc<Allow>,
 }
 
+/// `ALTER CAPTURE name ALLOW (…)`
+#[derive(Clone, Debug)]
+pub struct AlterCapture {
+    pub name: Name,
+    /// As written.
+    pub lines: Vec<String>,
+}
+
 impl Statement {
     /// The tables, captures and views that binding it will look up. `public.x` is `x`, and a relation of any other
     /// schema is `schema.x`. The tables that `WHAT IF` changes are not among them: each capture knows its own.
@@ -214,9 +231,12 @@ impl Statement {
             | Command::Explore { select, .. }
             | Command::CopyTo(CopyTo { select, .. }) => select.relations(),
             Command::CreateCapture(create) => create.relations(),
+            Command::Truncate(names) => names.iter().map(|name| name.text.clone()).collect(),
             Command::CopyFrom(CopyFrom { table: name, .. })
             | Command::Insert(Insert { table: name, .. })
             | Command::DescribeCapture(name)
+            | Command::RefreshCapture(name)
+            | Command::AlterCapture(AlterCapture { name, .. })
             | Command::WhyNot { capture: name, .. }
             | Command::ShowPolynomial { capture: name, .. } => BTreeSet::from([name.text.clone()]),
             _ => BTreeSet::new(),
@@ -248,6 +268,30 @@ impl Command {
 }
 
 impl CreateCapture {
+    /// A statement that makes the same capture.
+    pub fn definition(&self) -> String {
+        self.definition_with(&self.allow.lines)
+    }
+
+    /// The inverse of [`CreateCapture::definition`].
+    pub fn parse(definition: &str) -> Result<CreateCapture> {
+        match crate::parse(definition)?.pop().map(|statement| statement.command) {
+            Some(Command::CreateCapture(create)) => Ok(create),
+            _ => Err(Error::internal("a capture's definition creates no capture")),
+        }
+    }
+
+    /// The same with those of these lines of `ALLOW` that it lacks.
+    pub fn allowing(&self, lines: &[String]) -> Result<CreateCapture> {
+        let new = lines.iter().filter(|line| !self.allow.lines.contains(line));
+        CreateCapture::parse(&self.definition_with(&Vec::from_iter(self.allow.lines.iter().chain(new).cloned())))
+    }
+
+    fn definition_with(&self, lines: &[String]) -> String {
+        let allow = if lines.is_empty() { String::new() } else { format!("\nALLOW (\n  {}\n)", lines.join(";\n  ")) };
+        format!("CREATE CAPTURE {} AS\n{}{allow}", quote_relation(&self.name.text), self.query_text)
+    }
+
     /// The tables that the query reads or a class names.
     pub fn relations(&self) -> BTreeSet<String> {
         let mut names = self.select.relations();

@@ -75,6 +75,8 @@ pub(crate) enum Verb {
 /// The lines of `ALLOW (…)`.
 #[derive(Debug, Default)]
 pub(crate) struct Allow {
+    /// As written.
+    pub lines: Vec<String>,
     pub classes: Vec<ClassLine>,
     pub parameters: Vec<ParameterLine>,
     /// The operators in `EXCEPT`, each in its standard spelling, if `WHY NOT` is declared.
@@ -135,6 +137,11 @@ pub fn quote(name: &str) -> String {
         && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
         && !is_reserved(name);
     if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// A relation's name as it has to be written, with its schema if it has one.
+pub fn quote_relation(name: &str) -> String {
+    name.split('.').map(quote).collect::<Vec<_>>().join(".")
 }
 
 /// Whether PostgreSQL takes the word for no column's name, unless it is quoted.

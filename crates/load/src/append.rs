@@ -1,87 +1,54 @@
-//! From a stream of rows to segments, and from those to a table's next manifest.
+//! From a stream of rows to files, and from those to a table's next version.
 
 use std::sync::Arc;
 
 use algebra::Distribution;
-use cluster::{Change, Place, Write, WriteId};
-use dataflow::{Batches, Staging, Written};
-use exact::{Code, Error, Result, Value};
+use cluster::{Place, WriteId};
+use dataflow::Batches;
+use exact::{Expr, Result};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use statement::Call;
-use tables::{Body, Entry, Format, Found, Kind, Relation};
-use term_executor::Summary;
+use tables::{Entry, NewFiles};
 
 use crate::loader::{Loader, Share};
 use crate::route::Router;
-use crate::segment;
 use crate::target::Target;
+use crate::writer::FileWriter;
 
 /// Where a statement's rows are to go.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub write: WriteId,
-    /// The table's `created`.
-    table: WriteId,
     pub target: Arc<Target>,
     distribution: Distribution,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Loaded {
-    written: Written,
-    /// The keys whose rows may be in any shard.
-    split: Vec<Value>,
-}
-
-impl Loaded {
-    pub fn append(&mut self, other: Loaded) {
-        self.written.append(other.written);
-        add_missing(&mut self.split, &other.split);
-    }
-}
-
-fn add_missing(values: &mut Vec<Value>, more: &[Value]) {
-    for value in more {
-        if !values.contains(value) {
-            values.push(value.clone());
-        }
-    }
+    partition_by: Option<Expr>,
 }
 
 impl Load {
-    pub async fn begin(call: &Call, found: &Found, positions: Vec<usize>) -> Result<(Write, Load)> {
-        let Entry { table, relations, body: Body::Table { created, .. }, .. } = &*found.entry else {
-            unreachable!("the scope was asked for a table")
-        };
-        let write = call.begin(Kind::Table, &table.name).await?;
-        let target = Arc::new(Target { table: table.clone(), positions });
-        let load = Load {
-            write: write.id(),
-            table: *created,
-            target,
-            distribution: relations[0].statistics.distribution.clone(),
-        };
-        Ok((write, load))
+    /// `positions` are those of the columns that the statement supplies.
+    pub async fn begin(call: &Call, table: &Entry, positions: Vec<usize>) -> Result<Load> {
+        Ok(Load {
+            write: call.transaction.write_id(&table.table.name).await?,
+            target: Arc::new(Target { table: table.table.clone(), positions }),
+            distribution: table.relations[0].statistics.distribution.clone(),
+            partition_by: table.version().and_then(|version| version.partition_by.clone()),
+        })
     }
 
     /// Routes and stages rows, to be run as a job. `part` tells which of how many parts of a shared load they are.
-    pub async fn absorb(self, loader: Loader, mut batches: Batches, part: Option<(u32, u32)>) -> Result<Loaded> {
+    pub async fn absorb(self, loader: Loader, mut batches: Batches, part: Option<(u32, u32)>) -> Result<NewFiles> {
         let shards = loader.dataflow.cluster.shard_count();
         let mut router = match self.distribution.clone() {
             Distribution::Replicated => Router::new(None, vec![], 1, vec![0]),
             Distribution::Sharded { key, split } => Router::new(key, split, shards, dealt_to(part, shards)),
         };
         let share = Share::new(&loader.loads);
-        let mut staging = Staging::new(loader.dataflow.clone(), self.write);
-        let mut summary = Summary::default();
+        let mut writer = FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by);
         let mut more = true;
         while more {
             match batches.try_next().await? {
-                Some(batch) => {
-                    summary.observe(&batch);
-                    router.push(batch);
-                }
+                Some(batch) => router.push(batch),
                 None => more = false,
             }
             while (!more || router.buffered_bytes() > share.bytes(&loader.loads))
@@ -89,36 +56,23 @@ impl Load {
             {
                 let place =
                     if self.distribution == Distribution::Replicated { Place::Replicated } else { Place::Shard(shard) };
-                let rows = batches.iter().map(|batch| batch.rows as u64).sum();
-                staging.push(place, &segment::encode(batches)?, rows).await?;
+                writer.push(place, batches).await?;
             }
             // The source may never have to wait, and other work shares this thread.
             tokio::task::yield_now().await;
         }
-        Ok(Loaded { written: staging.finish(summary).await?, split: router.into_split() })
+        Ok(NewFiles { split: router.into_split(), ..writer.finish().await? })
     }
+}
 
-    /// Gives the count of rows.
-    pub async fn commit(&self, call: &Call, write: Write, loaded: Loaded) -> Result<u64> {
-        let name = &self.target.table.name;
-        let append = |current: Option<Arc<Entry>>| {
-            let (entry, mut summary) = same_table(current, self.table, name)?;
-            let old = &entry.relations[0];
-            summary.merge(&loaded.written.summary);
-            let mut distribution = old.statistics.distribution.clone();
-            if let Distribution::Sharded { split, .. } = &mut distribution {
-                add_missing(split, &loaded.split);
-            }
-            let pieces = old.pieces().iter().copied().chain(loaded.written.pieces()).collect();
-            let relation = Relation::new(old.types.clone(), Format::Parquet, distribution, pieces, &summary);
-            let body =
-                Entry::of_table(entry.owner.clone(), entry.table.clone(), self.table, relation, summary).encode();
-            Ok(Change::Append(body))
-        };
-        call.commit(write, loaded.written.staged(), append).await?;
-        metrics::counter!("whatif_loaded_rows_total").increment(loaded.written.summary.rows);
-        Ok(loaded.written.summary.rows)
+/// Adds the files to the table, as the statement's transaction sees it. Gives the count of rows.
+pub(crate) fn append(call: &Call, table: &Entry, new: NewFiles) -> u64 {
+    let rows = new.summary.rows;
+    if rows > 0 {
+        call.transaction.put(table.appended(&new), new.staged);
     }
+    metrics::counter!("whatif_loaded_rows_total").increment(rows);
+    rows
 }
 
 /// The shards to which a part deals the rows that belong to none. The parts of a shared load each have shards of their
@@ -127,13 +81,5 @@ fn dealt_to(part: Option<(u32, u32)>, shards: u32) -> Vec<u32> {
     match part {
         Some((part, parts)) => (part..shards).step_by(parts as usize).collect(),
         None => (0..shards).cycle().skip(rand::random_range(0..shards) as usize).take(shards as usize).collect(),
-    }
-}
-
-/// The entry and its summary, if the name still stands for the table that a write began on.
-pub(crate) fn same_table(current: Option<Arc<Entry>>, table: WriteId, name: &str) -> Result<(Arc<Entry>, Summary)> {
-    match current.as_ref().map(|entry| (entry, &entry.body)) {
-        Some((entry, Body::Table { created, summary })) if *created == table => Ok((entry.clone(), summary.clone())),
-        _ => Err(Error::new(Code::UNKNOWN_RELATION, format!("table \"{name}\" was dropped while rows were added"))),
     }
 }

@@ -1,23 +1,20 @@
 //! Merging small segments, so that many small writes do not make reads crawl.
 //!
-//! After each write, runs of neighbouring small segments in a shard are rewritten as one, by a write of its own that
+//! After each write, runs of neighbouring small files in a group are rewritten as one, by a write of its own that
 //! changes no row. A segment joins a run only if it is not much larger than the rest of the run, so a row is rewritten
 //! a logarithmic number of times, and a shard has a logarithmic number of small segments.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::{AnyTask, Change, Shard, Snapshot, WriteId};
-use dataflow::{Job, JobTask, Priority, Request, Staging, Written};
-use exact::{Code, Error, Result, Type};
+use cluster::{AnyTask, Decision, Names, Shard, WriteId};
+use dataflow::{Job, JobTask, Priority, Request};
+use exact::{Error, Result, Type};
 use serde::{Deserialize, Serialize};
-use tables::{Body, Entry, Format, Kind, Note, Piece, Relation, encode, from_cluster, to_cluster};
-use term_executor::Summary;
+use tables::{CONFLICT, Entry, File, Found, Kind, NewFiles, Relation, from_cluster, to_cluster};
 
-use crate::append::same_table;
 use crate::loader::Loader;
-use crate::segment;
+use crate::writer::{FileContent, FileWriter};
 
 const MIN_RUN: usize = 6;
 const MAX_MERGED_ROWS: u64 = 256 << 10;
@@ -52,51 +49,49 @@ fn take_request(loader: &Loader, name: &str) -> bool {
 }
 
 async fn compact(loader: &Loader, name: &str) -> Result<()> {
-    let Some(found) = tables::find(&loader.dataflow.cluster, name).await? else { return Ok(()) };
-    let Body::Table { created, .. } = found.entry.body else { return Ok(()) };
-    let relation = &found.entry.relations[0];
-    let runs = runs(relation.pieces());
+    let cluster = &loader.dataflow.cluster;
+    let Some(snapshot) = cluster.lookup(name).await.map_err(from_cluster)? else { return Ok(()) };
+    let table = Entry::of(&snapshot)?;
+    let Some(version) = table.version() else { return Ok(()) };
+    let runs = runs(&table.relations[0]);
     if runs.is_empty() {
         return Ok(());
     }
-    let note = encode(&Note { kind: Kind::Table, owner: found.entry.owner.clone() });
-    let write = loader.dataflow.cluster.begin(name, note).await.map_err(from_cluster)?;
+    let write = tables::begin(cluster, Kind::Table, name, &table.owner).await?;
     let mut shards: Vec<_> = runs.iter().map(|run| home(run)).collect();
     shards.dedup();
-    let job = Compaction { write: write.id(), types: relation.types.clone(), runs: runs.clone() };
-    let mut reports = JobTask::new(loader.clone(), job).spread(&loader.dataflow.cluster, &shards).await?;
+    let job = Compaction { write: write.id(), types: table.relations[0].types.clone(), runs: runs.clone() };
+    let mut reports = JobTask::new(loader.clone(), job).spread(cluster, &shards).await?;
     reports.sort_by_key(|(shard, _)| *shard);
-    let segments = reports.into_iter().flat_map(|(_, written)| written.segments).collect();
-    let merged = Written { segments, summary: Summary::default() };
-    let replace = |current: Option<&Snapshot>| {
-        let (entry, summary) = same_table(current.map(Entry::of).transpose()?, created, name)?;
-        let old = &entry.relations[0];
-        let mut pieces = old.pieces().to_vec();
-        for (run, merged) in runs.iter().zip(merged.pieces()) {
-            let start = pieces.windows(run.len()).position(|window| window == run);
-            let start = start.ok_or_else(|| Error::new(Code::new(b"40001"), "another node merged them first"))?;
-            pieces.splice(start..start + run.len(), [merged]);
+    let mut merged = NewFiles::default();
+    reports.into_iter().for_each(|(_, files)| merged.append(files));
+
+    let overtaken = || Error::new(CONFLICT, "another write changed them first");
+    let replace = async |names: Names| {
+        let is_alike = |now: &Found| {
+            now.entry.version().is_some_and(|now| now.table == version.table && now.altered_in == version.altered_in)
+        };
+        let now = Found::among(&names, name).await?.filter(is_alike).ok_or_else(overtaken)?;
+        let mut files = now.entry.relations[0].files().to_vec();
+        for (run, merged) in runs.iter().zip(&merged.files) {
+            let start = files.windows(run.len()).position(|window| window == run).ok_or_else(overtaken)?;
+            files.splice(start..start + run.len(), [merged.clone()]);
         }
-        // Equal rows in one write make equal segments, so one that was merged may also be listed elsewhere.
-        let kept: HashSet<_> = pieces.iter().map(|piece| piece.segment).collect();
-        let without = runs.iter().flatten().map(|piece| piece.segment).filter(|old| !kept.contains(old)).collect();
-        let relation =
-            Relation::new(old.types.clone(), Format::Parquet, old.statistics.distribution.clone(), pieces, &summary);
-        let body = Entry::of_table(entry.owner.clone(), entry.table.clone(), created, relation, summary).encode();
-        Ok(Change::Compact { body, without })
+        Ok(Decision::of(name, now.entry.compacted(files).manifest([&now])?))
     };
-    write.commit(merged.staged(), |current| replace(current).map_err(to_cluster)).await.map_err(from_cluster)
+    let decide = async |names| replace(names).await.map_err(to_cluster);
+    write.commit(merged.staged.clone(), decide).await.map_err(from_cluster)
 }
 
 /// The runs that are worth merging, by shard.
-fn runs(pieces: &[Piece]) -> Vec<Vec<Piece>> {
+fn runs(relation: &Relation) -> Vec<Vec<File>> {
     let mut runs = vec![];
-    for mut rest in pieces.chunk_by(|a, b| a.shard() == b.shard()) {
+    for mut rest in relation.groups() {
         while !rest.is_empty() {
             let (mut rows, mut bytes) = (0, 0);
-            let joins = |piece: &&Piece| {
-                let in_proportion = rows == 0 || piece.rows <= TRIVIAL_ROWS.max(MAX_RATIO * rows);
-                (rows, bytes) = (rows + piece.rows, bytes + piece.segment.bytes());
+            let joins = |file: &&File| {
+                let in_proportion = rows == 0 || file.rows <= TRIVIAL_ROWS.max(MAX_RATIO * rows);
+                (rows, bytes) = (rows + file.rows, bytes + file.segment.bytes());
                 in_proportion && rows <= MAX_MERGED_ROWS && bytes <= MAX_MERGED_BYTES
             };
             let len = rest.iter().rev().take_while(joins).count().max(1);
@@ -109,7 +104,7 @@ fn runs(pieces: &[Piece]) -> Vec<Vec<Piece>> {
 }
 
 /// The shard whose holder merges a run. Any will do for a whole table.
-fn home(run: &[Piece]) -> Shard {
+fn home(run: &[File]) -> Shard {
     run[0].shard().unwrap_or(0)
 }
 
@@ -117,38 +112,38 @@ fn home(run: &[Piece]) -> Shard {
 pub(crate) struct Compaction {
     write: WriteId,
     types: Vec<Type>,
-    runs: Vec<Vec<Piece>>,
+    runs: Vec<Vec<File>>,
 }
 
 #[async_trait]
 impl Job for Compaction {
     type Request = Compaction;
     /// A segment for each of the shard's runs, in order.
-    type Report = (Shard, Written);
+    type Report = (Shard, NewFiles);
 
     fn request(&self) -> Result<Compaction> {
         Ok(self.clone())
     }
 
-    async fn run(&self, loader: &Loader, shard: Shard) -> Result<(Shard, Written)> {
+    async fn run(&self, loader: &Loader, shard: Shard) -> Result<(Shard, NewFiles)> {
         let _permit = loader.loads.parts.permit().await?;
         let types: Arc<[Type]> = self.types.as_slice().into();
-        let mut staging = Staging::new(loader.dataflow.clone(), self.write);
+        let mut writer = FileWriter::new(loader.dataflow.clone(), self.write, None);
         for run in self.runs.iter().filter(|run| home(run) == shard) {
             let mut contents = vec![];
-            for piece in run {
-                contents.push(loader.dataflow.cluster.read(&piece.segment).await.map_err(from_cluster)?);
+            for file in run {
+                contents.push(FileContent::read(&loader.dataflow, file).await?);
             }
-            let (types, place) = (types.clone(), run[0].segment.place());
+            let types = types.clone();
+            let first = run[0].clone();
             let merging = async move {
-                let batches = contents.into_iter().map(|content| segment::decode(content, &types));
+                let batches = contents.into_iter().map(|content| content.decode(&types));
                 let batches = batches.collect::<Result<Vec<_>>>()?.concat();
-                let rows = batches.iter().map(|batch| batch.rows as u64).sum();
-                staging.push(place, &segment::encode(batches)?, rows).await.map(|()| staging)
+                writer.push_file(first.segment.place(), first.partition, batches).await.map(|()| writer)
             };
-            staging = loader.dataflow.node.pools.of(Priority::Bulk).spawn(merging).await?;
+            writer = loader.dataflow.node.pools.of(Priority::Bulk).spawn(merging).await?;
         }
-        Ok((shard, staging.finish(Summary::default()).await?))
+        Ok((shard, writer.finish().await?))
     }
 }
 

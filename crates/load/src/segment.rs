@@ -15,7 +15,8 @@ const ROW_GROUP_ROWS: usize = 256 << 10;
 /// A column with more distinct values than fit is stored plainly, and the sooner that is known the better.
 const DICTIONARY_BYTES: usize = 128 << 10;
 
-/// Lets go of each batch as it is written. There must be one.
+/// Lets go of each batch as it is written. There must be one. The rows keep their order, which
+/// [`tables::Entry::appended_since`] relies on.
 pub(crate) fn encode(batches: Vec<Batch>) -> Result<Vec<u8>> {
     let schema = table_executor::schema(batches[0].columns.iter().map(|column| column.ty));
     let mut properties = WriterProperties::builder()

@@ -12,9 +12,10 @@ use dataflow::{Batches, Job, JobTask, Priority, Request};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tables::NewFiles;
 use url::Url;
 
-use crate::append::{Load, Loaded};
+use crate::append::Load;
 use crate::delimited::Dialect;
 use crate::files::Files;
 use crate::generator::Generator;
@@ -36,7 +37,7 @@ enum Origin {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    loaded: Loaded,
+    loaded: NewFiles,
     /// Parts whose local files the node that was asked does not have.
     unseen: Vec<u32>,
 }
@@ -55,7 +56,7 @@ impl SharedLoad {
         Ok(SharedLoad { load, origin: Arc::new(origin), items, parts: items.min(shards) })
     }
 
-    pub(crate) async fn spread(self, loader: &Loader) -> Result<Loaded> {
+    pub(crate) async fn spread(self, loader: &Loader) -> Result<NewFiles> {
         let parts: Vec<_> = (0..self.parts).collect();
         let Report { mut loaded, unseen } =
             Self::merge(JobTask::new(loader.clone(), self.clone()).spread(&loader.dataflow.cluster, &parts).await?)
@@ -80,7 +81,7 @@ impl SharedLoad {
         Ok(())
     }
 
-    async fn load_part(&self, loader: &Loader, part: u32) -> Result<Loaded> {
+    async fn load_part(&self, loader: &Loader, part: u32) -> Result<NewFiles> {
         let _permit = loader.loads.parts.permit().await?;
         let (shared, reading) = (self.clone(), loader.clone());
         let batches = stream::iter(self.items_of(part)).then(move |item| shared.clone().read(reading.clone(), item));
@@ -122,7 +123,7 @@ impl Job for SharedLoad {
     async fn run(&self, loader: &Loader, part: Shard) -> Result<Report> {
         if let Err(error) = self.check(loader, part).await {
             tracing::debug!(%error, part, "a part of a load is left to its coordinator");
-            return Ok(Report { loaded: Loaded::default(), unseen: vec![part] });
+            return Ok(Report { loaded: NewFiles::default(), unseen: vec![part] });
         }
         Ok(Report { loaded: self.load_part(loader, part).await?, unseen: vec![] })
     }

@@ -7,8 +7,7 @@ use language::{CopyFrom, Insert};
 use statement::{Call, Scope};
 use tables::Kind;
 
-use crate::append::Load;
-use crate::compact;
+use crate::append::{Load, append};
 use crate::delimited::Dialect;
 use crate::loader::Loader;
 use crate::shared::SharedLoad;
@@ -18,7 +17,7 @@ const INTERACTIVE_INSERT_ROWS: usize = 10_000;
 
 /// How far a `COPY … FROM` has got.
 pub enum Copying {
-    /// It has committed so many rows.
+    /// It has added so many rows.
     Done(u64),
     /// It goes on when the client sends its data.
     FromClient(Box<CopyIn>),
@@ -30,10 +29,10 @@ pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert
     let rows = call.binder(scope).insert(insert)?;
     let batch = batch_of(&found.entry.relations[0].types, &rows);
     let priority = if batch.rows <= INTERACTIVE_INSERT_ROWS { Priority::Interactive } else { Priority::Bulk };
-    let (write, load) = Load::begin(call, found, found.entry.table.positions(&[])?).await?;
-    let absorbing = load.clone().absorb(loader.clone(), stream::iter([Ok(batch)]).boxed(), None);
+    let load = Load::begin(call, &found.entry, found.entry.table.positions(&[])?).await?;
+    let absorbing = load.absorb(loader.clone(), stream::iter([Ok(batch)]).boxed(), None);
     let loaded = loader.dataflow.node.pools.of(priority).spawn(absorbing).await?;
-    load.commit(call, write, loaded).await.inspect(|_| compact::start(loader, &insert.table.text))
+    Ok(append(call, &found.entry, loaded))
 }
 
 /// Loads from files or a generator, or gets ready for the client's rows.
@@ -42,7 +41,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     let positions = found.entry.table.positions(&copy.columns)?;
     let dialect = Dialect::new(&copy.options);
     let permit = loader.loads.statements.permit().await?;
-    let (write, load) = Load::begin(call, found, positions).await?;
+    let load = Load::begin(call, &found.entry, positions).await?;
     let Some(path) = &copy.path else {
         let dialect = dialect.ok_or_else(|| {
             Error::unsupported("Parquet from STDIN").with_hint("Load it from an s3:// URL or an allowed folder.")
@@ -50,12 +49,12 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
         return Ok(Copying::FromClient(Box::new(CopyIn::start(
             call.clone(),
             loader.clone(),
-            write,
+            found.entry.clone(),
             load,
             dialect,
             permit,
         ))));
     };
-    let loaded = SharedLoad::plan(loader, load.clone(), path, dialect).await?.spread(loader).await?;
-    load.commit(call, write, loaded).await.inspect(|_| compact::start(loader, &copy.table.text)).map(Copying::Done)
+    let loaded = SharedLoad::plan(loader, load, path, dialect).await?.spread(loader).await?;
+    Ok(Copying::Done(append(call, &found.entry, loaded)))
 }

@@ -1,16 +1,18 @@
 //! `COPY … FROM STDIN`.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use cluster::Write;
 use dataflow::{Permit, Priority, Spawned};
 use exact::{Error, Result};
 use futures::StreamExt;
 use statement::Call;
+use tables::{Entry, NewFiles};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::append::{Load, Loaded};
-use crate::compact;
+use crate::append::{Load, append};
+use crate::commit::commit;
 use crate::delimited::{self, Dialect};
 use crate::loader::Loader;
 
@@ -23,13 +25,12 @@ pub struct CopyIn {
     pub columns: usize,
     call: Call,
     loader: Loader,
-    write: Write,
-    load: Load,
+    table: Arc<Entry>,
     parcel: Vec<u8>,
     parcels: mpsc::Sender<Result<Bytes>>,
-    absorbing: Spawned<Loaded>,
+    absorbing: Spawned<NewFiles>,
     /// The outcome of `absorbing`, which ends early on an error or an end marker.
-    absorbed: Option<Result<Loaded>>,
+    absorbed: Option<Result<NewFiles>>,
     _permit: Permit,
 }
 
@@ -37,7 +38,7 @@ impl CopyIn {
     pub(crate) fn start(
         call: Call,
         loader: Loader,
-        write: Write,
+        table: Arc<Entry>,
         load: Load,
         dialect: Dialect,
         permit: Permit,
@@ -47,18 +48,7 @@ impl CopyIn {
         let absorbing =
             loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();
-        CopyIn {
-            columns,
-            call,
-            loader,
-            write,
-            load,
-            parcel: vec![],
-            parcels,
-            absorbing,
-            absorbed: None,
-            _permit: permit,
-        }
+        CopyIn { columns, call, loader, table, parcel: vec![], parcels, absorbing, absorbed: None, _permit: permit }
     }
 
     /// Takes the next bytes, cut anywhere. Waits while the load is behind.
@@ -76,17 +66,21 @@ impl CopyIn {
         self.absorbed.as_ref().and_then(|absorbed| absorbed.as_ref().err()).cloned().map_or(Ok(()), Err)
     }
 
-    /// Commits, and gives the count of rows.
+    /// Ends the statement, and gives the count of rows.
     pub async fn finish(mut self) -> Result<u64> {
         self.send().await?;
-        let CopyIn { call, loader, write, load, parcels, absorbing, absorbed, .. } = self;
+        let CopyIn { call, loader, table, parcels, absorbing, absorbed, .. } = self;
         drop(parcels);
         let finishing = async {
             let loaded = match absorbed {
                 Some(absorbed) => absorbed?,
                 None => absorbing.await?,
             };
-            load.commit(&call, write, loaded).await.inspect(|_| compact::start(&loader, &load.target.table.name))
+            let rows = append(&call, &table, loaded);
+            if call.is_autocommit {
+                commit(&call, &loader).await?;
+            }
+            Ok(rows)
         };
         call.interrupt.guard(finishing).await
     }

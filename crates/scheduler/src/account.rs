@@ -21,16 +21,12 @@ pub struct Account {
     id: u64,
     pub(crate) meter: Arc<Meter>,
     cpu_us: AtomicU64,
-    /// Decided once, so a statement that has begun to commit is never stopped, and one that was stopped never commits.
-    fate: OnceLock<Fate>,
+    /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
+    is_committing: Mutex<bool>,
+    stop_reason: OnceLock<Error>,
     pub(crate) stopped: CancellationToken,
     deadline: Mutex<Option<Instant>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
-}
-
-enum Fate {
-    Stopped(Error),
-    Committing,
 }
 
 impl Account {
@@ -44,7 +40,8 @@ impl Account {
             id,
             meter: Arc::default(),
             cpu_us: AtomicU64::new(0),
-            fate: OnceLock::new(),
+            is_committing: Mutex::default(),
+            stop_reason: OnceLock::new(),
             stopped: CancellationToken::new(),
             deadline: Mutex::default(),
             has_client_left: OnceLock::new(),
@@ -99,7 +96,10 @@ impl Account {
 
     /// Ends all the statement's work on this node with this error, unless it has begun to commit.
     pub fn stop(&self, reason: Error) {
-        if let Fate::Stopped(_) = self.fate.get_or_init(|| Fate::Stopped(reason)) {
+        let is_committing = self.is_committing.lock();
+        if !*is_committing {
+            self.stop_reason.get_or_init(|| reason);
+            drop(is_committing);
             self.meter.stop();
             self.stopped.cancel();
         }
@@ -108,10 +108,14 @@ impl Account {
     /// To be called before a write takes effect. An error means that a write takes none, so from here on nothing stops it.
     pub fn begin_commit(&self) -> Result<()> {
         self.stop_if_late();
-        match self.fate.get_or_init(|| Fate::Committing) {
-            Fate::Stopped(reason) => Err(reason.clone()),
-            Fate::Committing => Ok(()),
-        }
+        let mut is_committing = self.is_committing.lock();
+        *is_committing = self.stop_reason().is_none();
+        self.stop_reason().cloned().map_or(Ok(()), Err)
+    }
+
+    /// The write is known to have taken no effect, so the statement can be stopped again.
+    pub fn abandon_commit(&self) {
+        *self.is_committing.lock() = false;
     }
 
     /// What it has allocated on this node and is still held.
@@ -134,11 +138,11 @@ impl Account {
     }
 
     pub(crate) fn stop_reason(&self) -> Option<&Error> {
-        if let Some(Fate::Stopped(reason)) = self.fate.get() { Some(reason) } else { None }
+        self.stop_reason.get()
     }
 
     pub(crate) fn can_be_stopped(&self) -> bool {
-        self.fate.get().is_none()
+        self.stop_reason().is_none() && !*self.is_committing.lock()
     }
 
     fn deadline(&self) -> Option<Instant> {

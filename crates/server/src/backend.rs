@@ -10,7 +10,7 @@ use exact::{Code, Error};
 use parking_lot::Mutex;
 use scheduler::Canceller;
 use serde::{Deserialize, Serialize};
-use session::{Role, Transaction};
+use session::{BlockStatus, Role};
 use tokio_util::sync::CancellationToken;
 
 use crate::users::Identity;
@@ -132,11 +132,11 @@ impl Backend {
     }
 
     /// Notes that the session waits for its client.
-    pub fn rest(&self, transaction: Transaction, application_name: String) {
+    pub fn rest(&self, transaction: BlockStatus, application_name: String) {
         let state = match transaction {
-            Transaction::Idle => "idle",
-            Transaction::Open => "idle in transaction",
-            Transaction::Failed => "idle in transaction (aborted)",
+            BlockStatus::Idle => "idle",
+            BlockStatus::Open => "idle in transaction",
+            BlockStatus::Failed => "idle in transaction (aborted)",
         };
         let mut status = self.status.lock();
         status.state = state.into();

@@ -122,7 +122,7 @@ impl Conversation {
     /// Does for the next statement what can be done while nobody waits.
     pub fn expect_statement(&mut self) {
         self.next_label = self.next_label.take().or_else(|| Some(self.label()));
-        self.backend.rest(self.session.transaction(), self.session.setting("application_name").unwrap_or_default());
+        self.backend.rest(self.session.block_status(), self.session.setting("application_name").unwrap_or_default());
     }
 
     fn label(&self) -> Label {
@@ -209,7 +209,7 @@ impl Conversation {
             user: self.session.user().clone(),
             pid: self.backend.pid,
             settings: self.session.settings(),
-            contents: Contents { listing: engine.listing().await?, users: users::list(engine.cluster()).await? },
+            contents: Contents { listing: self.session.listing().await?, users: users::list(engine.cluster()).await? },
             sessions: vec![],
         })
     }

@@ -92,12 +92,4 @@ impl Engine {
     pub fn session(&self, user: User) -> Session {
         Session::new(self.dataflow.clone(), self.loads.clone(), user)
     }
-
-    /// All tables and committed captures, by name.
-    pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = tables::entries(self.cluster()).await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
-        Ok(entries
-            .map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() })
-            .collect())
-    }
 }

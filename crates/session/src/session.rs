@@ -1,5 +1,6 @@
 //! One client's conversation.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,13 +11,19 @@ use futures::FutureExt;
 use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
 use load::{Copying, Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
-use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Scope, User};
-use tables::Kind;
+use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Scope, Settings, User};
+use tables::{CONFLICT, Kind, Transaction};
 
+use crate::access::Writes;
+use crate::engine::Listed;
 use crate::outcome::{Description, Outcome};
-use crate::transaction::{State, Transaction};
+use crate::transaction::{BlockStatus, State};
 use crate::{definition, names, query};
 
+/// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
+const MAX_ATTEMPTS: u32 = 50;
+
+/// One client's settings and transaction block.
 pub struct Session {
     dataflow: Dataflow,
     loads: Arc<Loads>,
@@ -49,8 +56,8 @@ impl Session {
         self.canceller.clone()
     }
 
-    pub fn transaction(&self) -> Transaction {
-        self.state.transaction()
+    pub fn block_status(&self) -> BlockStatus {
+        self.state.block_status()
     }
 
     /// To be called whenever the client is sent an error: it fails the open transaction, if there is one.
@@ -75,17 +82,17 @@ impl Session {
 
     /// How long the client may now be silent before its connection is ended.
     pub fn idle_timeout(&self) -> Option<Duration> {
-        self.state.settings().idle_in_transaction_timeout().filter(|_| self.transaction() != Transaction::Idle)
+        self.state.settings().idle_in_transaction_timeout().filter(|_| self.block_status() != BlockStatus::Idle)
     }
 
     /// Checks a statement without running it. `declared` has the types that the client gave to parameters.
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
-        let scope = names::scope(&self.dataflow().cluster, statement.relations()).await?;
+        let transaction = self.transaction();
+        let scope = names::scope(&self.dataflow().cluster, &transaction, statement.relations()).await?;
         let statement =
-            scenarios::with_scenarios(&self.dataflow().cluster, statement, &scope, self.state.settings().scenario())
-                .await?;
+            scenarios::with_scenarios(&transaction, statement, &scope, self.state.settings().scenario()).await?;
         let mut binder = Binder::new(&scope, &arguments);
         let fields = match &statement.command {
             Command::Select { explain, what_if, select } => {
@@ -124,7 +131,17 @@ impl Session {
         self.admit(&statement.command)?;
         let silence: Notices = Arc::new(drop);
         let notices = if self.state.settings().wants_notices() { notices } else { &silence };
+        let is_for_block = matches!(
+            statement.command,
+            Command::Set { local: true, .. } | Command::SetTransaction { for_session: false, .. }
+        );
+        if is_for_block && self.block_status() == BlockStatus::Idle {
+            notices("this has no effect outside a transaction block".into());
+        }
         let tag = match &statement.command {
+            Command::Transaction(Control::Commit) if self.state.has_changes() => {
+                self.commit().await.map(|()| "COMMIT")?
+            }
             Command::Transaction(control) => self.state.control(control, notices)?,
             Command::Set { name, value, local } => self.state.set(name, value.as_deref(), *local).map(|()| "SET")?,
             Command::SetTransaction { modes, for_session } => {
@@ -135,7 +152,7 @@ impl Session {
                 self.state.reset_all();
                 "RESET"
             }
-            Command::Discard { all: true } if self.transaction() != Transaction::Idle => {
+            Command::Discard { all: true } if self.block_status() != BlockStatus::Idle && !self.state.is_implicit() => {
                 return Err(Error::new(Code::IN_TRANSACTION, "DISCARD ALL cannot run inside a transaction block"));
             }
             Command::Discard { all: true } => {
@@ -146,23 +163,89 @@ impl Session {
             Command::Deallocate(Some(_)) => "DEALLOCATE",
             Command::Deallocate(None) => "DEALLOCATE ALL",
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
-            _ => {
+            command => {
+                // With what `SET LOCAL` did in a block that ends here.
                 let settings = self.state.settings().clone();
-                let interrupt = Interrupt::new(&self.canceller, settings.statement_timeout());
-                let call = Call {
-                    dataflow: self.dataflow(),
-                    user: self.user.clone(),
-                    settings,
-                    arguments: arguments.into(),
-                    point: Arc::default(),
-                    notices: notices.clone(),
-                    interrupt,
-                };
-                let loader = Loader { dataflow: call.dataflow.clone(), loads: self.loads.clone() };
-                return call.interrupt.guard(run(&call, &loader, statement)).await;
+                if Writes::of(command) == Writes::Alone {
+                    self.end_implicit_block().await?;
+                }
+                let call = self.call(settings, arguments, notices);
+                return call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;
             }
         };
         Ok(Outcome::Done(tag.into()))
+    }
+
+    /// Runs a statement, and commits it unless it is part of a block.
+    async fn run_in_transaction(&self, mut call: Call, statement: &Statement) -> Result<Outcome> {
+        let loader = self.loader();
+        let mut attempts = 1;
+        loop {
+            let outcome = run(&call, &loader, statement).await?;
+            if !call.is_autocommit || !call.transaction.has_changes() {
+                return Ok(outcome);
+            }
+            match load::commit(&call, &loader).boxed().await {
+                // The client has seen nothing yet, so the statement can as well have come a moment later.
+                Err(error) if error.code == CONFLICT && attempts < MAX_ATTEMPTS => attempts += 1,
+                committed => return committed.map(|()| outcome),
+            }
+            call.interrupt.return_from_commit();
+            call.transaction = self.transaction();
+        }
+    }
+
+    /// Has the next statement be part of a block, which lasts until [`Session::end_implicit_block`] if there is none.
+    pub fn begin_implicit_block(&mut self) {
+        self.state.begin_implicit();
+    }
+
+    /// Commits the block, unless `BEGIN` opened it.
+    pub async fn end_implicit_block(&mut self) -> Result<()> {
+        if self.state.is_implicit() { self.commit().await } else { Ok(()) }
+    }
+
+    /// Ends the block, whether or not its writes can be committed.
+    async fn commit(&mut self) -> Result<()> {
+        if self.state.has_changes() {
+            let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
+            let committed = call.interrupt.guard(load::commit(&call, &self.loader()).boxed()).await;
+            committed.inspect_err(|_| self.state.roll_back())?;
+        }
+        self.state.end();
+        Ok(())
+    }
+
+    /// All tables and committed captures, by name.
+    pub async fn listing(&self) -> Result<Vec<Listed>> {
+        let entries = self.transaction().entries().await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
+        let listed =
+            entries.map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() });
+        Ok(listed.collect())
+    }
+
+    /// The block's transaction, or else a new one.
+    fn transaction(&self) -> Arc<Transaction> {
+        let new = || Transaction::new(self.dataflow().cluster, &self.user.name);
+        self.state.transaction(new).cloned().unwrap_or_else(|| Arc::new(new()))
+    }
+
+    fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
+        Call {
+            dataflow: self.dataflow(),
+            transaction: self.transaction(),
+            is_autocommit: self.block_status() == BlockStatus::Idle,
+            user: self.user.clone(),
+            interrupt: Interrupt::new(&self.canceller, settings.statement_timeout()),
+            settings,
+            arguments: arguments.into(),
+            point: Arc::default(),
+            notices: notices.clone(),
+        }
+    }
+
+    fn loader(&self) -> Loader {
+        Loader { dataflow: self.dataflow(), loads: self.loads.clone() }
     }
 
     /// The dataflow, with this session's timeout for nodes that are out of reach, and its bound on gathering.
@@ -175,32 +258,25 @@ impl Session {
 
     /// Whether the transaction and the role allow the command now. The server asks too, for those that it runs itself.
     pub fn admit(&self, command: &Command) -> Result<()> {
-        let (writes, is_for_administrators) = match command {
-            Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) => return Ok(()),
-            Command::CreateTable(_) | Command::DropTables { .. } | Command::CopyFrom(_) | Command::Insert(_) => {
-                (true, true)
-            }
-            Command::CreateCapture(create) => (!create.explain, false),
-            Command::DropCaptures { .. }
-            | Command::CreateScenario(_)
-            | Command::DropScenarios { .. }
-            | Command::User(_) => (true, false),
-            _ => (false, false),
-        };
-        match self.transaction() {
-            Transaction::Failed => Err(Error::new(
+        if let Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) = command {
+            return Ok(());
+        }
+        let writes = Writes::of(command);
+        match self.block_status() {
+            BlockStatus::Failed => Err(Error::new(
                 Code::new(b"25P02"),
                 "current transaction is aborted, commands ignored until end of transaction block",
             )),
-            _ if writes && self.state.settings().is_read_only() => {
+            _ if writes != Writes::Nothing && self.state.settings().is_read_only() => {
                 Err(Error::new(Code::new(b"25006"), "cannot write in a read-only transaction"))
             }
-            Transaction::Open if writes => {
-                Err(Error::new(Code::IN_TRANSACTION, "a write cannot run inside a transaction block")
-                    .with_hint("Each write is atomic and commits by itself. Turn on autocommit in your driver."))
+            BlockStatus::Open if writes == Writes::Alone && !self.state.is_implicit() => {
+                let message = "captures, scenarios and users cannot be changed inside a transaction block";
+                Err(Error::new(Code::IN_TRANSACTION, message)
+                    .with_hint("Such a change is atomic and commits by itself. Turn on autocommit in your driver."))
             }
-            _ if is_for_administrators && self.user.role != Role::Administrator => {
-                Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, load or drop a table")
+            _ if writes == Writes::Tables && self.user.role != Role::Administrator => {
+                Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a table")
                     .with_hint("To try out a change, capture a query and ask WHAT IF."))
             }
             _ => Ok(()),
@@ -239,9 +315,18 @@ fn heap_mib() -> Result<String> {
 
 /// Runs a statement that reads or writes what is stored.
 async fn run(call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
-    let scope = &Arc::new(names::scope(&call.dataflow.cluster, statement.relations()).await?);
-    let statement =
-        scenarios::with_scenarios(&call.dataflow.cluster, statement, scope, call.settings.scenario()).await?;
+    if Writes::of(&statement.command) != Writes::Nothing {
+        call.transaction.open_fresh().await?;
+    }
+    let scope = &Arc::new(names::scope(&call.dataflow.cluster, &call.transaction, statement.relations()).await?);
+    if call.settings.is_serializable() && !matches!(statement.command, Command::Insert(_) | Command::CopyFrom(_)) {
+        scope.stored.keys().for_each(|name| call.transaction.note_read(name));
+    }
+    if !call.is_autocommit && scope.views.is_empty() {
+        // A block's snapshot dates from its first query, even one that reads nothing.
+        call.transaction.open(&BTreeSet::new()).await?;
+    }
+    let statement = scenarios::with_scenarios(&call.transaction, statement, scope, call.settings.scenario()).await?;
     match (carry_out(call, loader, scope, &statement).await, statement.command.what_if()) {
         // The statements of a sweep or a search mean nothing apart from a point.
         (Err(error), Some(Some(what_if))) if !matches!(statement.command, Command::Explore { .. }) => {
@@ -256,6 +341,13 @@ async fn carry_out(call: &Call, loader: &Loader, scope: &Arc<Scope>, statement: 
         Command::CreateTable(create) => definition::create(call, create).await,
         Command::DropTables { names, if_exists } => definition::drop(call, Kind::Table, names, *if_exists).await,
         Command::DropCaptures { names, if_exists } => definition::drop(call, Kind::Capture, names, *if_exists).await,
+        Command::Truncate(names) => definition::truncate(call, scope, names),
+        Command::RefreshCapture(name) => {
+            build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
+        }
+        Command::AlterCapture(alter) => {
+            build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
+        }
         Command::CreateScenario(create) => {
             scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
         }

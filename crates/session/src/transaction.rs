@@ -1,16 +1,20 @@
-//! Transactions. Writes commit by themselves, so these are only something that drivers put around reads, and all that
-//! they can undo is `SET`.
+//! Transaction blocks: the statements that share one [`Transaction`], and the settings that are undone with it.
+//!
+//! A block is opened by `BEGIN`. As in PostgreSQL, several statements in one message are an *implicit* block, which ends
+//! with the message or at its first error.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use exact::{Code, Error, Result};
 use language::{Transaction as Control, TransactionMode};
 use statement::{Notices, Quotas, Settings, TRANSACTION_MODES};
+use tables::{Savepoint, Transaction};
 
 const MAX_SAVEPOINTS: usize = 1024;
 
+/// Whether a session is inside a transaction block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Transaction {
+pub enum BlockStatus {
     Idle,
     Open,
     Failed,
@@ -23,14 +27,25 @@ struct Layer {
     lasting: Arc<Settings>,
 }
 
-/// A session's settings, and the ones that it can roll back to.
+/// What a block can roll back to.
+struct Mark {
+    /// Absent for the start of the block.
+    name: Option<String>,
+    layer: Layer,
+    changes: Savepoint,
+}
+
+/// A session's settings and its block.
 #[derive(Default)]
 pub(crate) struct State {
     /// What the client asked for when it connected. `RESET` goes back to these.
     initial: Arc<Settings>,
     current: Layer,
     /// The start of the open transaction, then its savepoints. Empty outside one.
-    marks: Vec<(Option<String>, Layer)>,
+    marks: Vec<Mark>,
+    /// Made for the block's first query.
+    transaction: OnceLock<Arc<Transaction>>,
+    is_implicit: bool,
     failed: bool,
 }
 
@@ -39,24 +54,64 @@ impl State {
         &self.current.now
     }
 
-    pub fn transaction(&self) -> Transaction {
+    pub fn block_status(&self) -> BlockStatus {
         match self.failed {
-            _ if self.marks.is_empty() => Transaction::Idle,
-            true => Transaction::Failed,
-            false => Transaction::Open,
+            _ if self.marks.is_empty() => BlockStatus::Idle,
+            true => BlockStatus::Failed,
+            false => BlockStatus::Open,
         }
     }
 
     pub fn fail(&mut self) {
+        if self.is_implicit {
+            self.roll_back();
+        }
         self.failed = !self.marks.is_empty();
     }
 
     /// Also for the settings that it can go back to, so that no rollback lifts a quota.
     pub fn set_quotas(&mut self, quotas: &Quotas) {
-        let layers = self.marks.iter_mut().map(|(_, layer)| layer).chain([&mut self.current]);
+        let layers = self.marks.iter_mut().map(|mark| &mut mark.layer).chain([&mut self.current]);
         for settings in layers.flat_map(|layer| [&mut layer.now, &mut layer.lasting]).chain([&mut self.initial]) {
             Arc::make_mut(settings).quotas = quotas.clone();
         }
+    }
+
+    /// The block's transaction, if there is a block.
+    pub fn transaction(&self, new: impl FnOnce() -> Transaction) -> Option<&Arc<Transaction>> {
+        (!self.marks.is_empty()).then(|| self.transaction.get_or_init(|| Arc::new(new())))
+    }
+
+    /// Whether there is a block, and no `BEGIN` opened it.
+    pub fn is_implicit(&self) -> bool {
+        self.is_implicit
+    }
+
+    /// Opens a block, unless there is one.
+    pub fn begin_implicit(&mut self) {
+        if self.marks.is_empty() {
+            self.begin();
+            self.is_implicit = true;
+        }
+    }
+
+    /// Whether the block has writes that must be committed before it ends.
+    pub fn has_changes(&self) -> bool {
+        !self.failed && self.transaction.get().is_some_and(|transaction| transaction.has_changes())
+    }
+
+    /// Ends the block, whose writes are committed.
+    pub fn end(&mut self) {
+        self.current.now = self.current.lasting.clone();
+        self.marks.clear();
+        self.transaction.take();
+        self.is_implicit = false;
+    }
+
+    /// Ends the block as if it had never been.
+    pub fn roll_back(&mut self) {
+        self.roll_back_to(0);
+        self.end();
     }
 
     /// Sets what a session starts with.
@@ -70,7 +125,7 @@ impl State {
         Ok(())
     }
 
-    /// Without a value, as `RESET`.
+    /// Without a value, as `RESET`. As in PostgreSQL, what is set for a transaction outside any block ends at once.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let apply = |settings: &mut Arc<Settings>| match value {
             Some(value) => Arc::make_mut(settings).set(name, value),
@@ -81,15 +136,15 @@ impl State {
         if !local && !is_mode(name) {
             apply(&mut next.lasting)?;
         } else if self.marks.is_empty() {
-            // PostgreSQL only warns, since several statements in one message are a transaction there.
-            return Err(Error::new(
-                Code::new(b"25P01"),
-                format!("{name} can be set for a transaction only inside one"),
-            )
-            .with_hint("Use BEGIN first, or set it for the session."));
+            return Ok(());
         }
-        if self.marks.len() > 1 && self.current.now.is_read_only() && !next.now.is_read_only() {
-            return Err(Error::new(Code::IN_TRANSACTION, "cannot set read-write mode inside a read-only transaction"));
+        let is_under_way = self.marks.len() > 1 || self.transaction.get().is_some_and(|it| it.has_snapshot());
+        let is_changed = |mode| self.current.now.get(mode) != next.now.get(mode);
+        if is_under_way
+            && (is_changed("transaction_isolation")
+                || (is_changed("transaction_read_only") && !next.now.is_read_only()))
+        {
+            return Err(Error::new(Code::IN_TRANSACTION, format!("{name} must be set before any query")));
         }
         self.current = next;
         Ok(())
@@ -112,39 +167,40 @@ impl State {
         self.current = Layer { now, lasting: self.initial.clone() };
     }
 
-    fn begin(&mut self, modes: &[TransactionMode]) -> Result<()> {
-        let before = self.current.clone();
-        Arc::make_mut(&mut self.current.now).take_modes_of(&before.now);
-        self.marks.push((None, before));
-        self.set_modes(modes, false)
+    fn begin(&mut self) {
+        self.mark(None);
+        let before = self.current.now.clone();
+        Arc::make_mut(&mut self.current.now).take_modes_of(&before);
     }
 
-    /// Gives the command tag.
+    fn mark(&mut self, name: Option<String>) {
+        let changes = self.transaction.get().map(|transaction| transaction.savepoint()).unwrap_or_default();
+        self.marks.push(Mark { name, layer: self.current.clone(), changes });
+    }
+
+    /// Gives the command tag. A `COMMIT` gets here once the writes are committed.
     pub fn control(&mut self, control: &Control, notices: &Notices) -> Result<&'static str> {
         let idle = self.marks.is_empty();
         match control {
-            Control::Begin(modes) if idle => self.begin(modes)?,
             Control::Begin(modes) => {
-                notices("there is already a transaction in progress".into());
+                if idle {
+                    self.begin();
+                } else if !std::mem::take(&mut self.is_implicit) {
+                    notices("there is already a transaction in progress".into());
+                }
                 self.set_modes(modes, false)?;
             }
             Control::Commit | Control::Rollback if idle => notices("there is no transaction in progress".into()),
             Control::Commit if self.failed => return self.control(&Control::Rollback, notices),
-            Control::Commit => {
-                self.marks.clear();
-                self.current.now = self.current.lasting.clone();
-            }
-            Control::Rollback => {
-                self.roll_back_to(0);
-                self.marks.clear();
-            }
-            _ if idle => {
+            Control::Commit => self.end(),
+            Control::Rollback => self.roll_back(),
+            _ if idle || self.is_implicit => {
                 return Err(Error::new(Code::new(b"25P01"), "savepoints can only be used in transaction blocks"));
             }
             Control::Savepoint(_) if self.marks.len() > MAX_SAVEPOINTS => {
                 return Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {MAX_SAVEPOINTS} savepoints")));
             }
-            Control::Savepoint(name) => self.marks.push((Some(name.clone()), self.current.clone())),
+            Control::Savepoint(name) => self.mark(Some(name.clone())),
             Control::Release(name) => self.marks.truncate(self.savepoint(name)?),
             Control::RollbackTo(name) => self.roll_back_to(self.savepoint(name)?),
         }
@@ -158,13 +214,16 @@ impl State {
     }
 
     fn savepoint(&self, name: &str) -> Result<usize> {
-        let found = self.marks.iter().rposition(|(mark, _)| mark.as_deref() == Some(name));
+        let found = self.marks.iter().rposition(|mark| mark.name.as_deref() == Some(name));
         found.ok_or_else(|| Error::new(Code::new(b"3B001"), format!("savepoint \"{name}\" does not exist")))
     }
 
     fn roll_back_to(&mut self, mark: usize) {
         self.marks.truncate(mark + 1);
-        self.current = self.marks[mark].1.clone();
+        self.current = self.marks[mark].layer.clone();
+        if let Some(transaction) = self.transaction.get() {
+            transaction.roll_back_to(&self.marks[mark].changes);
+        }
         self.failed = false;
     }
 }

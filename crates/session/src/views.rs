@@ -5,7 +5,7 @@ use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
 use language::{Table, TableColumn};
-use tables::{Entry, Kind, Note, Relation, decode, from_cluster};
+use tables::{Entry, Kind, Note, Relation, Transaction, decode, from_cluster};
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -19,6 +19,9 @@ const CAPTURES: Columns = &[
     ("progress", FRACTION),
     ("terms", Type::Int8),
     ("bytes", Type::Int8),
+    ("definition", Type::Text),
+    ("captured_at", Type::Timestamp),
+    ("stale", Type::Bool),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const UNREADABLE: Columns = &[("name", Type::Text), ("reason", Type::Text)];
@@ -30,6 +33,8 @@ const TABLES: Columns = &[
     ("bytes", Type::Int8),
     ("segments", Type::Int8),
     ("largest_shard_rows", Type::Int8),
+    ("version", Type::Int8),
+    ("pinned_bytes", Type::Int8),
 ];
 const NODES: Columns = &[
     ("id", Type::Int4),
@@ -55,6 +60,7 @@ const HEALTH: Columns = &[
 /// The system views of one cluster.
 pub(crate) struct Views<'a> {
     pub cluster: &'a Cluster,
+    pub transaction: &'a Transaction,
 }
 
 impl Views<'_> {
@@ -78,18 +84,29 @@ impl Views<'_> {
         // In this order, a capture that commits meanwhile is listed twice rather than not at all.
         let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
-        for entry in tables::entries(self.cluster).await?.iter().filter(|entry| entry.kind() == Kind::Capture) {
+        // Like the writes, these are as of now, whatever snapshot the client reads.
+        let now = Transaction::new(self.cluster.clone(), "");
+        for entry in now.entries().await? {
+            let Some(origin) = entry.origin() else { continue };
             let terms = entry.relations.iter().map(|relation| relation.statistics.rows).sum();
-            let bytes = Relation::bytes_of(&entry.relations);
-            let (name, owner) = (text(&entry.table.name), text(&entry.owner));
-            rows.push(vec![name, text("committed"), owner, Value::Null, fraction(1.0), count(terms), count(bytes)]);
+            let mut row =
+                vec![text(&entry.table.name), text("committed"), text(&entry.owner), Value::Null, fraction(1.0)];
+            row.extend([terms, Relation::bytes_of(&entry.relations)].map(count));
+            row.extend([
+                text(&origin.definition),
+                origin.captured_at.clone(),
+                Value::Bool(now.is_stale(origin).await?),
+            ]);
+            rows.push(row);
         }
         for write in writes {
             if let Ok(Note { kind: Kind::Capture, owner }) = decode(&write.note) {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });
                 let reason = write.failure.as_deref().map_or(Value::Null, text);
                 let progress = fraction(write.progress);
-                rows.push(vec![text(&write.name), state, text(&owner), reason, progress, Value::Null, Value::Null]);
+                let mut row = vec![text(&write.name), state, text(&owner), reason, progress];
+                row.resize(CAPTURES.len(), Value::Null);
+                rows.push(row);
             }
         }
         Ok(rows)
@@ -97,12 +114,15 @@ impl Views<'_> {
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {
         let row = |entry: &Entry| Some([&entry.table.name, &entry.owner, entry.scenario_text()?].map(text).to_vec());
-        Ok(tables::entries(self.cluster).await?.iter().filter_map(|entry| row(entry)).collect())
+        Ok(self.transaction.entries().await?.iter().filter_map(|entry| row(entry)).collect())
     }
 
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
-        let row = |Entry { table, relations, .. }: &Entry| {
-            let relation = &relations[0];
+        let mut rows = vec![];
+        for entry in self.transaction.entries().await? {
+            let Some(version) = entry.version() else { continue };
+            let table = &entry.table;
+            let relation = &entry.relations[0];
             let (distribution, split_keys) = match &relation.statistics.distribution {
                 Distribution::Replicated => ("replicated".to_owned(), 0),
                 Distribution::Sharded { key: None, .. } => ("randomly".to_owned(), 0),
@@ -110,18 +130,19 @@ impl Views<'_> {
                     (format!("by ({})", language::quote(&table.columns[*key].name)), split.len() as u64)
                 }
             };
-            let shards = relation.pieces().chunk_by(|a, b| a.shard() == b.shard());
-            let largest = shards.map(|pieces| pieces.iter().map(|piece| piece.rows).sum()).max().unwrap_or(0);
+            let shards = relation.files().chunk_by(|a, b| a.shard() == b.shard());
+            let largest = shards.map(|files| files.iter().map(|file| file.rows).sum()).max().unwrap_or(0);
             let counts =
-                [split_keys, relation.statistics.rows, relation.bytes(), relation.pieces().len() as u64, largest];
-            [text(&table.name), text(&distribution)].into_iter().chain(counts.map(count)).collect()
-        };
-        Ok(tables::entries(self.cluster)
-            .await?
-            .iter()
-            .filter(|entry| entry.kind() == Kind::Table)
-            .map(|entry| row(entry))
-            .collect())
+                [split_keys, relation.statistics.rows, relation.bytes(), relation.files().len() as u64, largest];
+            let pinned = self.transaction.pinned_versions(version.table).await?;
+            let all_bytes =
+                Relation::bytes_of(pinned.iter().flat_map(|found| &found.entry.relations).chain([relation]));
+            let mut row = vec![text(&table.name), text(&distribution)];
+            row.extend(counts.map(count));
+            row.extend([version.number, all_bytes - Relation::bytes_of([relation])].map(count));
+            rows.push(row);
+        }
+        Ok(rows)
     }
 
     async fn unreadable(&self) -> Result<Vec<Vec<Value>>> {

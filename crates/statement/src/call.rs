@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Change, Snapshot, Staged, Write};
+use cluster::{Staged, Write};
 use dataflow::Dataflow;
 use exact::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate};
 use scheduler::{Account, Canceller};
-use tables::{Entry, Kind, Note, encode, from_cluster, to_cluster};
+use tables::{Entry, Found, Kind, Transaction};
 
 use crate::rows::Notices;
 use crate::scope::Scope;
@@ -20,6 +20,10 @@ use crate::user::User;
 #[derive(Clone)]
 pub struct Call {
     pub dataflow: Dataflow,
+    /// Through which it finds and changes what names stand for.
+    pub transaction: Arc<Transaction>,
+    /// Whether the transaction is this statement's alone, and ends with it.
+    pub is_autocommit: bool,
     pub user: Arc<User>,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
@@ -40,22 +44,25 @@ impl Call {
         (self.notices)(message.into());
     }
 
-    /// Registers a write. It fails if it is dropped.
+    /// Registers a write that is no part of the transaction. It fails if it is dropped.
     pub async fn begin(&self, kind: Kind, name: &str) -> Result<Write> {
-        let note = encode(&Note { kind, owner: self.user.name.clone() });
-        self.dataflow.cluster.begin(name, note).await.map_err(from_cluster)
+        tables::begin(&self.dataflow.cluster, kind, name, &self.user.name).await
     }
 
-    /// `decide` sees what the name stands for now, and is called again if another write comes between.
-    pub async fn commit(
+    /// As [`tables::publish`]. Nothing interrupts the statement once it has been let through.
+    pub async fn publish(
         &self,
         write: Write,
+        entry: &Entry,
         staged: Vec<Staged>,
-        decide: impl Fn(Option<Arc<Entry>>) -> Result<Change> + Send + Sync,
+        tables: &[Found],
+        may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
     ) -> Result<()> {
-        self.interrupt.pass_point_of_no_return()?;
-        let decide = |current: Option<&Snapshot>| current.map(Entry::of).transpose().and_then(&decide);
-        write.commit(staged, |current| decide(current).map_err(to_cluster)).await.map_err(from_cluster)
+        let let_through = |current: Option<&Found>| {
+            may_replace(current)?;
+            self.interrupt.pass_point_of_no_return()
+        };
+        tables::publish(write, entry, staged, tables, let_through).await
     }
 }
 
@@ -77,6 +84,11 @@ impl Interrupt {
     /// An error from a write means that it takes no effect. So once a commit has begun, nothing interrupts it.
     pub fn pass_point_of_no_return(&self) -> Result<()> {
         self.0.begin_commit()
+    }
+
+    /// The commit has certainly failed, so the statement can be stopped again.
+    pub fn return_from_commit(&self) {
+        self.0.abandon_commit();
     }
 
     /// The work's outcome, or the reason why the statement was stopped first.

@@ -1,12 +1,12 @@
 //! The names in one statement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::Source;
 use dataflow::{Input, Inputs};
-use exact::Result;
+use exact::{Code, Error, Result};
 use language::{Name, Table};
-use tables::{Found, Kind, unknown};
+use tables::{Found, Kind, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
 #[derive(Default)]
@@ -16,6 +16,25 @@ pub struct Scope {
 }
 
 impl Scope {
+    /// Looks up those of these tables and captures that it lacks.
+    pub async fn add(&mut self, transaction: &Transaction, names: impl IntoIterator<Item = String>) -> Result<()> {
+        let is_new = |name: &String| !self.stored.contains_key(name) && !self.views.contains_key(name);
+        let names: BTreeSet<_> = names.into_iter().filter(is_new).collect();
+        if !names.is_empty() {
+            transaction.open(&names).await?;
+        }
+        for name in names {
+            let Some(found) = transaction.find(&name).await? else { continue };
+            if found.entry.kind() == Kind::Scenario {
+                let hint = format!("Ask a capture under it: WHAT IF (SCENARIO {}) SELECT …", language::quote(&name));
+                let message = format!("\"{name}\" is a scenario, and has no rows");
+                return Err(Error::new(Code::new(b"42809"), message).with_hint(hint));
+            }
+            self.stored.insert(name, found);
+        }
+        Ok(())
+    }
+
     /// Whether any of the names is a capture's.
     pub fn has_capture(&self) -> bool {
         self.stored.values().any(|found| found.entry.kind() == Kind::Capture)

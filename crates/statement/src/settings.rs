@@ -19,7 +19,8 @@ pub const TRANSACTION_MODES: [&str; 3] = ["transaction_deferrable", "transaction
 /// In rising order.
 const MESSAGE_LEVELS: &[&str] =
     &["debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error"];
-const ISOLATION_LEVELS: &[&str] = &["read committed", "read uncommitted"];
+/// All read one snapshot, which is more than the last two promise.
+const ISOLATION_LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
 
 enum Accepts {
     Anything,
@@ -202,6 +203,11 @@ impl Settings {
     /// Whether writes are refused.
     pub fn is_read_only(&self) -> bool {
         self.get("transaction_read_only") == Ok("on")
+    }
+
+    /// Whether a commit needs what the transaction read to be unchanged.
+    pub fn is_serializable(&self) -> bool {
+        self.get("transaction_isolation") == Ok("serializable")
     }
 
     /// Whether the client is to be sent notices.

@@ -18,6 +18,12 @@ pub struct Encoded {
     decoded: OnceLock<Result<Box<dyn Any + Send + Sync>>>,
 }
 
+impl Clone for Encoded {
+    fn clone(&self) -> Encoded {
+        Encoded { bytes: self.bytes.clone(), decoded: OnceLock::new() }
+    }
+}
+
 impl Encoded {
     /// Encodes the value.
     pub fn new(value: &impl Serialize) -> Encoded {

@@ -1,26 +1,26 @@
 //! What names stand for. Tables, captures and scenarios share one space of names.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use cluster::{Cluster, Snapshot, WriteId};
+use cluster::{Change, Cluster, Names, Snapshot, Write};
 use exact::{Code, Error, Result};
 use language::{Name, Table};
 use serde::{Deserialize, Serialize};
-use term_executor::Summary;
 
 use crate::encoded::Encoded;
 use crate::errors::{decode, encode, from_cluster};
+use crate::pins::Origin;
 use crate::relation::Relation;
+use crate::version::Version;
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
 /// one may have this much, besides an allowance for each file that it lists.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
-const MANIFEST_BYTES_A_FILE: usize = 512;
 
 /// The body of a manifest.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
     pub owner: String,
     /// Its name and columns, as a `SELECT` sees them.
@@ -30,14 +30,12 @@ pub struct Entry {
     pub body: Body,
 }
 
-#[derive(Serialize, Deserialize)]
+/// What only one kind of entry has.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Body {
-    Table {
-        /// Tells it from an earlier table of the same name.
-        created: WriteId,
-        summary: Summary,
-    },
-    Capture(Encoded),
+    Table(Version),
+    /// What it was made from, and its polynomials.
+    Capture(Origin, Encoded),
     /// Its statements, as written.
     Scenario(String),
 }
@@ -74,18 +72,31 @@ impl Entry {
         snapshot.parsed(|snapshot| decode(snapshot.body()).map_err(|error| error.with_hint(hint)))
     }
 
-    pub fn of_table(owner: String, table: Table, created: WriteId, relation: Relation, summary: Summary) -> Entry {
-        Entry { owner, table, relations: vec![Arc::new(relation)], body: Body::Table { created, summary } }
+    /// A manifest for it. Its files must be staged for the commit, or be listed by `sources`.
+    pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
+        let body = encode(self);
+        self.check_size(body.len())?;
+        let files = self.relations.iter().flat_map(|relation| relation.files());
+        let segments: BTreeSet<_> = files.map(|file| file.segment).collect();
+        let sources = sources.into_iter().filter_map(|found| found.snapshot.clone()).collect();
+        Ok(Change::Put { body, segments: segments.into_iter().collect(), sources })
     }
 
-    pub fn encode(&self) -> Bytes {
-        encode(self)
-    }
-
-    /// Fails if an encoding of this many bytes is too large for every node to keep.
-    pub fn check_size(&self, encoded_bytes: usize) -> Result<()> {
-        let files: usize = self.relations.iter().map(|relation| relation.pieces().len()).sum();
-        if encoded_bytes <= MANIFEST_BYTES_MAX + files * MANIFEST_BYTES_A_FILE {
+    /// Fails if it is too large for every node to keep. What grows with the rows that are stored does not count.
+    fn check_size(&self, encoded_bytes: usize) -> Result<()> {
+        let counted_bytes = || match self.kind() {
+            Kind::Table => encode(&self.table).len(),
+            _ => {
+                encoded_bytes
+                    - self
+                        .relations
+                        .iter()
+                        .map(|relation| encode(&relation.files()).len())
+                        .sum::<usize>()
+                        .min(encoded_bytes)
+            }
+        };
+        if encoded_bytes <= MANIFEST_BYTES_MAX || counted_bytes() <= MANIFEST_BYTES_MAX {
             return Ok(());
         }
         let Entry { table, .. } = self;
@@ -97,8 +108,8 @@ impl Entry {
 
     pub fn kind(&self) -> Kind {
         match self.body {
-            Body::Table { .. } => Kind::Table,
-            Body::Capture(_) => Kind::Capture,
+            Body::Table(_) => Kind::Table,
+            Body::Capture(..) => Kind::Capture,
             Body::Scenario(_) => Kind::Scenario,
         }
     }
@@ -109,6 +120,16 @@ impl Entry {
         }
         let message = format!("\"{}\" is a {}, not a {kind}", self.table.name, self.kind());
         Err(Error::new(Code::new(b"42809"), message))
+    }
+
+    /// Absent unless it is a table's.
+    pub fn version(&self) -> Option<&Version> {
+        if let Body::Table(version) = &self.body { Some(version) } else { None }
+    }
+
+    /// Absent unless it is a capture's.
+    pub fn origin(&self) -> Option<&Origin> {
+        if let Body::Capture(origin, _) = &self.body { Some(origin) } else { None }
     }
 
     /// A named scenario's statements, as written.
@@ -132,30 +153,36 @@ pub fn unknown(kind: Kind, name: &Name) -> Error {
 #[derive(Clone)]
 pub struct Found {
     pub entry: Arc<Entry>,
-    pub snapshot: Snapshot,
+    /// Absent while it is only a transaction's own.
+    pub snapshot: Option<Snapshot>,
 }
 
 impl Found {
+    /// The entry in a manifest.
     pub fn new(snapshot: Snapshot) -> Result<Found> {
-        Ok(Found { entry: Entry::of(&snapshot)?, snapshot })
+        Ok(Found { entry: Entry::of(&snapshot)?, snapshot: Some(snapshot) })
     }
-}
 
-/// What the name stands for now.
-pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Found>> {
-    cluster.lookup(name).await.map_err(from_cluster)?.map(Found::new).transpose()
-}
+    /// What a name stands for among these.
+    pub async fn among(names: &Names, name: &str) -> Result<Option<Found>> {
+        names.get(name).await.map_err(from_cluster)?.map(Found::new).transpose()
+    }
 
-/// Everything that is committed, by name, but for what is [`unreadable`].
-pub async fn entries(cluster: &Cluster) -> Result<Vec<Arc<Entry>>> {
-    let snapshots = cluster.list().await.map_err(from_cluster)?;
-    Ok(snapshots.iter().filter_map(|(_, snapshot)| Entry::of(snapshot).ok()).collect())
+    /// Whether both are the same committed manifest.
+    pub fn is(&self, other: &Found) -> bool {
+        self.snapshot.as_ref().zip(other.snapshot.as_ref()).is_some_and(|(ours, theirs)| ours.id() == theirs.id())
+    }
 }
 
 /// The names whose entries this program does not understand, and why.
 pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
     let snapshots = cluster.list().await.map_err(from_cluster)?;
     Ok(snapshots.into_iter().filter_map(|(name, snapshot)| Some((name, Entry::of(&snapshot).err()?))).collect())
+}
+
+/// Registers a write with the cluster. It fails if it is dropped.
+pub async fn begin(cluster: &Cluster, kind: Kind, name: &str, owner: &str) -> Result<Write> {
+    cluster.begin(name, encode(&Note { kind, owner: owner.to_owned() })).await.map_err(from_cluster)
 }
 
 /// Whether a table or a capture may be given this name.

@@ -5,8 +5,9 @@ pub use format::encode;
 use serde::de::DeserializeOwned;
 
 /// PostgreSQL's `data_corrupted`.
-const UNREADABLE: Code = Code::new(b"XX001");
-const GAVE_WAY: Code = Code::new(b"40001");
+pub const UNREADABLE: Code = Code::new(b"XX001");
+/// The write gave way to another, and can be tried again.
+pub const CONFLICT: Code = Code::new(b"40001");
 
 pub fn from_cluster(error: cluster::Error) -> Error {
     use cluster::Error::*;
@@ -15,7 +16,8 @@ pub fn from_cluster(error: cluster::Error) -> Error {
             .with_hint("It is safe to try again. whatif.nodes shows which nodes are down."),
         OutcomeUnknown(reason) => Error::new(Code::OUTCOME_UNKNOWN, reason)
             .with_hint("whatif.captures or whatif.tables will tell whether it took effect."),
-        Aborted(reason) => Error::new(GAVE_WAY, reason).with_hint("Nothing was changed. It is safe to try again."),
+        Aborted(reason) => Error::new(CONFLICT, reason).with_hint("Nothing was changed. It is safe to try again."),
+        TooLarge(reason) => Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps."),
         DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
         Io(reason) => Error::new(Code::IO, reason),
         Invalid(reason) => Error::internal(reason),

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Distribution, Statistics};
-use cluster::{Place, Segment, Shard};
+use cluster::{Segment, Shard};
 use exact::{Type, Value};
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
+
+use crate::file::File;
 
 /// A table's rows, or one of a capture's tables of terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,8 +19,8 @@ pub struct Relation {
     pub statistics: Statistics,
     /// Where the segments have its columns, if they have others too, which they share with another relation.
     pub positions: Option<Arc<[usize]>>,
-    /// By shard, and within a shard in the order written.
-    pieces: Vec<Piece>,
+    /// By shard and partition, and then in the order written.
+    files: Vec<File>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,37 +29,21 @@ pub enum Format {
     Terms,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    pub segment: Segment,
-    pub rows: u64,
-}
-
-impl Piece {
-    /// Absent for a piece of a whole relation.
-    pub fn shard(&self) -> Option<Shard> {
-        match self.segment.place() {
-            Place::Shard(shard) => Some(shard),
-            Place::Replicated => None,
-        }
-    }
-}
-
 impl Relation {
-    /// `summary` must have seen exactly the rows of `pieces`.
+    /// `summary` must have seen exactly the rows of `files`.
     pub fn new(
         types: Vec<Type>,
         format: Format,
         distribution: Distribution,
-        mut pieces: Vec<Piece>,
+        mut files: Vec<File>,
         summary: &Summary,
     ) -> Relation {
-        let rows = pieces.iter().map(|piece| piece.rows).sum();
-        assert_eq!(rows, summary.rows, "every row is in one piece");
-        pieces.sort_by_key(Piece::shard);
+        let rows = files.iter().map(|file| file.rows).sum();
+        assert_eq!(rows, summary.rows, "every row is in one file");
+        files.sort_by(File::compare_groups);
         let mut columns = summary.columns();
         columns.resize(types.len(), ColumnStatistics { distinct: 0, nullable: true, range: None });
-        Relation { types, format, statistics: Statistics { rows, distribution, columns }, positions: None, pieces }
+        Relation { types, format, statistics: Statistics { rows, distribution, columns }, positions: None, files }
     }
 
     /// Only the columns at these positions.
@@ -83,31 +69,37 @@ impl Relation {
         self.statistics.distribution == Distribution::Replicated
     }
 
-    pub fn pieces(&self) -> &[Piece] {
-        &self.pieces
+    /// By shard and partition, and then in the order written.
+    pub fn files(&self) -> &[File] {
+        &self.files
+    }
+
+    /// The runs of files that agree on shard and partition.
+    pub fn groups(&self) -> impl Iterator<Item = &[File]> {
+        self.files.chunk_by(|a, b| a.compare_groups(b).is_eq())
     }
 
     /// What a run for these shards reads: of a whole relation, everything.
     pub fn segments_for(&self, shards: &[Shard]) -> Vec<Segment> {
         if self.is_replicated() {
-            return self.pieces.iter().map(|piece| piece.segment).collect();
+            return self.files.iter().map(|file| file.segment).collect();
         }
         assert!(!shards.is_empty(), "a stage that runs once reads only whole relations");
         let of_shard = |shard: &Shard| {
-            let start = self.pieces.partition_point(|piece| piece.shard() < Some(*shard));
-            &self.pieces[start..self.pieces.partition_point(|piece| piece.shard() <= Some(*shard))]
+            let start = self.files.partition_point(|file| file.shard() < Some(*shard));
+            &self.files[start..self.files.partition_point(|file| file.shard() <= Some(*shard))]
         };
-        shards.iter().flat_map(of_shard).map(|piece| piece.segment).collect()
+        shards.iter().flat_map(of_shard).map(|file| file.segment).collect()
     }
 
     /// Of one copy.
     pub fn bytes(&self) -> u64 {
-        self.pieces.iter().map(|piece| piece.segment.bytes()).sum()
+        self.files.iter().map(|file| file.segment.bytes()).sum()
     }
 
     /// Of one copy of relations that may share segments.
     pub fn bytes_of<'a>(relations: impl IntoIterator<Item = &'a Arc<Relation>>) -> u64 {
-        let pieces = relations.into_iter().flat_map(|relation| &relation.pieces);
-        pieces.map(|piece| piece.segment).collect::<BTreeSet<_>>().iter().map(Segment::bytes).sum()
+        let files = relations.into_iter().flat_map(|relation| &relation.files);
+        files.map(|file| file.segment).collect::<BTreeSet<_>>().iter().map(Segment::bytes).sum()
     }
 }

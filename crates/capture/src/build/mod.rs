@@ -5,47 +5,76 @@
 
 mod explain;
 mod keeper;
+mod refresh;
 mod why_not;
 
-use std::sync::Arc;
+use std::time::SystemTime;
 
 use algebra::Sources;
-use cluster::{Change, Write};
+use cluster::Write;
 use dataflow::{Stored, statistics};
-use exact::{Error, Result};
+use exact::{Error, Result, Value};
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use language::{CreateCapture, Definition, Table};
 use provenance::{Classes, Polynomials, Subject, TermSink, Variables};
 use statement::{Call, Rows, Scope};
-use tables::{Body, Encoded, Entry, Kind, from_cluster};
+use tables::{Body, Encoded, Entry, Found, Kind, Origin, PinnedTable, from_cluster};
 use whynot::Purpose;
 
 use crate::stored::{Capture, WhyNot};
 pub(crate) use explain::classes;
 pub use explain::size_fields;
 pub(crate) use keeper::{Ahead, Provision, Shelves};
+pub use refresh::{alter, refresh};
 pub(crate) use why_not::switches;
 
 /// Makes the capture, or with `EXPLAIN` gives its estimated sizes.
 pub async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Option<Rows>> {
+    if create.explain {
+        return explain::sizes(call, &bind(call, scope, create)?, &statistics(&scope.inputs())).map(Some);
+    }
+    tables::check_name(&create.name.text)?;
+    let may_replace = |current: Option<&Found>| match current {
+        Some(found) if create.or_replace => call.user.check_may_remove(&found.entry, Kind::Capture),
+        Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
+        None => Ok(()),
+    };
+    let made = Made { by: call.user.name.clone(), at: now() };
+    make(call, scope, create, made, may_replace).await.map(|()| None)
+}
+
+/// Whose a capture is, and the time that it stands for.
+struct Made {
+    by: String,
+    at: Value,
+}
+
+fn now() -> Value {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Value::Timestamp(since_1970.as_micros() as i64)
+}
+
+fn bind(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Definition> {
     if let Some(name) = scope.views.keys().chain(Capture::all(scope)?.into_iter().map(|(name, ..)| name)).next() {
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
-    let definition = call.binder(scope).capture(create)?;
+    call.binder(scope).capture(create)
+}
+
+/// Captures the tables of `scope`, and commits. `may_replace` is asked about the name's present holder before both.
+async fn make(
+    call: &Call,
+    scope: &Scope,
+    create: &CreateCapture,
+    made: Made,
+    may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
+) -> Result<()> {
+    let definition = bind(call, scope, create)?;
     let tables = statistics(&scope.inputs());
-    if create.explain {
-        return explain::sizes(call, &definition, &tables).map(Some);
-    }
-    tables::check_name(&create.name.text)?;
     let name = &create.name.text;
-    let may_take_name = |current: Option<&Entry>| match current {
-        Some(entry) if create.or_replace => call.user.check_may_remove(entry, Kind::Capture),
-        Some(entry) => Err(entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
-        None => Ok(()),
-    };
-    may_take_name(tables::find(&call.dataflow.cluster, name).await?.as_ref().map(|found| &*found.entry))?;
+    may_replace(call.transaction.find(name).await?.as_ref())?;
 
     let write = call.begin(Kind::Capture, name).await?;
     let (capture, kept) = match provision(call, scope, &write, create, &definition, &tables).await {
@@ -57,21 +86,18 @@ pub async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Resul
     };
     let (relations, staged): (Vec<_>, Vec<_>) = kept.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
-    let entry = Entry { owner: call.user.name.clone(), table, relations, body: Body::Capture(Encoded::new(&capture)) };
-    let body = entry.encode();
-    if let Err(error) = entry.check_size(body.len()) {
-        write.fail(&error.message).await;
-        return Err(error);
-    }
-    let decide =
-        |current: Option<Arc<Entry>>| may_take_name(current.as_deref()).map(|()| Change::Replace(body.clone()));
-    call.commit(write, staged.concat(), decide).await?;
+    let versions: Vec<_> = scope.stored.values().cloned().collect();
+    let tables = versions.iter().filter_map(|found| PinnedTable::of(&found.entry)).collect();
+    let origin =
+        Origin { definition: create.definition(), arguments: call.arguments.clone(), captured_at: made.at, tables };
+    let entry = Entry { owner: made.by, table, relations, body: Body::Capture(origin, Encoded::new(&capture)) };
+    call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),
         _ => "committed in three copies; it survives the loss of any two nodes".to_owned(),
     });
-    Ok(None)
+    Ok(())
 }
 
 fn subject<'a>(definition: &'a Definition, tables: &'a Sources, always: &'a Classes) -> Subject<'a> {

@@ -12,8 +12,14 @@
 //!
 //! So a dead node delays the first write after its death, and no read. Clocks need not agree; they must
 //! only run at about the same rate.
+//!
+//! Notices may overtake each other. That does no harm to a reader of one name, but a reader of several could see half a
+//! commit: if the first commit changed `a` and `b` and the second changed `b` again, the second's notice brings the
+//! first's `b` without its `a`. So each notice has a digest of all the names as of its revision. A cache that matches
+//! its latest notice is the catalog at one revision; one that does not has such a reader wait for a heartbeat.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -25,8 +31,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::record::{Heartbeat, Revision};
 use super::snapshot::Pins;
-use super::view::{Binding, KnownProposal, State, View};
-use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, record};
+use super::view::{Binding, Bindings, KnownProposal, State, View};
+use super::{Catalog, FORGETS_AFTER, Outcome, Read, Stored, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
 use crate::placement::polling_interval;
 use crate::{Error, Result};
@@ -63,6 +69,10 @@ struct Cache {
     watched_from: Revision,
     /// Changes that are newer than the view.
     notices: BTreeMap<String, Noticed>,
+    /// Those of the view, with the notices applied.
+    bindings: Arc<Bindings>,
+    /// Whether a notice has overtaken another, so that the catalog never had the names as `bindings` does.
+    has_gap: bool,
     controller: Option<ControllerSeen>,
     has_joined: bool,
 }
@@ -70,6 +80,7 @@ struct Cache {
 struct Noticed {
     revision: Revision,
     binding: Option<Binding>,
+    names_digest: u64,
     at: Instant,
 }
 
@@ -82,12 +93,45 @@ pub(crate) struct ControllerSeen {
     pub last: Instant,
 }
 
-/// Tells a node of a change before its next heartbeat would.
+/// The names as the catalog had them at one revision.
+#[derive(Clone)]
+pub(crate) struct Consistent {
+    pub bindings: Arc<Bindings>,
+    /// The keys whose values cannot be trusted, since the catalog may have forgotten a change to them.
+    pub doubted: BTreeSet<String>,
+}
+
+/// Tells a node of a change before its next heartbeat would: some keys, as the catalog had them at one revision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Notice {
-    pub key: String,
     pub revision: Revision,
-    pub value: Option<Bytes>,
+    pub keys: Vec<(String, Option<Stored>)>,
+    /// Of all names.
+    pub names_digest: u64,
+}
+
+impl Notice {
+    /// Also has a transaction read what [`Notice::of`] and its announcement need.
+    pub fn prepare(transaction: Transaction) -> Transaction {
+        transaction.read(Read::Prefix, record::NAMES).read(Read::Stamp, record::MAP)
+    }
+
+    /// These keys, as a transaction found them.
+    pub fn of(keys: &[String], outcome: &Outcome) -> Notice {
+        Notice {
+            revision: outcome.revision,
+            keys: keys.iter().map(|key| (key.clone(), outcome.found.get(key).cloned())).collect(),
+            names_digest: names_digest(outcome.found.iter().map(|(key, stored)| (key, &stored.value))),
+        }
+    }
+}
+
+/// Equal for two sets of keys, in order, only if their names stand for the same manifests. Programs that hash otherwise
+/// would merely ask the catalog more often.
+fn names_digest<'a>(keys: impl Iterator<Item = (&'a String, &'a Bytes)>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    keys.filter(|(key, _)| key.starts_with(record::NAMES)).for_each(|name| name.hash(&mut hasher));
+    hasher.finish()
 }
 
 impl Cache {
@@ -97,10 +141,26 @@ impl Cache {
     }
 
     fn get(&self, key: &str) -> Option<Binding> {
-        match self.notices.get(key) {
-            Some(noticed) => noticed.binding.clone(),
-            None => self.view.state.bindings.get(key).cloned(),
+        self.bindings.get(key).cloned()
+    }
+
+    /// To be called when the view or the notices have changed.
+    fn apply_notices(&mut self) {
+        self.bindings = self.view.state.bindings.clone();
+        for (key, noticed) in &self.notices {
+            match noticed.binding.clone() {
+                Some(binding) => Arc::make_mut(&mut self.bindings).insert(key.clone(), binding),
+                None => Arc::make_mut(&mut self.bindings).remove(key),
+            };
         }
+        let values = self.bindings.iter().map(|(key, binding)| (key, &binding.value));
+        let latest = self.notices.values().max_by_key(|noticed| noticed.revision);
+        self.has_gap = latest.is_some_and(|latest| latest.names_digest != names_digest(values));
+    }
+
+    fn with_doubts(&self, bindings: &Arc<Bindings>) -> Consistent {
+        let doubted = self.doubted().flat_map(|(_, known)| known.proposal.keys()).map(str::to_owned);
+        Consistent { bindings: bindings.clone(), doubted: doubted.collect() }
     }
 
     /// `None` once the catalog has had time to forget what the view has.
@@ -182,8 +242,29 @@ impl CatalogClient {
     /// The keys that start with a prefix, without it.
     pub async fn bindings(&self, prefix: &str) -> Result<Vec<(String, Binding)>> {
         let cache = self.trusted(|key| key.starts_with(prefix)).await?;
-        let keys: BTreeSet<_> = cache.view.state.bindings.keys().chain(cache.notices.keys()).collect();
-        Ok(keys.into_iter().filter_map(|key| Some((key.strip_prefix(prefix)?.to_owned(), cache.get(key)?))).collect())
+        let bindings = cache.bindings.iter();
+        Ok(bindings
+            .filter_map(|(key, binding)| Some((key.strip_prefix(prefix)?.to_owned(), binding.clone())))
+            .collect())
+    }
+
+    /// All names at one revision, with every change that was acknowledged before the call. Those that are not wanted may
+    /// be in doubt.
+    pub async fn consistent(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Consistent> {
+        {
+            let cache = self.trusted(&is_wanted).await?;
+            if !cache.has_gap {
+                return Ok(cache.with_doubts(&cache.bindings));
+            }
+        }
+        Ok(Box::pin(self.fresh(is_wanted)).await?.1)
+    }
+
+    /// The same with every change that was made before the call, and the view that they are from.
+    pub async fn fresh(&self, is_wanted: impl Fn(&str) -> bool) -> Result<(View, Consistent)> {
+        self.refresh().await?;
+        let cache = self.undoubted(is_wanted).await?;
+        Ok((cache.view.clone(), cache.with_doubts(&cache.view.state.bindings)))
     }
 
     /// The cache, once it has every acknowledged change to the keys that are wanted.
@@ -199,7 +280,7 @@ impl CatalogClient {
         loop {
             let (key, known) = {
                 let cache = self.cache.lock();
-                let doubted = cache.doubted().find(|(key, _)| is_wanted(key));
+                let doubted = cache.doubted().find(|(_, known)| known.proposal.keys().any(&is_wanted));
                 let Some((key, known)) = doubted.map(|(key, known)| (key.clone(), known.clone())) else {
                     return Ok(cache);
                 };
@@ -314,14 +395,22 @@ impl CatalogClient {
         cache.renewed = Some(began);
         cache.has_joined |= view.me.is_some();
         cache.view = view;
+        cache.apply_notices();
         Ok(())
     }
 
-    pub fn take_notice(&self, Notice { key, revision, value }: Notice) -> Result<()> {
+    pub fn take_notice(&self, Notice { revision, keys, names_digest }: Notice) -> Result<()> {
+        let mut noticed = Vec::new();
+        for (key, stored) in keys {
+            let binding = stored.map(|it| Binding::new(&key, it.stamp, it.value, &self.pins)).transpose()?;
+            noticed.push((key, Noticed { revision, binding, names_digest, at: Instant::now() }));
+        }
         let mut cache = self.cache.lock();
-        if revision > cache.notices.get(&key).map_or(cache.view.revision, |known| known.revision) {
-            let binding = value.map(|value| Binding::new(&key, revision, value, &self.pins)).transpose()?;
-            cache.notices.insert(key, Noticed { revision, binding, at: Instant::now() });
+        noticed
+            .retain(|(key, _)| revision > cache.notices.get(key).map_or(cache.view.revision, |known| known.revision));
+        if !noticed.is_empty() {
+            cache.notices.extend(noticed);
+            cache.apply_notices();
             self.changed.notify_one();
         }
         Ok(())

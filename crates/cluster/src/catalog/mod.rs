@@ -30,12 +30,20 @@ use crate::placement::Map;
 /// How long a catalog without a leader waits for silent voters. It then goes on without what only they knew.
 pub(crate) const FORGETS_AFTER: Duration = Duration::from_secs(20);
 
+/// Of one transaction, unless the catalog is somebody else's. A commit takes three for each name.
+pub(crate) const OPERATIONS_MAX: usize = 4096;
+
 #[async_trait]
 pub(crate) trait Catalog: Send + Sync {
     /// Tries until it has an outcome; the caller bounds the time. The transaction may be run more than
     /// once, even after this has returned or been dropped. So one that fails its conditions may have been
     /// beaten by itself, and only what it reads can tell what happened.
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome>;
+
+    /// How many conditions, or changes and reads together, one transaction may have.
+    fn operations_max(&self) -> usize {
+        OPERATIONS_MAX
+    }
 
     /// `None` unless the nodes run the voters.
     fn voting(&self) -> Option<Voting> {

@@ -5,7 +5,7 @@
 //! then.
 //!
 //! ```text
-//! propose    the catalog has the change, but the key is as it was; whatever else would change the key must wait
+//! propose    the catalog has the change, but its keys are as they were; whatever else would change one must wait
 //! margin     four voters have the proposal
 //! enact      the change is made, and the proposal removed
 //! ```
@@ -23,9 +23,11 @@
 //!
 //! [`FORGETS_AFTER`]: crate::catalog::FORGETS_AFTER
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -34,6 +36,7 @@ use super::record::Proposal;
 use super::view::KnownProposal;
 use super::{Outcome, Read, Transaction, record};
 use crate::context::RETRY_AFTER;
+use crate::encoding::encode;
 use crate::placement::voters_for_a_change;
 use crate::{Error, Result};
 
@@ -44,6 +47,10 @@ const SUSPEND_AGAIN_AFTER: Duration = Duration::from_millis(2500);
 const TEND_FOR: Duration = Duration::from_secs(3);
 /// What the voters' leader may take to give a voter up and let a learner catch up.
 const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
+/// What a step adds to a proposal's own changes and reads, with some to spare.
+const OPERATIONS_OF_A_STEP: usize = 8;
+/// A third of what etcd takes in one request, which also has the locks and the conditions.
+const PROPOSAL_BYTES_MAX: usize = 512 << 10;
 
 enum Waited {
     ForMargin,
@@ -51,19 +58,34 @@ enum Waited {
 }
 
 impl CatalogClient {
-    /// Does what `swap` would do to a key, in two steps. The first also makes the changes of `meanwhile`.
+    /// Does what `swap` would do to names or values, in two steps. The first also makes the changes of `meanwhile`.
     ///
     /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.
-    pub async fn swap(&self, key: &str, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
-        let Transaction { expected, changes, reads } = swap;
-        let proposal_key = proposal_key(key);
-        let propose = Transaction { expected, reads: reads.clone(), ..meanwhile }.expect(&proposal_key, 0);
-        let propose = propose.put(&proposal_key, &Proposal { changes, is_suspended: false, was_resumed: false });
-        let outcome = self.transact(&propose.read(Read::Key, &proposal_key)).await?;
-        match outcome.found.get(&proposal_key) {
-            Some(stored) => self.enact(key, KnownProposal::read(stored)?, reads).await,
-            None => Ok(outcome),
+    pub async fn swap(&self, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
+        let Transaction { expected, mut changes, reads } = swap;
+        let keys: BTreeSet<_> = changes.iter().map(|(key, _)| key.clone()).filter(|key| is_binding(key)).collect();
+        let first = keys.first().expect("a swap changes a name or a value");
+        let mut propose = Transaction { expected, reads: reads.clone(), ..meanwhile };
+        for lock in keys.iter().map(|key| format!("{}{key}", record::LOCKS)) {
+            propose = propose.expect(&lock, 0).set(&lock, Some(Bytes::new()));
+            changes.push((lock, None));
         }
+        // What is proposed must be enacted, so the catalog must not find the second step too large after the first.
+        let operations = changes.len().max(propose.expected.len()) + reads.len() + OPERATIONS_OF_A_STEP;
+        let proposal = encode(&Proposal { changes, is_suspended: false, was_resumed: false });
+        if operations > self.backend.operations_max() || proposal.len() > PROPOSAL_BYTES_MAX {
+            return Err(Error::TooLarge(format!("the catalog cannot change {} names at once", keys.len())));
+        }
+        let propose = propose.set(&proposal_key(first), Some(proposal));
+        let outcome = self.transact(&propose.read(Read::Prefix, record::PROPOSALS)).await?;
+        for (key, stored) in &outcome.found {
+            let Some(key) = key.strip_prefix(record::PROPOSALS) else { continue };
+            let known = KnownProposal::read(stored)?;
+            if known.proposal.keys().any(|key| keys.contains(key)) {
+                return self.enact(key, known, reads).await;
+            }
+        }
+        Ok(outcome)
     }
 
     /// Returns an outcome in which the proposal has been enacted, by this node or another.
@@ -151,4 +173,8 @@ impl CatalogClient {
 
 fn proposal_key(key: &str) -> String {
     format!("{}{key}", record::PROPOSALS)
+}
+
+fn is_binding(key: &str) -> bool {
+    key.starts_with(record::NAMES) || key.starts_with(record::VALUES)
 }

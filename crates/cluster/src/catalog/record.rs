@@ -19,6 +19,9 @@ pub const TICK: &str = "tick";
 /// A [`Heartbeat`] for each address.
 pub const HEARTBEATS: &str = "heartbeats/";
 
+/// An empty value, under the full key of each name or value that a [`Proposal`] would change.
+pub const LOCKS: &str = "locks/";
+
 /// Changes with any key under [`STATE`].
 pub const STATE_STAMP: &str = "stamp";
 /// The keys below, which every node caches.
@@ -26,7 +29,7 @@ pub const STATE: &str = "state/";
 /// For each name, its manifest's [`Segment`].
 pub const NAMES: &str = "state/names/";
 pub const VALUES: &str = "state/values/";
-/// A [`Proposal`] for each name or value, under its full key, that is about to change.
+/// Each [`Proposal`], under the first key that it would change.
 pub const PROPOSALS: &str = "state/proposals/";
 /// A [`WriteRecord`] for each write that is running, being announced, or has lately failed.
 pub const WRITES: &str = "state/writes/";
@@ -34,6 +37,10 @@ pub const WRITES: &str = "state/writes/";
 pub const SUPERSEDED: &str = "state/superseded/";
 /// An empty value for each address that is to leave.
 pub const RETIRING: &str = "state/retiring/";
+
+pub fn name_key(name: &str) -> String {
+    format!("{NAMES}{name}")
+}
 
 /// What a node says each time that it renews its lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +82,13 @@ pub struct Proposal {
     pub changes: Vec<(String, Option<Bytes>)>,
     pub is_suspended: bool,
     pub was_resumed: bool,
+}
+
+impl Proposal {
+    /// The names and values that it would change, by their full keys.
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.changes.iter().filter_map(|(key, _)| key.strip_prefix(LOCKS))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ impl Pins {
     }
 }
 
-/// One committed state of a name. Its segments are not collected while it is held, so hold it for a statement only.
+/// One committed state of a name. Its segments are not collected while it is held.
 #[derive(Clone)]
 pub struct Snapshot(Arc<Pin>);
 

@@ -33,14 +33,17 @@ impl View {
 pub(crate) struct State {
     pub stamp: Revision,
     /// Names and values.
-    pub bindings: BTreeMap<String, Binding>,
-    /// By the key that they would change.
+    pub bindings: Arc<Bindings>,
+    /// By the first key that they would change.
     pub proposals: BTreeMap<String, KnownProposal>,
     pub writes: BTreeMap<String, KnownWrite>,
     /// Oldest first.
     pub superseded: Vec<(Revision, String, Superseded)>,
     pub retiring: BTreeSet<String>,
 }
+
+/// By their full keys.
+pub(crate) type Bindings = BTreeMap<String, Binding>;
 
 #[derive(Clone)]
 pub(crate) struct Binding {
@@ -83,7 +86,7 @@ impl State {
             let (key, stamp, value) = (key.clone(), stored.stamp, &stored.value);
             if key.starts_with(record::NAMES) || key.starts_with(record::VALUES) {
                 let binding = Binding::new(&key, stamp, value.clone(), pins)?;
-                state.bindings.insert(key, binding);
+                Arc::make_mut(&mut state.bindings).insert(key, binding);
             } else if let Some(changed) = key.strip_prefix(record::PROPOSALS) {
                 state.proposals.insert(changed.into(), KnownProposal::read(stored)?);
             } else if key.starts_with(record::WRITES) {
@@ -101,10 +104,15 @@ impl State {
     /// The writes whose segments a name may yet take up. A proposal counts by itself, whatever became of its record.
     pub fn open_writes(&self) -> Result<BTreeSet<WriteId>> {
         let running = self.writes.values().filter(|write| write.record.state == WriteState::Running);
+        let proposed = self.proposed_manifests()?.into_iter().map(|manifest| manifest.write());
+        Ok(running.map(|write| write.id).chain(proposed).collect())
+    }
+
+    /// The manifests that names will stand for once the proposals are enacted.
+    pub fn proposed_manifests(&self) -> Result<Vec<Segment>> {
         let changes = self.proposals.values().flat_map(|known| &known.proposal.changes);
         let manifests = changes.filter(|(key, _)| key.starts_with(record::NAMES)).filter_map(|(_, to)| to.as_ref());
-        let proposed = manifests.map(|manifest| Ok(decode::<Segment>(manifest)?.write()));
-        running.map(|write| Ok(write.id)).chain(proposed).collect()
+        manifests.map(|manifest| decode(manifest)).collect()
     }
 
     pub fn pins(&self) -> Vec<Arc<Pin>> {

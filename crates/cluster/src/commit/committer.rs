@@ -8,16 +8,17 @@ use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::lease::{CatalogClient, Notice};
-use crate::catalog::record::{Heartbeat, Superseded, WriteRecord, WriteState};
-use crate::catalog::snapshot::Snapshot;
+use crate::catalog::record::{Heartbeat, WriteRecord, WriteState};
+use crate::catalog::snapshot::{Manifest, Snapshot};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
+use crate::encoding::encode;
 use crate::replication::copies::Replicator;
 use crate::replication::manifests::Manifests;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
-use crate::{Error, Result};
+use crate::{Error, Place, Result, WriteId};
 
 /// How often a swap may lose to other writers of the same name.
 pub(super) const SWAPS_MAX: u32 = 200;
@@ -74,15 +75,10 @@ impl Committer {
         &self.turns[name.bytes().map(usize::from).sum::<usize>() % TURNS]
     }
 
-    /// Returns once no node can answer with an older value of a key than a transaction found. The
-    /// transaction must have read the key and the map's stamp.
-    pub async fn announce(&self, key: &str, outcome: &Outcome) {
-        let stored = outcome.found.get(key);
-        let notice = Notice {
-            key: key.into(),
-            revision: stored.map_or(outcome.revision, |stored| stored.stamp),
-            value: stored.map(|stored| stored.value.clone()),
-        };
+    /// Returns once no node can answer with older values of these keys than a transaction found. The transaction must
+    /// have read them, and what [`Notice::prepare`] adds.
+    pub async fn announce(&self, keys: &[String], outcome: &Outcome) {
+        let notice = Notice::of(keys, outcome);
         let everyone_knows = async {
             while self.catalog.view().map_stamp < outcome.stamp(record::MAP) && self.catalog.refresh().await.is_err() {
                 sleep(RETRY_AFTER).await;
@@ -101,37 +97,14 @@ impl Committer {
             }
         };
         if timeout(self.catalog.view().map.lease(), everyone_knows).await.is_err() {
-            tracing::info!(key, "a change had to wait until a lease had run out");
+            tracing::info!(?keys, "a change had to wait until a lease had run out");
         }
     }
 
-    /// Drops a name, if `allow` agrees. Tells whether it existed.
-    pub async fn remove(&self, name: &str, allow: &(dyn Fn(&Snapshot) -> Result<()> + Send + Sync)) -> Result<bool> {
-        let key = format!("{}{name}", record::NAMES);
-        let reading = Transaction::default().read(Read::Key, &key).read(Read::Stamp, record::MAP);
-        self.catalog.await_margin().await?;
-        for _ in 0..SWAPS_MAX {
-            let binding = self.catalog.fresh_binding(&key).await?;
-            let (existed, stamp) = (binding.is_some(), binding.as_ref().map_or(0, |binding| binding.stamp));
-            let outcome = match self.manifests.snapshot_of(binding).await? {
-                Some(current) => {
-                    allow(&current)?;
-                    self.catalog.await_margin().await?;
-                    let swap = supersede(reading.clone().expect(&key, stamp), name, Some(&current), false);
-                    self.catalog.swap(&key, swap.set(&key, None), Transaction::default()).await.map_err(unknown)?
-                }
-                None => self.catalog.transact(&reading).await?,
-            };
-            // A name that is gone or was made anew has been dropped, by this swap or by one beside it.
-            let created = outcome.found.get(&key).map(|stored| stored.created);
-            if created.is_none_or(|created| created > stamp) {
-                step("remove::swapped");
-                // Also if the name was gone already: whoever dropped it may have died before telling everyone.
-                self.announce(&key, &outcome).await;
-                return self.catalog.await_margin().await.map(|()| existed).map_err(unknown);
-            }
-        }
-        Err(contended(name))
+    /// Gives a manifest its copies. No name stands for it yet.
+    pub(super) async fn stage_manifest(&self, write: WriteId, manifest: Manifest) -> Result<Snapshot> {
+        let staged = self.replicator.stage_bytes(write, Place::Replicated, encode(&manifest)).await?;
+        self.manifests.load(self.catalog.pins.pin(staged.segment)).await
     }
 
     /// Sets or removes one of the small values, as `decide` says on seeing the present one.
@@ -148,11 +121,11 @@ impl Committer {
             check_size(key, value.as_deref().unwrap_or_default())?;
             // The condition keeps a delayed copy of this transaction from undoing a later one.
             let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
-            let swap = swap.read(Read::Key, &full_key).read(Read::Stamp, record::MAP);
+            let swap = Notice::prepare(swap.read(Read::Key, &full_key));
             self.catalog.await_margin().await.map_err(|error| if swaps > 0 { unknown(error) } else { error })?;
-            let outcome = self.catalog.swap(&full_key, swap, Transaction::default()).await.map_err(unknown)?;
+            let outcome = self.catalog.swap(swap, Transaction::default()).await.map_err(unknown)?;
             if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
-                self.announce(&full_key, &outcome).await;
+                self.announce(&[full_key], &outcome).await;
                 return self.catalog.await_margin().await.map_err(unknown);
             }
             stamp = outcome.stamp(&full_key);
@@ -189,13 +162,6 @@ impl Committer {
         };
         Ok(writes.into_iter().map(|(key, write)| status(key, &write.record)).collect())
     }
-}
-
-/// Has a swap keep the manifest that it displaces, for the readers that hold it.
-pub(super) fn supersede(swap: Transaction, name: &str, old: Option<&Snapshot>, carried: bool) -> Transaction {
-    let Some(manifest) = old.map(Snapshot::id) else { return swap };
-    let key = format!("{}{}", record::SUPERSEDED, manifest.write().0);
-    swap.put(&key, &Superseded { name: name.into(), manifest, carried })
 }
 
 pub(super) fn check_size(name: &str, content: &[u8]) -> Result<()> {

@@ -4,9 +4,10 @@
 //! begin      the catalog has the write as running, which keeps its segments from being collected
 //! stage      any node syncs segments on three nodes
 //! secure     those copies are confirmed, and any that were lost meanwhile are made again
-//! manifest   the list of segments is staged like one of them
-//! swap       if the write still runs and the name is as it was: the name gets the manifest, and the
-//!            write is committed; this takes two steps (`catalog::proposal`)
+//! decide     the writer looks at the names as they are, and says what is to become of some (`change`)
+//! manifest   each new list of segments is staged like one of them
+//! swap       if the write still runs and those names are as they were: all change, and the write is
+//!            committed; this takes two steps (`catalog::proposal`)
 //! announce   no node can answer the old way any more, and the record is removed
 //! ```
 //!
@@ -14,5 +15,6 @@
 //! failed. One of the two swaps wins, and a late one finds the record changed. So an error is reported
 //! only if the swap was never sent or the record is seen to have failed; otherwise the outcome is unknown.
 
+pub(crate) mod change;
 pub(crate) mod committer;
 pub(crate) mod write;

@@ -1,19 +1,22 @@
 //! One write, from its beginning to its commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
-use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, supersede, unknown};
+use super::change::Swap;
+use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
+use crate::catalog::lease::Notice;
 use crate::catalog::record::{WriteRecord, WriteState};
-use crate::catalog::snapshot::{Manifest, Snapshot};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
-use crate::encoding::encode;
-use crate::{Error, Place, Result, Segment, Staged, WriteId};
+use crate::{Decision, Error, Names, Result, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
@@ -26,16 +29,6 @@ pub struct Write {
     id: WriteId,
     record: WriteRecord,
     timeout: Duration,
-}
-
-/// What a commit does to its name.
-pub enum Change {
-    /// The name gets this body and only the staged segments.
-    Replace(Bytes),
-    /// The name gets this body, and keeps its segments beside the staged ones.
-    Append(Bytes),
-    /// The same, but for some of its segments, which the staged ones stand in for.
-    Compact { body: Bytes, without: Vec<Segment> },
 }
 
 impl Write {
@@ -59,17 +52,20 @@ impl Write {
         self.tidy(&Transaction::default().set(&self.key, None)).await;
     }
 
-    /// `decide` sees what the name stands for now, and is called again if another write comes between.
-    pub async fn commit(
+    /// Changes some names, all at once. `decide` sees the names as they are now, and is called again if another write
+    /// to one of those that it changes comes between.
+    pub async fn commit<Deciding: Future<Output = Result<Decision>> + Send>(
         self,
         staged: Vec<Staged>,
-        decide: impl Fn(Option<&Snapshot>) -> Result<Change> + Send + Sync,
+        decide: impl Fn(Names) -> Deciding + Send + Sync,
     ) -> Result<()> {
-        let mut swap_sent = false;
-        let published = Box::pin(self.publish(staged, &decide, &mut swap_sent));
+        // The keys of the last swap that was sent.
+        let mut swapped = Vec::new();
+        let decide = |names| decide(names).boxed();
+        let published = Box::pin(self.publish(staged, &decide, &mut swapped));
         let outcome = match UNREACHABLE_TIMEOUT.scope(self.timeout, published).await {
             Ok(outcome) => outcome,
-            Err(error) if !swap_sent => {
+            Err(error) if swapped.is_empty() => {
                 self.fail(&error.to_string()).await;
                 return Err(error);
             }
@@ -84,7 +80,7 @@ impl Write {
             }
         };
         step("commit::swapped");
-        self.committer.announce(&self.name_key(), &outcome).await;
+        self.committer.announce(&swapped, &outcome).await;
         step("commit::announced");
         // The segments survive two more losses from now on, and so should the catalog that names them.
         if timeout(self.timeout, self.committer.catalog.backend.at_strength()).await.is_err() {
@@ -97,17 +93,13 @@ impl Write {
     }
 
     /// Returns a transaction that found the write committed.
-    async fn publish(
+    async fn publish<'a>(
         &self,
         mut staged: Vec<Staged>,
-        decide: &(dyn Fn(Option<&Snapshot>) -> Result<Change> + Send + Sync),
-        swap_sent: &mut bool,
+        decide: &(dyn Fn(Names) -> BoxFuture<'a, Result<Decision>> + Send + Sync),
+        swapped: &mut Vec<String>,
     ) -> Result<Outcome> {
-        let committer = &self.committer;
-        let name_key = self.name_key();
-        if staged.iter().any(|staged| staged.segment.write() != self.id) {
-            return Err(Error::Invalid("a commit takes only segments that were staged for it".into()));
-        }
+        let committer = &*self.committer;
         staged.sort_by_key(Staged::segment);
         staged.dedup_by_key(|staged| staged.segment);
         step("commit::staged");
@@ -116,30 +108,25 @@ impl Write {
         // Those before it may all be waiting for voters, and then they had better wait side by side.
         let _turn = timeout(self.timeout, committer.turn(&self.record.name).lock()).await;
         for swaps in 0..SWAPS_MAX {
-            let binding = committer.catalog.fresh_binding(&name_key).await?;
-            let stamp = binding.as_ref().map_or(0, |binding| binding.stamp);
-            let current = committer.manifests.snapshot_of(binding).await?;
-            let old = current.as_ref().map_or(&[][..], Snapshot::segments);
-            let (body, kept) = match decide(current.as_ref())? {
-                Change::Replace(body) => (body, Vec::new()),
-                Change::Append(body) => (body, old.to_vec()),
-                Change::Compact { body, without } => {
-                    (body, old.iter().filter(|old| !without.contains(old)).copied().collect())
-                }
-            };
-            let carried = kept.len() == old.len();
-            let segments = kept.into_iter().chain(staged.iter().map(Staged::segment)).collect();
-            let manifest = committer
-                .replicator
-                .stage_bytes(self.id, Place::Replicated, encode(&Manifest { body, segments }))
-                .await?;
+            let (view, names) = committer.manifests.fresh_names(|_| true).await?;
+            let decision = decide(names.clone()).await?;
+            committer.replicator.secure(&decision.staged).await?;
+            let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
+            if decision.changes.is_empty() || staged.iter().any(|segment| segment.write() != self.id) {
+                return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
+            }
+            let keys = decision.changes.keys().map(|name| record::name_key(name)).collect();
+            let transaction = self.leave_running(WriteState::Committed);
+            let mut swap = Swap { committer, write: self.id, view: &view, names: &names, staged, transaction };
+            for (name, change) in decision.changes {
+                check_size(&name, &[])?;
+                swap = swap.add(&name, change).await?;
+            }
             step("commit::manifest");
-            let swap = self.leave_running(WriteState::Committed).expect(&name_key, stamp);
-            let swap = supersede(swap, &self.record.name, current.as_ref(), carried).put(&name_key, &manifest.segment);
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
             committer.catalog.await_margin().await?;
-            *swap_sent = true;
-            let outcome = committer.catalog.swap(&name_key, swap, self.leave_running(WriteState::Proposed)).await?;
+            *swapped = keys;
+            let outcome = committer.catalog.swap(swap.transaction, self.leave_running(WriteState::Proposed)).await?;
             match self.state(&outcome)? {
                 WriteState::Committed => return Ok(outcome),
                 WriteState::Failed(reason) => return Err(Error::Aborted(reason)),
@@ -154,12 +141,9 @@ impl Write {
     }
 
     fn leave_running(&self, state: WriteState) -> Transaction {
-        Transaction::default()
-            .expect(&self.key, self.id.0)
-            .put(&self.key, &WriteRecord { state, ..self.record.clone() })
-            .read(Read::Key, &self.key)
-            .read(Read::Key, &self.name_key())
-            .read(Read::Stamp, record::MAP)
+        let leave = Transaction::default().expect(&self.key, self.id.0);
+        let leave = leave.put(&self.key, &WriteRecord { state, ..self.record.clone() });
+        Notice::prepare(leave.read(Read::Key, &self.key))
     }
 
     fn fence(&self, reason: &str) -> Transaction {
@@ -177,10 +161,6 @@ impl Write {
         if !matches!(timeout(TIDY_FOR, self.committer.catalog.transact(transaction)).await, Ok(Ok(_))) {
             tracing::warn!(name = self.record.name, "the record of a write is left to the controller");
         }
-    }
-
-    fn name_key(&self) -> String {
-        format!("{}{}", record::NAMES, self.record.name)
     }
 }
 

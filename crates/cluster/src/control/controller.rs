@@ -255,16 +255,23 @@ impl Controller<'_> {
         self.forget(&forgotten).await
     }
 
-    /// The manifests of one name go in order, since a later one may list segments on an earlier one's behalf.
+    /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
+    /// those that is not carried stays too.
     async fn release_manifests(&self, view: &View) -> Result<()> {
-        let pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
+        let mut pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
+        // One that has another name is safe, and will be listed as superseded again when it loses that.
+        for pin in view.state.pins() {
+            pinned.remove(&pin.id);
+        }
         let seen_by_all = self.seen_by_all(view);
-        let mut held = BTreeSet::new();
+        let mut relied_on = BTreeSet::new();
         let mut released = Vec::new();
         for (stamp, key, superseded) in &view.state.superseded {
-            if *stamp > seen_by_all || pinned.contains(&superseded.manifest) {
-                held.insert(&superseded.name);
-            } else if !held.contains(&superseded.name) {
+            let is_read = *stamp > seen_by_all || pinned.contains(&superseded.manifest);
+            let keeps_earlier = !superseded.carried && relied_on.remove(&superseded.name);
+            if is_read && superseded.carried {
+                relied_on.insert(&superseded.name);
+            } else if !is_read && !keeps_earlier {
                 released.push(key);
             }
         }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::clients::Clients;
 use super::voter::Voter;
 use crate::catalog::record::Revision;
-use crate::catalog::{Catalog, Outcome, Read, Stored, Transaction, Voting, record};
+use crate::catalog::{Catalog, OPERATIONS_MAX, Outcome, Read, Stored, Transaction, Voting, record};
 use crate::context::{RETRY_AFTER, Settings};
 use crate::placement::{Map, polling_interval};
 use crate::transport::credentials::Tls;
@@ -27,6 +27,8 @@ use crate::{Error, Result};
 /// Keeps our keys apart from others' in an etcd that is shared.
 const ROOT: &str = "whatif/";
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
+/// etcd's `--max-txn-ops`.
+const OPERATIONS_MAX_BY_DEFAULT: usize = 128;
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 
 /// Whose etcd it is.
@@ -99,6 +101,13 @@ impl Catalog for Etcd {
             }
         }
         unreachable!("the turns do not run out")
+    }
+
+    fn operations_max(&self) -> usize {
+        match &self.endpoints {
+            Endpoints::Voters(_) => OPERATIONS_MAX,
+            Endpoints::Given(_) => OPERATIONS_MAX_BY_DEFAULT,
+        }
     }
 
     fn voting(&self) -> Option<Voting> {

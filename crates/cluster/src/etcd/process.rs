@@ -96,6 +96,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
     let mut command = Command::new(PROGRAM);
     command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
         format!("--name={address}"),
+        format!("--max-txn-ops={}", crate::catalog::OPERATIONS_MAX),
         format!("--listen-client-urls={}", connections.url(address.catalog().socket())),
         format!("--advertise-client-urls={}", connections.url(address.catalog())),
         format!("--listen-peer-urls={}", connections.url(address.raft().socket())),

@@ -28,7 +28,7 @@ impl LiveSet {
 
 /// Turns names into snapshots.
 pub(crate) struct Manifests {
-    catalog: Arc<CatalogClient>,
+    pub(super) catalog: Arc<CatalogClient>,
     fetcher: Arc<Fetcher>,
 }
 
@@ -38,7 +38,7 @@ impl Manifests {
     }
 
     pub async fn lookup(&self, name: &str) -> Result<Option<Snapshot>> {
-        self.snapshot_of(self.catalog.binding(&format!("{}{name}", record::NAMES)).await?).await
+        self.snapshot_of(self.catalog.binding(&record::name_key(name)).await?).await
     }
 
     pub async fn snapshot_of(&self, binding: Option<Binding>) -> Result<Option<Snapshot>> {

@@ -1,7 +1,8 @@
-//! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`), giving new ones their three
+//! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`, `names`), giving new ones their three
 //! `copies`, and the `repair` that restores lost copies and collects garbage.
 
 pub(crate) mod copies;
 pub(crate) mod fetch;
 pub(crate) mod manifests;
+pub(crate) mod names;
 pub(crate) mod repair;

@@ -4,7 +4,7 @@
 //! Collection cannot race with a commit. A segment carries the number of the write that staged it, which
 //! is the catalog's revision when that write began. A view at that revision or later shows whether the
 //! write still runs, and once it does not, no manifest can ever take up a segment of it that none lists
-//! now. So what one view finds to be garbage is garbage for ever, however stale the view.
+//! now (`change`). So what one view finds to be garbage is garbage for ever, however stale the view.
 //!
 //! Shedding cannot race with itself. A node sheds a copy only if all the holders confirm theirs under the
 //! very map by which it is no holder, and it neither sheds nor confirms by a map that it has left behind.
@@ -154,13 +154,13 @@ impl Repair {
     /// Removes those of the segments of ended writes that nothing names, unless a manifest cannot be read.
     async fn collect(&self, view: &View, live: &BTreeSet<Segment>, mut garbage: BTreeSet<Segment>) -> Result<bool> {
         garbage.retain(|segment| !live.contains(segment));
-        for (_, _, superseded) in &view.state.superseded {
-            garbage.remove(&superseded.manifest);
-            if !superseded.carried && !garbage.is_empty() {
+        let superseded = view.state.superseded.iter().map(|(.., it)| (it.manifest, it.carried));
+        let proposed = view.state.proposed_manifests()?.into_iter().map(|manifest| (manifest, false));
+        for (manifest, is_listed_elsewhere) in superseded.chain(proposed) {
+            garbage.remove(&manifest);
+            if !is_listed_elsewhere && !garbage.is_empty() {
                 // It may have been released and collected since this view, so it is not waited for.
-                let Ok(manifest) =
-                    UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.fetcher.read(superseded.manifest)).await
-                else {
+                let Ok(manifest) = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.fetcher.read(manifest)).await else {
                     return Ok(false);
                 };
                 let manifest: Manifest = decode(&manifest)?;

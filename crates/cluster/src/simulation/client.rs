@@ -15,7 +15,8 @@ use super::world::World;
 use crate::encoding::{decode, encode};
 use crate::node::Node;
 use crate::{
-    AnyTask, Change, Error, Handler, LatencyClass, Place, Result, Segment, Shard, Snapshot, Staged, Task, WriteId,
+    AnyTask, Change, Decision, Error, Handler, LatencyClass, Names, Place, Result, Segment, Shard, Snapshot, Staged,
+    Task, WriteId,
 };
 
 /// The first only grows. The second is replaced and dropped.
@@ -79,23 +80,27 @@ pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
     let number = world.history.lock().begin(name, kind);
     let losses = || world.machines.lock().iter().map(|machine| machine.losses).sum::<u64>();
     let work = async {
-        if kind == Kind::Drop {
-            return node.committer.remove(name, &|_| Ok(())).await.map(drop);
-        }
         let write = node.committer.begin(name, Bytes::new()).await?;
+        if kind == Kind::Drop {
+            return write.commit(Vec::new(), async |_| Ok(Decision::of(name, Change::Remove))).await;
+        }
         let filling = Arc::new(Work { node: node.clone(), job: Job::Fill(write.id(), number) });
         let outputs = node.gatherer.gather(filling, &all_shards(&node), LatencyClass::Batch).await?.into_outputs();
         let staged: Vec<_> = outputs.into_iter().flat_map(|output| output.staged).collect();
         world.pass_time(0..1000).await;
         let losses_before = losses();
-        let decide = |_: Option<&Snapshot>| {
+        let check_copies = || {
             let machines = world.machines.lock();
             let copies = |it: &Staged| machines.iter().filter(|machine| machine.disk.contains_key(&it.segment)).count();
             let has_lost = machines.iter().map(|machine| machine.losses).sum::<u64>() != losses_before;
             // Only in a mild run is the write sure not to have been failed and collected by now.
             let may_be_gone = world.is_wild || has_lost || machines[index].faults > 0;
             assert!(may_be_gone || staged.iter().all(|it| copies(it) >= 3), "a commit on fewer than three copies");
-            Ok(if kind == Kind::Append { Change::Append(Bytes::new()) } else { Change::Replace(Bytes::new()) })
+        };
+        let decide = async |names: Names| {
+            let kept = if kind == Kind::Append { names.get(name).await? } else { None };
+            check_copies();
+            Ok(Decision::of(name, listing(kept, &staged)))
         };
         write.commit(staged.clone(), decide).await
     };
@@ -136,6 +141,12 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
     let numbers = answer.ok()?;
     world.history.lock().reads.push(Read { name, began, numbers: numbers.clone() });
     Some(numbers)
+}
+
+/// A manifest with all the segments of an older one, and then these.
+pub fn listing(kept: Option<Snapshot>, staged: &[Staged]) -> Change {
+    let segments = kept.iter().flat_map(Snapshot::segments).copied().chain(staged.iter().map(Staged::segment));
+    Change::Put { body: Bytes::new(), segments: segments.collect(), sources: Vec::from_iter(kept) }
 }
 
 pub fn all_shards(node: &Node) -> Vec<Shard> {

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::client::{Job, Work, all_shards};
+use super::client::{Job, Work, all_shards, listing};
 use super::world::World;
 use crate::node::Node;
 use crate::transport::tree::branches;
-use crate::{Change, LatencyClass, Place, Shard};
+use crate::{Decision, LatencyClass, Place, Result, Shard, Staged, Write};
 
 thread_local! {
     /// Each run of a shard, with its node, and a handle that the run holds while it lasts.
@@ -134,7 +134,7 @@ async fn a_holder_that_declined_is_asked_again_when_the_others_are_silent() {
     let writer = world.serving(1).unwrap();
     let write = writer.committer.begin("name", Bytes::new()).await.unwrap();
     let staged = writer.replicator.stage_bytes(write.id(), Place::Shard(shard), "content".into()).await.unwrap();
-    write.commit(vec![staged], |_| Ok(Change::Replace(Bytes::new()))).await.unwrap();
+    commit(write, staged).await.unwrap();
     sleep(Duration::from_secs(5)).await;
     assert!(!node.repair.has_all_of(&[shard]));
     world.nodes().into_iter().skip(1).for_each(|other| world.pause(other));
@@ -151,8 +151,13 @@ async fn a_copy_that_a_substitute_keeps_is_not_missing() {
     let staged = node.replicator.stage_bytes(write.id(), Place::Shard(shard), "content".into()).await.unwrap();
     let substitute = staged.copies.iter().find(|node| !map.holders(shard).contains(node)).unwrap();
     let substitute: usize = map.address(*substitute).parse().unwrap();
-    write.commit(vec![staged], |_| Ok(Change::Replace(Bytes::new()))).await.unwrap();
+    commit(write, staged).await.unwrap();
     assert_eq!(node.monitor.health().await.unwrap().missing_copies, 0);
     world.machines.lock()[substitute].disk.clear();
     assert!(node.monitor.health().await.unwrap().missing_copies > 0);
+}
+
+async fn commit(write: Write, staged: Staged) -> Result<()> {
+    let change = listing(None, std::slice::from_ref(&staged));
+    write.commit(vec![staged], |_| std::future::ready(Ok(Decision::of("name", change.clone())))).await
 }

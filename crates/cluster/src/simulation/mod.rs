@@ -4,7 +4,7 @@
 //! Clients append, replace, drop and read throughout, and `history` holds what they saw to the promises.
 //! In a *mild* run two nodes at a time are killed, paused or lose their disks, and no read may be refused
 //! or slow. In a *wild* run the network and the catalog fail too, and reads must only not be wrong. After
-//! either, the disks must come to hold exactly what the catalog names.
+//! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults.
 //!
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
@@ -13,6 +13,7 @@ mod forgetting;
 mod gathering;
 mod history;
 mod machines;
+mod transactions;
 mod world;
 
 use std::collections::BTreeSet;
@@ -41,19 +42,41 @@ fn simulate(seed: u64) -> u64 {
     paused_runtime().block_on(async {
         let world = World::found(seed).await;
         let clients = client::start(&world);
-        for _ in 0..ROUNDS {
-            sleep(CALM_BETWEEN_ROUNDS).await;
-            round(&world).await;
-            let healed = timeout(HEALS_WITHIN, healthy(&world)).await;
-            assert!(healed.is_ok(), "the cluster did not heal: {}", describe(&world).await);
-        }
+        rounds(&world).await;
         clients.stop().await;
-        let tidied = timeout(HEALS_WITHIN, tidy(&world)).await;
-        assert!(tidied.is_ok(), "garbage, surplus or running writes were left: {}", describe(&world).await);
+        await_tidy(&world).await;
         client::read_everywhere(&world).await;
         world.history.lock().check();
         world.digest()
     })
+}
+
+/// The same faults, under commits of several names.
+fn simulate_transactions(seed: u64) -> u64 {
+    println!("seed {seed}");
+    paused_runtime().block_on(async {
+        let world = World::found(seed).await;
+        let (load, clients) = transactions::Load::start(&world);
+        rounds(&world).await;
+        load.stop(clients).await;
+        await_tidy(&world).await;
+        load.check().await;
+        world.digest()
+    })
+}
+
+async fn rounds(world: &Arc<World>) {
+    for _ in 0..ROUNDS {
+        sleep(CALM_BETWEEN_ROUNDS).await;
+        round(world).await;
+        let healed = timeout(HEALS_WITHIN, healthy(world)).await;
+        assert!(healed.is_ok(), "the cluster did not heal: {}", describe(world).await);
+    }
+}
+
+async fn await_tidy(world: &World) {
+    let tidied = timeout(HEALS_WITHIN, tidy(world)).await;
+    assert!(tidied.is_ok(), "garbage, surplus or running writes were left: {}", describe(world).await);
 }
 
 /// Breaks things, waits, and mends them.
@@ -145,6 +168,15 @@ async fn describe(world: &World) -> String {
 
 #[test]
 fn the_promises_hold_under_faults() {
+    for_each_seed(simulate);
+}
+
+#[test]
+fn commits_of_several_names_are_whole_and_pins_hold_under_faults() {
+    for_each_seed(simulate_transactions);
+}
+
+fn for_each_seed(simulate: fn(u64) -> u64) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| SEEDS_BY_DEFAULT.into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 0..100");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
@@ -156,5 +188,6 @@ fn the_promises_hold_under_faults() {
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(simulate(seed), simulate(seed));
+        assert_eq!(simulate_transactions(seed), simulate_transactions(seed));
     }
 }

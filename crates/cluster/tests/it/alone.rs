@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Change, Cluster, Config, Error};
+use cluster::{Change, Cluster, Config, Decision, Error};
 
-use crate::sum::{Sums, append, sum, sum_of};
+use crate::sum::{Sums, append, change, sum, sum_of};
 
 async fn open(folder: &Path) -> Cluster {
     let cluster = Cluster::open(Config::alone(folder)).await.unwrap();
@@ -44,7 +44,7 @@ async fn a_refused_commit_is_listed_as_failed() {
     let cluster = open(folder.path()).await;
     let refusal = Error::Task { reason: "it exists".into(), detail: Bytes::new() };
     let write = cluster.begin("name", Bytes::new()).await.unwrap();
-    assert_eq!(write.commit(Vec::new(), |_| Err::<Change, _>(refusal.clone())).await, Err(refusal));
+    assert_eq!(write.commit(Vec::new(), |_| std::future::ready(Err(refusal.clone()))).await, Err(refusal));
     assert_eq!(cluster.writes().await.unwrap()[0].failure.as_deref(), Some("it exists"));
 }
 
@@ -57,12 +57,43 @@ async fn a_dropped_name_is_collected_only_after_its_last_reader() {
     let (reader, read_bytes) = (cluster.lookup("read").await.unwrap().unwrap(), stored().await);
     append(&cluster, "unread", 8).await.unwrap();
     for name in ["read", "unread"] {
-        assert_eq!(cluster.remove(name, |_| Ok(())).await, Ok(true));
+        change(&cluster, name, Change::Remove).await.unwrap();
     }
-    assert_eq!(cluster.remove("read", |_| Ok(())).await, Ok(false));
+    assert!(cluster.lookup("read").await.unwrap().is_none());
     eventually(async || stored().await <= read_bytes).await;
     assert_eq!(sum_of(&cluster, reader).await, Ok(7));
     eventually(async || stored().await == 0).await;
+}
+
+#[tokio::test]
+async fn a_second_name_keeps_a_version_across_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    append(&cluster, "table", 7).await.unwrap();
+    let version = cluster.lookup("table").await.unwrap().unwrap();
+    change(&cluster, "table", Change::Remove).await.unwrap();
+    change(&cluster, "pin", Change::Alias(version)).await.unwrap();
+    cluster.close().await;
+
+    let cluster = open(folder.path()).await;
+    assert_eq!(sum(&cluster, "pin").await, Ok(7));
+    change(&cluster, "pin", Change::Remove).await.unwrap();
+    eventually(async || cluster.nodes().await.unwrap()[0].stored_bytes == 0).await;
+}
+
+#[tokio::test]
+async fn a_commit_of_too_many_names_changes_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    append(&cluster, "0", 7).await.unwrap();
+    let remove_all = async |_| {
+        let changes = (0..5000).map(|number| (number.to_string(), Change::Remove)).collect();
+        Ok(Decision { changes, staged: Vec::new() })
+    };
+    let outcome = cluster.begin("0", Bytes::new()).await.unwrap().commit(Vec::new(), remove_all).await;
+    assert!(matches!(outcome, Err(Error::TooLarge(_))), "{outcome:?}");
+    append(&cluster, "0", 1).await.unwrap();
+    assert_eq!(sum(&cluster, "0").await, Ok(8));
 }
 
 #[tokio::test]

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Change, Cluster, Handler, LatencyClass, Place, Result, Shard, Snapshot, Task};
+use cluster::{
+    AnyTask, Change, Cluster, Decision, Handler, LatencyClass, Names, Place, Result, Shard, Snapshot, Staged, Task,
+};
 
 /// Appends `number` to every shard.
 pub async fn append(cluster: &Cluster, name: &str, number: u64) -> Result<()> {
@@ -12,7 +14,19 @@ pub async fn append(cluster: &Cluster, name: &str, number: u64) -> Result<()> {
     for shard in 0..cluster.shard_count() {
         staged.push(cluster.stage_bytes(write.id(), Place::Shard(shard), number.to_le_bytes().to_vec().into()).await?);
     }
-    write.commit(staged, |_| Ok(Change::Append(Bytes::new()))).await
+    let decide = async |names: Names| {
+        let sources = Vec::from_iter(names.get(name).await?);
+        let kept = sources.iter().flat_map(Snapshot::segments).copied();
+        let segments = kept.chain(staged.iter().map(Staged::segment)).collect();
+        Ok(Decision::of(name, Change::Put { body: Bytes::new(), segments, sources }))
+    };
+    write.commit(staged.clone(), decide).await
+}
+
+/// Commits a change that needs no segments of its own.
+pub async fn change(cluster: &Cluster, name: &str, change: Change) -> Result<()> {
+    let write = cluster.begin(name, Bytes::new()).await?;
+    write.commit(Vec::new(), |_| std::future::ready(Ok(Decision::of(name, change.clone())))).await
 }
 
 /// The sum of what has been appended to each shard.

@@ -16,6 +16,18 @@ pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Resul
     Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
 }
 
+/// `PARTITION BY`, which is any expression over one row.
+pub(crate) fn partition_key(written: &ast::Expr, table: &Table) -> Result<Expr> {
+    let row = Scope::of_table(&table.name, table);
+    let key =
+        Binder::new(&BTreeMap::new(), &[]).within(row, Clause::Plain("PARTITION BY"), |binder| binder.expr(written))?;
+    if key.ty().has_synonyms() {
+        let error = Error::unsupported(format_args!("partitioning by a value of type {}", key.ty()));
+        return Err(blame(written)(error.with_hint("Partition by a date, an integer or a text.")));
+    }
+    key.simplify()
+}
+
 /// A constant that stands on its own, with the type that `SELECT` would give it.
 pub(crate) fn free_constant(written: &ast::Expr) -> Result<(Value, Type)> {
     Binder::new(&BTreeMap::new(), &[]).within(Scope::default(), Clause::Plain("a range"), |binder| {

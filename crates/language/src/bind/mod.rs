@@ -44,7 +44,7 @@ use std::collections::BTreeMap;
 use algebra::{Plan, Source};
 use exact::{Code, Error, Expr, Result, Type, Value};
 
-pub(crate) use self::change::{column_default, free_constant};
+pub(crate) use self::change::{column_default, free_constant, partition_key};
 use self::cte::Ctes;
 use self::order::Consumer;
 use self::query::BoundQuery;
@@ -69,7 +69,7 @@ impl Relations for BTreeMap<String, Table> {
 }
 
 /// What a client gives for a placeholder such as `$1`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Argument {
     /// Text, or NULL, that takes its type from where it is used, as a quoted literal does.
     Untyped(Option<String>),

@@ -12,7 +12,7 @@ use super::Reader;
 use super::tokens::ALLOW;
 use crate::bind::naming::{operands_of, unparenthesized};
 use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
-use crate::{CreateCapture, Name};
+use crate::{AlterCapture, CreateCapture, Name};
 
 impl Reader<'_> {
     pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<CreateCapture> {
@@ -30,7 +30,22 @@ impl Reader<'_> {
         Ok(CreateCapture { name, explain, or_replace, query_text, select, allow: Arc::new(allow) })
     }
 
+    pub(super) fn alter_capture(&mut self) -> Result<AlterCapture> {
+        let name = self.relation()?;
+        if !self.take(ALLOW) {
+            return Err(self.unexpected("ALLOW (…)"));
+        }
+        let first_token = self.parser.index();
+        let mut allow = Allow::default();
+        self.lines(|reader| reader.allow_line(&mut allow))?;
+        if self.placeholders_since(first_token)? > 0 {
+            return Err(Error::unsupported("a bound parameter in ALTER CAPTURE").with_hint("Write the value out."));
+        }
+        Ok(AlterCapture { name, lines: allow.lines })
+    }
+
     fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {
+        let position = self.position();
         if self.words(&["why", "not"]) {
             let pinned = if self.word("except") { self.lines(Self::pins)? } else { Vec::new() };
             allow.why_not.get_or_insert_default().extend(pinned.into_iter().flatten());
@@ -39,6 +54,7 @@ impl Reader<'_> {
         } else {
             allow.classes.push(self.class_line()?);
         }
+        allow.lines.push(self.text_since(position).to_owned());
         Ok(())
     }
 

@@ -116,6 +116,12 @@ impl<'a> Reader<'a> {
             self.copy()
         } else if self.words(&["insert", "into"]) {
             self.insert().map(Command::Insert)
+        } else if self.word("truncate") {
+            self.truncate()
+        } else if self.words(&["refresh", "capture"]) {
+            self.relation().map(Command::RefreshCapture)
+        } else if self.words(&["alter", "capture"]) {
+            self.alter_capture().map(Command::AlterCapture)
         } else if self.words(&["describe", "capture"]) {
             self.relation().map(Command::DescribeCapture)
         } else if self.words(&["show", "polynomial"]) {
@@ -373,7 +379,7 @@ impl<'a> Reader<'a> {
 
 /// PostgreSQL's other statements.
 const UNSUPPORTED_VERBS: &str = "alter analyze call checkpoint close cluster comment declare do execute fetch grant \
-    import listen load lock merge move notify prepare reassign refresh reindex revoke truncate unlisten vacuum";
+    import listen load lock merge move notify prepare reassign refresh reindex revoke unlisten vacuum";
 
 /// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
 pub(crate) fn is_shallow(tree: &impl Visit) -> bool {

@@ -31,13 +31,46 @@ impl Reader<'_> {
             let hint = "Create the table with its columns, then COPY into it.";
             return Err(Error::unsupported("CREATE TABLE … AS").with_hint(hint).at(self.position()));
         }
-        self.enclosed(|reader| reader.table_column(&mut table))?;
-        let layout = self.word("distributed").then(|| self.layout(&table)).transpose()?;
-        Ok(CreateTable { table, layout, if_not_exists })
+        let mut constraints = Constraints::default();
+        self.enclosed(|reader| match reader.constraint(None, &mut constraints)? {
+            true => Ok(()),
+            false => reader.table_column(&mut table, &mut constraints),
+        })?;
+        for position in constraints.primary_key.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()? {
+            table.columns[position].not_null = true;
+        }
+        let mut layout = None;
+        let mut partition_by = None;
+        while !self.at_end() {
+            if layout.is_none() && self.word("distributed") {
+                layout = Some(self.layout(&table)?);
+            } else if partition_by.is_none() && self.words(&["partition", "by"]) {
+                if ["range", "list", "hash"].iter().any(|word| self.at_word(word)) {
+                    let hint =
+                        "Partitions come and go by themselves. Give an expression, such as date_trunc('month', day).";
+                    return Err(Error::unsupported("declaring partitions").with_hint(hint).at(self.position()));
+                }
+                partition_by = Some(bind::partition_key(&self.expr()?, &table)?);
+            } else {
+                return Err(self.unexpected("DISTRIBUTED or PARTITION BY"));
+            }
+        }
+        Ok(CreateTable { table, layout, partition_by, if_not_exists, unenforced: constraints.written })
     }
 
-    fn table_column(&mut self, table: &mut Table) -> Result<()> {
-        self.refuse_constraint()?;
+    pub(super) fn truncate(&mut self) -> Result<Command> {
+        self.word("table");
+        let names = self.list(|reader| {
+            reader.word("only");
+            reader.relation()
+        })?;
+        // There are no sequences to restart, and no foreign keys to follow.
+        _ = self.words(&["restart", "identity"]) || self.words(&["continue", "identity"]);
+        self.one_of(&["cascade", "restrict"]);
+        Ok(Command::Truncate(names))
+    }
+
+    fn table_column(&mut self, table: &mut Table, constraints: &mut Constraints) -> Result<()> {
         let name = self.name()?;
         if table.columns.iter().any(|column| column.name == name.text) {
             return Err(crate::table::repeated_column(&name));
@@ -46,29 +79,68 @@ impl Reader<'_> {
         }
         let position = self.position();
         let ty = self.read(Parser::parse_data_type)?;
-        let mut column = bind::stored_column(name.text, &ty).map_err(|error| error.at(position))?;
+        let mut column = bind::stored_column(name.text.clone(), &ty).map_err(|error| error.at(position))?;
         let mut not_null = false;
         loop {
-            self.refuse_constraint()?;
             if self.words(&["not", "null"]) {
                 not_null = true;
             } else if self.word("default") {
                 column.default = bind::column_default(&self.literal()?, &column)?;
-            } else if !self.word("null") {
+            } else if !self.word("null") && !self.constraint(Some(&name), constraints)? {
                 table.columns.push(TableColumn { not_null, ..column });
                 return Ok(());
             }
         }
     }
 
-    fn refuse_constraint(&self) -> Result<()> {
-        if !["constraint", "primary", "unique", "check", "references", "foreign"].iter().any(|word| self.at_word(word))
-        {
-            return Ok(());
+    /// Takes a constraint of the table, or of this column, if one comes next.
+    fn constraint(&mut self, column: Option<&Name>, constraints: &mut Constraints) -> Result<bool> {
+        let is_named = self.word("constraint");
+        if is_named {
+            self.name()?;
         }
-        Err(Error::unsupported("a constraint other than NOT NULL")
-            .with_hint("It would not be enforced. Leave it out: no answer depends on it.")
-            .at(self.position()))
+        let position = self.position();
+        let columns = |reader: &mut Self| match column {
+            Some(column) => Ok(vec![column.clone()]),
+            None => reader.enclosed(Self::name),
+        };
+        if self.words(&["primary", "key"]) {
+            constraints.primary_key.extend(columns(self)?);
+        } else if self.word("unique") {
+            columns(self)?;
+        } else if self.word("check") {
+            self.enclosed(Self::expr)?;
+        } else if self.words(&["foreign", "key"]) || self.at_word("references") {
+            columns(self)?;
+            self.references()?;
+        } else if is_named && column.is_none() {
+            return Err(self.unexpected("PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY"));
+        } else {
+            // A column's `NOT NULL` or `DEFAULT` may have a name too.
+            return Ok(is_named);
+        }
+        while [&["deferrable"][..], &["not", "deferrable"], &["initially", "deferred"], &["initially", "immediate"]]
+            .iter()
+            .any(|words| self.words(words))
+        {}
+        constraints.written.push(self.text_since(position).to_owned());
+        Ok(true)
+    }
+
+    fn references(&mut self) -> Result<()> {
+        self.expect_word("references")?;
+        self.read(|parser| parser.parse_object_name(false))?;
+        if *self.peek() == Token::LParen {
+            self.enclosed(Self::name)?;
+        }
+        _ = self.words(&["match", "simple"]) || self.words(&["match", "full"]);
+        while self.words(&["on", "delete"]) || self.words(&["on", "update"]) {
+            if !self.word("restrict") && !self.words(&["no", "action"]) {
+                let hint = "It would change other rows, and a foreign key does nothing here. Leave the action out.";
+                return Err(Error::unsupported("a foreign key's action").with_hint(hint).at(self.position()));
+            }
+        }
+        Ok(())
     }
 
     fn layout(&mut self, table: &Table) -> Result<Layout> {
@@ -198,6 +270,14 @@ impl Reader<'_> {
             }
         }
     }
+}
+
+/// Those that are accepted and not enforced.
+#[derive(Default)]
+struct Constraints {
+    written: Vec<String>,
+    /// Its columns are `NOT NULL`, which is enforced.
+    primary_key: Vec<Name>,
 }
 
 #[derive(Default)]

@@ -91,7 +91,7 @@ fn mark_allow(tokens: &mut [TokenWithSpan]) {
     let mut in_capture = false;
     for at in 1..tokens.len() {
         let (before, token) = (&tokens[at - 1].token, &tokens[at].token);
-        if is_word(token, "capture") && (is_word(before, "create") || is_word(before, "replace")) {
+        if is_word(token, "capture") && ["create", "replace", "alter"].iter().any(|verb| is_word(before, verb)) {
             in_capture = true;
         } else if in_capture && is_word(before, "allow") && *token == Token::LParen {
             tokens[at - 1].token = ALLOW;

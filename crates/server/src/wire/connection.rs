@@ -11,7 +11,7 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use session::{CopyIn, CopyOut, Notices, Outcome, Transaction};
+use session::{BlockStatus, CopyIn, CopyOut, Notices, Outcome};
 
 use super::extended::{Portal, PreparedStatements};
 use super::rows::{Cursor, Formats, write_description, write_message};
@@ -167,10 +167,10 @@ impl Connection {
     async fn ready(&mut self) -> Result<()> {
         self.is_skipping = false;
         self.prepared.forget_large_tree();
-        let status = match self.conversation.session.transaction() {
-            Transaction::Idle => TransactionStatus::Idle,
-            Transaction::Open => TransactionStatus::Transaction,
-            Transaction::Failed => TransactionStatus::Error,
+        let status = match self.conversation.session.block_status() {
+            BlockStatus::Idle => TransactionStatus::Idle,
+            BlockStatus::Open => TransactionStatus::Transaction,
+            BlockStatus::Failed => TransactionStatus::Error,
         };
         if status == TransactionStatus::Idle {
             self.portals.clear();
@@ -200,10 +200,17 @@ impl Connection {
             self.socket.send(EmptyQueryResponse::new());
         }
         let formats = Formats::default();
+        let is_script = parsed.statements.len() > 1;
         for statement in &parsed.statements {
+            if is_script {
+                self.conversation.session.begin_implicit_block();
+            }
             if let Some(running) = self.start(statement, &[], &formats, Preface::Columns).await? {
                 self.fetch(running, &formats, u64::MAX).await?;
             }
+        }
+        if is_script {
+            self.socket.attend(self.conversation.session.end_implicit_block()).await??;
         }
         Ok(())
     }

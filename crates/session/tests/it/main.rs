@@ -6,3 +6,5 @@ mod limits;
 mod node;
 mod sessions;
 mod tables;
+mod transactions;
+mod versions;

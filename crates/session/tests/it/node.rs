@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Cluster, Config};
@@ -57,6 +58,27 @@ impl Client {
             last = Some(self.session.execute(&statement, &[], &notices).await?);
         }
         Ok(last.expect("there is a statement"))
+    }
+
+    /// Sends several statements as the server does those of one message.
+    pub async fn script(&mut self, sql: &str) -> Result<()> {
+        for statement in language::parse(sql)? {
+            self.session.begin_implicit_block();
+            self.try_run(&statement.text).await?;
+        }
+        self.session.end_implicit_block().await
+    }
+
+    /// Returns once the query gives this.
+    pub async fn wait_for(&mut self, sql: &str, wanted: &str) {
+        let arriving = async {
+            while self.run(sql).await != wanted {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), arriving)
+            .await
+            .unwrap_or_else(|_| panic!("{sql} never gave {wanted}"));
     }
 
     /// The command tag, or the rows a line each with `|` between values.

@@ -1,25 +1,11 @@
 //! Transactions, settings, roles and cancelling.
 
 use exact::Type;
-use session::{Role, Transaction};
+use session::Role;
 
 use crate::node::Node;
 
 pub const ENDLESS: &str = "SELECT count(*) FROM t a, t b, t c WHERE a.n + b.n + c.n < a.k * b.k - c.k";
-
-#[tokio::test]
-async fn a_transaction_takes_reads_and_refuses_writes() {
-    let node = Node::start().await;
-    let mut client = node.client();
-    client.run("CREATE TABLE t (a integer); BEGIN; SELECT * FROM t; SAVEPOINT s").await;
-    assert_eq!(client.code("INSERT INTO t VALUES (1)").await, "25001");
-    assert_eq!(client.code("SELECT 1").await, "25P02");
-    assert_eq!(client.run("ROLLBACK TO s; SELECT 1").await, "1");
-    assert_eq!(client.code("DROP TABLE t").await, "25001");
-    assert_eq!(client.run("COMMIT").await, "ROLLBACK");
-    assert_eq!(client.session.transaction(), Transaction::Idle);
-    assert_eq!(client.run("SELECT count(*) FROM t").await, "0");
-}
 
 #[tokio::test]
 async fn settings_follow_transactions() {
@@ -59,16 +45,12 @@ async fn read_only_refuses_every_write_however_it_was_asked_for() {
 async fn a_setting_that_would_be_ignored_is_refused() {
     let node = Node::start().await;
     for (sql, code) in [
-        ("BEGIN ISOLATION LEVEL REPEATABLE READ", "0A000"),
-        ("BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "0A000"),
-        ("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE", "0A000"),
-        ("SET default_transaction_isolation = 'repeatable read'", "0A000"),
+        ("BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "25001"),
+        ("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE", "25001"),
         ("SET extra_float_digits = -3", "0A000"),
         ("SET datestyle = 'ISO, YMD'", "0A000"),
         ("SET search_path = finance", "0A000"),
         ("SET whatif.scenario = autumn", "42704"),
-        ("SET LOCAL scenario = autumn", "25P01"),
-        ("SET TRANSACTION READ ONLY", "25P01"),
         ("BEGIN ONLY READ", "42601"),
     ] {
         assert_eq!(node.client().code(sql).await, code, "{sql}");

@@ -32,7 +32,7 @@ async fn names_are_checked() {
     assert_eq!(client.code("DROP CAPTURE t").await, "42809");
     assert_eq!(client.code("INSERT INTO u VALUES (1)").await, "42P01");
     assert_eq!(client.run("SELECT a FROM t").await, "");
-    assert_eq!(node.engine.listing().await.unwrap().len(), 1);
+    assert_eq!(client.session.listing().await.unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -64,7 +64,7 @@ async fn a_load_is_invisible_until_it_ends_and_never_fills_a_later_table_of_the_
     copy.write("1\n".repeat(2_000_000).into()).await.unwrap();
     assert_eq!(other.run("SELECT count(*) FROM t").await, "0");
     other.run("DROP TABLE t; CREATE TABLE t (a text)").await;
-    assert_eq!(copy.finish().await.unwrap_err().code.as_str(), "42P01");
+    assert_eq!(copy.finish().await.unwrap_err().code.as_str(), "40001");
     assert_eq!(other.run("SELECT count(*) FROM t").await, "0");
 }
 
@@ -102,10 +102,11 @@ async fn an_unreadable_entry_spoils_no_listing_and_can_be_dropped() {
     client.run("CREATE TABLE sound (n integer)").await;
     let write = node.engine.cluster().begin("strange", ::tables::encode(&"a later note")).await.unwrap();
     assert_eq!(client.run("SELECT count(*) FROM whatif.captures").await, "0");
-    write.commit(vec![], |_| Ok(cluster::Change::Replace(::tables::encode(&"a later entry")))).await.unwrap();
+    let later = cluster::Change::Put { body: ::tables::encode(&"a later entry"), segments: vec![], sources: vec![] };
+    write.commit(vec![], async |_| Ok(cluster::Decision::of("strange", later.clone()))).await.unwrap();
 
     assert_eq!(client.run("SELECT name FROM whatif.tables").await, "sound");
-    assert_eq!(node.engine.listing().await.unwrap().len(), 1);
+    assert_eq!(client.session.listing().await.unwrap().len(), 1);
     assert_eq!(client.run("SELECT name FROM whatif.unreadable").await, "strange");
     assert_eq!(client.code("SELECT * FROM strange").await, "XX001");
     assert_eq!(node.client_as("ada", session::Role::Analyst).code("DROP CAPTURE strange").await, "XX001");

@@ -1,0 +1,68 @@
+//! All names, as they stood at one instant.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::manifests::Manifests;
+use crate::catalog::lease::Consistent;
+use crate::catalog::record;
+use crate::catalog::view::{Binding, View};
+use crate::context::UNREACHABLE_TIMEOUT;
+use crate::{Error, Result, Snapshot};
+
+/// What every name stood for at one revision of the catalog, so each commit shows in all its names or in none. Nothing
+/// that they list is collected while this is held. Cheap to clone.
+#[derive(Clone)]
+pub struct Names {
+    manifests: Arc<Manifests>,
+    keys: Consistent,
+    timeout: Duration,
+}
+
+impl Manifests {
+    /// See [`crate::Cluster::names`].
+    pub async fn names(self: &Arc<Self>, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
+        Ok(self.with_keys(self.catalog.consistent(on_keys(is_wanted)).await?))
+    }
+
+    /// The same from the catalog itself, with the view that they are from.
+    pub async fn fresh_names(self: &Arc<Self>, is_wanted: impl Fn(&str) -> bool) -> Result<(View, Names)> {
+        let (view, keys) = self.catalog.fresh(on_keys(is_wanted)).await?;
+        Ok((view, self.with_keys(keys)))
+    }
+
+    fn with_keys(self: &Arc<Self>, keys: Consistent) -> Names {
+        Names { manifests: self.clone(), keys, timeout: self.catalog.context.unreachable_timeout() }
+    }
+}
+
+fn on_keys(is_wanted: impl Fn(&str) -> bool) -> impl Fn(&str) -> bool {
+    move |key| key.strip_prefix(record::NAMES).is_some_and(&is_wanted)
+}
+
+impl Names {
+    /// What a name stood for. No I/O, unless this node has yet to read the manifest.
+    pub async fn get(&self, name: &str) -> Result<Option<Snapshot>> {
+        let key = record::name_key(name);
+        if self.keys.doubted.contains(&key) {
+            return Err(Error::Unreachable(format!("\"{name}\" was being changed when nodes were lost")));
+        }
+        UNREACHABLE_TIMEOUT.scope(self.timeout, self.manifests.snapshot_of(self.keys.bindings.get(&key).cloned())).await
+    }
+
+    /// Whether the name stood for anything.
+    pub fn contains(&self, name: &str) -> bool {
+        self.binding(name).is_some()
+    }
+
+    /// The names that start with a prefix, in order.
+    pub fn starting_with(&self, prefix: &str) -> impl Iterator<Item = &str> + use<'_> {
+        let first = record::name_key(prefix);
+        let keys = self.keys.bindings.range(first.clone()..).map(|(key, _)| key);
+        keys.take_while(move |key| key.starts_with(&first)).map(|key| &key[record::NAMES.len()..])
+    }
+
+    pub(crate) fn binding(&self, name: &str) -> Option<&Binding> {
+        self.keys.bindings.get(&record::name_key(name))
+    }
+}

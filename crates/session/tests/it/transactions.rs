@@ -1,0 +1,121 @@
+//! Snapshots, and writes that commit together.
+
+use session::BlockStatus;
+
+use crate::node::{Client, Node};
+
+const ALL: &str = "SELECT a FROM t ORDER BY 1";
+
+/// Two clients, and a table with the row 1.
+async fn start() -> (Node, Client, Client) {
+    let node = Node::start().await;
+    node.client().run("CREATE TABLE t (a integer) DISTRIBUTED REPLICATED; INSERT INTO t VALUES (1)").await;
+    let (ann, bob) = (node.client(), node.client());
+    (node, ann, bob)
+}
+
+#[tokio::test]
+async fn a_block_reads_tables_and_captures_as_they_were_at_its_first_query() {
+    let (_node, mut ann, mut bob) = start().await;
+    bob.run("CREATE CAPTURE c AS SELECT sum(a) FROM t").await;
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    bob.run("INSERT INTO t VALUES (2)").await;
+    ann.run("SELECT 1").await;
+    bob.run("INSERT INTO t VALUES (3); REFRESH CAPTURE c; DROP TABLE t; CREATE TABLE u (a integer)").await;
+    assert_eq!(ann.run(ALL).await, "1\n2");
+    assert_eq!(ann.run("SELECT * FROM c").await, "1");
+    assert_eq!(ann.code("SELECT * FROM u").await, "42P01");
+    assert_eq!(ann.run("ROLLBACK; SELECT * FROM c").await, "6");
+}
+
+#[tokio::test]
+async fn writes_show_to_their_own_block_at_once_and_to_others_together() {
+    let (_node, mut ann, mut bob) = start().await;
+    ann.run("BEGIN; INSERT INTO t VALUES (2); CREATE TABLE u (b integer)").await;
+    ann.copy("COPY u FROM STDIN", "5\n6\n").await.unwrap();
+    let both = "SELECT sum(a * b) FROM t, u";
+    assert_eq!(ann.run(both).await, "33");
+    assert_eq!(bob.run(ALL).await, "1");
+    assert_eq!(bob.code(both).await, "42P01");
+    ann.run("COMMIT").await;
+    assert_eq!(bob.run(both).await, "33");
+}
+
+#[tokio::test]
+async fn a_rollback_undoes_writes_back_to_its_savepoint() {
+    let (_node, mut ann, _) = start().await;
+    ann.run("BEGIN; INSERT INTO t VALUES (2); SAVEPOINT s; TRUNCATE t; DROP TABLE t").await;
+    assert_eq!(ann.code(ALL).await, "42P01");
+    assert_eq!(ann.code("SELECT 1").await, "25P02");
+    assert_eq!(ann.run(&format!("ROLLBACK TO s; COMMIT; {ALL}")).await, "1\n2");
+
+    ann.run("BEGIN; INSERT INTO t VALUES (3)").await;
+    assert_eq!(ann.code("CREATE CAPTURE c AS SELECT sum(a) FROM t").await, "25001");
+    assert_eq!(ann.run("COMMIT").await, "ROLLBACK");
+    assert_eq!(ann.run(ALL).await, "1\n2");
+}
+
+#[tokio::test]
+async fn appends_conflict_with_no_change_of_rows() {
+    for (first, second, rows) in [
+        ("INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)", "1\n2\n3"),
+        (
+            "INSERT INTO t VALUES (2)",
+            "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO t VALUES (3)",
+            "1\n2\n3",
+        ),
+        ("TRUNCATE t", "INSERT INTO t VALUES (3)", "3"),
+        ("INSERT INTO t VALUES (2)", "TRUNCATE t; INSERT INTO t VALUES (3)", "2\n3"),
+    ] {
+        let (_node, mut ann, mut bob) = start().await;
+        ann.run(&format!("BEGIN; {second}")).await;
+        bob.run(first).await;
+        assert_eq!(ann.run(&format!("COMMIT; {ALL}")).await, rows, "{first}, then {second}");
+    }
+}
+
+#[tokio::test]
+async fn rows_that_were_appended_meanwhile_are_kept_even_if_they_were_merged_with_old_ones() {
+    let (_node, mut ann, mut bob) = start().await;
+    ann.run("BEGIN; TRUNCATE t").await;
+    bob.run(&"INSERT INTO t VALUES (10);".repeat(5)).await;
+    bob.wait_for("SELECT segments FROM whatif.tables", "1").await;
+    assert_eq!(ann.run("COMMIT; SELECT count(*), sum(a) FROM t").await, "5|50");
+}
+
+#[tokio::test]
+async fn the_second_of_two_conflicting_commits_changes_nothing() {
+    for (first, second) in [
+        ("TRUNCATE t", "TRUNCATE t"),
+        ("DROP TABLE t; CREATE TABLE t (a integer)", "INSERT INTO t VALUES (3)"),
+        ("CREATE TABLE u (a integer)", "CREATE TABLE u (a integer)"),
+        ("INSERT INTO t VALUES (2)", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t"),
+    ] {
+        let (_node, mut ann, mut bob) = start().await;
+        ann.run(&format!("BEGIN; {second}; CREATE TABLE also (a integer)")).await;
+        bob.run(first).await;
+        assert_eq!(ann.code("COMMIT").await, "40001", "{first}, then {second}");
+        assert_eq!(ann.session.block_status(), BlockStatus::Idle);
+        assert_eq!(ann.code("SELECT * FROM also").await, "42P01");
+    }
+}
+
+#[tokio::test]
+async fn statements_that_commit_by_themselves_are_tried_again() {
+    let (node, ..) = start().await;
+    let racing = (0..6).map(async |_| node.client().run("TRUNCATE t; CREATE TABLE IF NOT EXISTS u (a integer)").await);
+    futures::future::join_all(racing).await;
+}
+
+#[tokio::test]
+async fn the_statements_of_one_message_are_one_transaction() {
+    let (_node, mut ann, _) = start().await;
+    ann.script("INSERT INTO t VALUES (2); SELECT 1 / 0").await.unwrap_err();
+    ann.script("SET TRANSACTION READ ONLY; INSERT INTO t VALUES (2)").await.unwrap_err();
+    assert_eq!(ann.session.block_status(), BlockStatus::Idle);
+    assert_eq!(ann.run(ALL).await, "1");
+    ann.script("INSERT INTO t VALUES (2); CREATE CAPTURE c AS SELECT sum(a) FROM t; INSERT INTO t VALUES (4)")
+        .await
+        .unwrap();
+    assert_eq!(ann.run("SELECT c.sum, sum(a) FROM c, t GROUP BY 1").await, "3|7");
+}

@@ -1,0 +1,94 @@
+//! Tables' versions, and the captures that pin them.
+
+use session::Role;
+
+use crate::node::{Client, Node};
+
+const CAPTURE: &str = "CREATE CAPTURE c AS\nSELECT sum(k) FROM t\nALLOW (\n  UPDATE t SET k BY ()\n)";
+const STATE: &str = "SELECT stale FROM whatif.captures WHERE state = 'committed'";
+
+async fn start() -> (Node, Client) {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 1000, |_| 1).await;
+    client.run(CAPTURE).await;
+    (node, client)
+}
+
+#[tokio::test]
+async fn a_capture_is_stale_from_a_change_until_its_refresh() {
+    let (node, mut client) = start().await;
+    assert_eq!(client.run("SELECT definition, stale FROM whatif.captures").await, format!("{CAPTURE}|f"));
+    let captured_at = client.run("SELECT captured_at FROM whatif.captures").await;
+    client.run("INSERT INTO t VALUES (0, 5)").await;
+    assert_eq!(client.run(STATE).await, "t");
+    assert_eq!(client.run("SELECT * FROM c").await, "1000");
+    assert_eq!(node.client_as("ada", Role::Analyst).code("REFRESH CAPTURE c").await, "42501");
+    assert_eq!(client.run("REFRESH CAPTURE c; WHAT IF (UPDATE t SET k = k * 2) SELECT * FROM c").await, "2010");
+    let since = format!("SELECT stale, captured_at > '{captured_at}' FROM whatif.captures");
+    assert_eq!(client.run(&since).await, "f|t");
+}
+
+#[tokio::test]
+async fn a_refresh_has_the_values_that_were_bound_to_the_definition() {
+    let (_node, mut client) = start().await;
+    let create = &language::parse("CREATE CAPTURE few AS SELECT count(*) FROM t WHERE n < $1").unwrap()[0];
+    let notices: session::Notices = std::sync::Arc::new(drop);
+    client.session.execute(create, &[language::Argument::Untyped(Some("7".into()))], &notices).await.unwrap();
+    assert_eq!(client.run("INSERT INTO t VALUES (0, 0); REFRESH CAPTURE few; SELECT * FROM few").await, "8");
+}
+
+#[tokio::test]
+async fn a_refresh_that_fails_leaves_the_capture_as_it_was() {
+    let (_node, mut client) = start().await;
+    client.run("DROP TABLE t").await;
+    assert_eq!(client.code("REFRESH CAPTURE c").await, "42P01");
+    assert_eq!(client.run("WHAT IF (UPDATE t SET k = 2) SELECT * FROM c").await, "2000");
+    client.numbers("t", "REPLICATED", 10, |_| 1).await;
+    assert_eq!(client.run(STATE).await, "t");
+    assert_eq!(client.run("REFRESH CAPTURE c; SELECT * FROM c").await, "10");
+}
+
+#[tokio::test]
+async fn more_classes_are_captured_from_the_pinned_version_until_the_table_is_dropped() {
+    let (_node, mut client) = start().await;
+    client.run("TRUNCATE t; ALTER CAPTURE c ALLOW (DELETE FROM t BY (n))").await;
+    assert_eq!(client.run("WHAT IF (DELETE FROM t WHERE n < 10) SELECT * FROM c").await, "990");
+    assert_eq!(client.run(STATE).await, "t");
+    client.run("DROP TABLE t; CREATE TABLE t (n bigint, k bigint)").await;
+    assert_eq!(client.code("ALTER CAPTURE c ALLOW (INSERT INTO t)").await, "WI001");
+}
+
+#[tokio::test]
+async fn a_version_keeps_its_space_for_as_long_as_it_is_pinned() {
+    for letting_go in ["DROP CAPTURE c", "REFRESH CAPTURE c", "DROP TABLE t"] {
+        let (_node, mut client) = start().await;
+        let noise: String = (0..100_000u64)
+            .map(|n| format!("{}\t1\n", n.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes() >> 1))
+            .collect();
+        client.copy("COPY t FROM STDIN", noise).await.unwrap();
+        client.run("REFRESH CAPTURE c; TRUNCATE t").await;
+        assert_eq!(client.run("SELECT bytes, pinned_bytes > 500000 FROM whatif.tables").await, "0|t");
+        client.run(letting_go).await;
+        client.wait_for("SELECT stored_bytes < 100000 FROM whatif.nodes", "t").await;
+    }
+}
+
+#[tokio::test]
+async fn partitions_never_share_a_file() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (day date) DISTRIBUTED REPLICATED PARTITION BY date_trunc('month', day)").await;
+    client.run(&"INSERT INTO t VALUES ('2026-01-05'), ('2026-02-05'), (NULL), ('2026-01-06');".repeat(6)).await;
+    client.wait_for("SELECT segments, rows FROM whatif.tables", "3|24").await;
+}
+
+#[tokio::test]
+async fn of_a_primary_key_only_not_null_is_enforced() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    let columns = "a int, b int UNIQUE CHECK (b > 0) REFERENCES u (b) ON DELETE RESTRICT, CONSTRAINT k PRIMARY KEY (a)";
+    client.run(&format!("CREATE TABLE t ({columns}); INSERT INTO t VALUES (1, 0), (1, 0)")).await;
+    assert_eq!(client.code("INSERT INTO t VALUES (NULL, 1)").await, "23502");
+    assert_eq!(client.code("CREATE TABLE v (a int REFERENCES t ON DELETE CASCADE)").await, "0A000");
+}

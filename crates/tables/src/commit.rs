@@ -1,0 +1,182 @@
+//! Committing a transaction: a three-way merge of its changes with those that committed since its snapshot.
+//!
+//! For each table there is the *base* that the snapshot had, *ours* that the transaction made of it, and *theirs* that
+//! the name stands for now.
+//!
+//! | | they did nothing | they appended | they rewrote |
+//! |---|---|---|---|
+//! | **we appended** | theirs, and our new files | the same | the same |
+//! | **we rewrote** | ours | ours, and their new rows | `40001` |
+//!
+//! That is snapshot isolation with a table as the unit of conflict, except that appends commute with everything but a
+//! change of columns. Any other name must still stand for what it stood for. A serializable transaction also needs
+//! whatever it read to be unchanged, so that it could as well have run at the instant of its commit.
+
+use std::collections::{BTreeSet, HashSet};
+
+use async_trait::async_trait;
+use cluster::{Change, Decision, Names, WriteId};
+use exact::{Error, Result};
+
+use crate::entry::{Entry, Found, Kind, begin};
+use crate::errors::{CONFLICT, from_cluster, to_cluster};
+use crate::file::File;
+use crate::pins::{PinnedTable, pins_of_capture, pins_of_table};
+use crate::transaction::{Changes, State, Transaction};
+use crate::version::{NewFiles, TableId, Tail, Version};
+
+/// What a commit needs from the statement that asks for it.
+#[async_trait]
+pub trait Committing: Sync {
+    /// Whether what the transaction read must be unchanged too.
+    fn is_serializable(&self) -> bool;
+
+    /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
+    async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
+
+    /// Called before each attempt to commit. It is the last chance to refuse.
+    fn pass_point_of_no_return(&self) -> Result<()>;
+}
+
+impl Transaction {
+    /// Makes all its changes at once, or none. Gives the names that it wrote to.
+    pub async fn commit(&self, statement: &dyn Committing) -> Result<Vec<String>> {
+        let State { changes, mut staged, read } = std::mem::take(&mut *self.state.lock());
+        let Some(first) = changes.keys().next() else { return Ok(vec![]) };
+        let base = self.snapshot().await?;
+        let begun = self.write.lock().await.take();
+        let write = match begun {
+            Some(write) => write,
+            None => begin(&self.cluster, Kind::Table, first, &self.user).await?,
+        };
+        let relations = changes.values().flatten().flat_map(|entry| &entry.relations);
+        let listed: HashSet<_> = relations.flat_map(|relation| relation.files()).map(|file| file.segment).collect();
+        staged.retain(|staged| listed.contains(&staged.segment()));
+
+        let read = if statement.is_serializable() { read } else { BTreeSet::new() };
+        let id = write.id();
+        let decide = async |now: Names| {
+            let merge =
+                Merge { statement, write: id, base, now: &now, changes: &changes, decision: Decision::default() };
+            merge.decide(&read).await.map_err(to_cluster)
+        };
+        write.commit(staged, decide).await.map_err(from_cluster)?;
+        Ok(changes.into_iter().filter_map(|(name, entry)| entry.and(Some(name))).collect())
+    }
+}
+
+struct Merge<'a> {
+    statement: &'a dyn Committing,
+    write: WriteId,
+    base: &'a Names,
+    now: &'a Names,
+    changes: &'a Changes,
+    decision: Decision,
+}
+
+impl Merge<'_> {
+    async fn decide(mut self, read: &BTreeSet<String>) -> Result<Decision> {
+        for name in read {
+            self.check_unchanged(name).await?;
+            self.decision.changes.insert(name.clone(), Change::Keep);
+        }
+        // The tables that had the changed names. One may have moved to another of them.
+        let mut tables = vec![];
+        for name in self.changes.keys() {
+            tables.extend(self.claim(name).await?);
+            self.decision.changes.extend(pins_of_capture(self.now, name).map(|pin| (pin, Change::Remove)));
+        }
+        for (name, ours) in self.changes {
+            let change = match ours {
+                None => Change::Remove,
+                Some(ours) => match tables.iter().position(|(base, _)| table_id(&base.entry) == table_id(ours)) {
+                    None => ours.manifest([])?,
+                    Some(place) => {
+                        let (base, theirs) = tables.swap_remove(place);
+                        self.merge_table(&base.entry, ours, &theirs.entry).await?.manifest([&theirs, &base])?
+                    }
+                },
+            };
+            self.decision.changes.insert(name.clone(), change);
+        }
+        for (dropped, _) in tables {
+            let pins = pins_of_table(self.now, dropped.entry.table_version().table);
+            self.decision.changes.extend(pins.into_iter().map(|pin| (pin, Change::Remove)));
+        }
+        self.statement.pass_point_of_no_return().map(|()| self.decision)
+    }
+
+    /// Fails unless the name stands for what it stood for. If that is a table, gives it as it was and as it is.
+    async fn claim(&self, name: &str) -> Result<Option<(Found, Found)>> {
+        let base = self.base.get(name).await.map_err(from_cluster)?;
+        let now = self.now.get(name).await.map_err(from_cluster)?;
+        let is_same = base.as_ref().map(|base| base.id()) == now.as_ref().map(|now| now.id());
+        // What cannot be read is no table that we could have written to, but it can be dropped.
+        let table = |snapshot| Found::new(snapshot).ok().filter(|found| found.entry.kind() == Kind::Table);
+        match (base.and_then(table), now.and_then(table)) {
+            (Some(base), Some(now)) if table_id(&base.entry) == table_id(&now.entry) => Ok(Some((base, now))),
+            _ if is_same => Ok(None),
+            _ => Err(conflict(name, "created, replaced or dropped")),
+        }
+    }
+
+    async fn check_unchanged(&self, name: &str) -> Result<()> {
+        let is_unchanged = match (Found::among(self.base, name).await?, Found::among(self.now, name).await?) {
+            (Some(base), Some(now)) => {
+                base.is(&now) || PinnedTable::of(&base.entry).is_some_and(|it| it.is(&now.entry))
+            }
+            (base, now) => base.is_none() && now.is_none(),
+        };
+        if is_unchanged { Ok(()) } else { Err(conflict(name, "changed")) }
+    }
+
+    async fn merge_table(&mut self, base: &Entry, ours: &Entry, theirs: &Entry) -> Result<Entry> {
+        let [base_version, our_version, their_version] = [base, ours, theirs].map(Entry::table_version);
+        let since_base = |number: u64| number > base_version.number;
+        let name = &base.table.name;
+        if since_base(their_version.altered_in) {
+            return Err(conflict(name, "altered"));
+        } else if since_base(our_version.altered_in) && since_base(their_version.number) {
+            return Err(conflict(name, "written to"));
+        }
+        let number = their_version.number + (our_version.number - base_version.number);
+        if let Some(appended) = ours.appended_since(base) {
+            let new = self.files_of(ours, appended).await?;
+            let version = Version { number, ..their_version.clone() };
+            let merged = theirs.with_files(version, theirs.relations[0].files().to_vec(), &new);
+            return Ok(Entry { table: ours.table.clone(), ..merged });
+        }
+        let appended = theirs.appended_since(base).ok_or_else(|| conflict(name, "updated"))?;
+        let new = self.files_of(theirs, appended).await?;
+        let version = Version { number, rewritten_in: number, ..our_version.clone() };
+        Ok(ours.with_files(version, ours.relations[0].files().to_vec(), &new))
+    }
+
+    /// Some of a table's rows as files of their own, to be added to another version of it.
+    async fn files_of(&mut self, table: &Entry, tails: Vec<Tail>) -> Result<NewFiles> {
+        if tails.is_empty() {
+            return Ok(NewFiles::default());
+        }
+        let mut files: Vec<File> = vec![];
+        for tail in tails {
+            if tail.skipped_rows == 0 {
+                files.push(tail.file);
+            } else {
+                let cut = self.statement.cut(self.write, table, tail).await?;
+                files.extend(cut.files);
+                self.decision.staged.extend(cut.staged);
+            }
+        }
+        let summary = table.table_version().summary.clone();
+        Ok(NewFiles { files, staged: vec![], summary, split: table.split_keys().to_vec() })
+    }
+}
+
+fn table_id(entry: &Entry) -> Option<TableId> {
+    entry.version().map(|version| version.table)
+}
+
+fn conflict(name: &str, how: &str) -> Error {
+    Error::new(CONFLICT, format!("could not serialize access: \"{name}\" was {how} by another transaction"))
+        .with_hint("Nothing was changed. It is safe to try again.")
+}

@@ -1,0 +1,163 @@
+//! How a capture keeps the versions of its tables.
+//!
+//! A pin is a second name for a version's manifest, so the cluster repairs and keeps it like any other. The name holds
+//! the table's id and the capture's name:
+//!
+//! ```text
+//! calls                                   → version 9
+//! revenue                                 → a capture, made from version 7
+//! whatif.pins.5f1c09a2c4d7e6b3.revenue    → version 7
+//! ```
+//!
+//! A capture's pins come and go in the commit that makes, replaces or drops it, and a table's go in the commit that drops
+//! the table. The capture's commit also names each table, so of two such commits the later knows of the earlier.
+
+use std::sync::Arc;
+
+use cluster::{Change, Decision, Names, Staged, Write};
+use exact::{Code, Error, Result};
+use language::Argument;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Entry, Found};
+use crate::errors::{UNREADABLE, from_cluster, to_cluster};
+use crate::transaction::Transaction;
+use crate::version::TableId;
+
+/// Nothing can be created in the schema `whatif`.
+const PINS: &str = "whatif.pins.";
+
+/// What a capture was made from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Origin {
+    /// The `CREATE CAPTURE` statement that would make it again.
+    pub definition: String,
+    /// The values that were bound to its `$1`, `$2` and so on.
+    pub arguments: Arc<[Argument]>,
+    /// When it was made or last refreshed, as a timestamp.
+    pub captured_at: exact::Value,
+    pub tables: Vec<PinnedTable>,
+}
+
+/// The version of a table that a capture stands for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PinnedTable {
+    /// As the capture knows it.
+    pub name: String,
+    pub id: TableId,
+    pub number: u64,
+}
+
+impl PinnedTable {
+    /// Absent unless the entry is a table's.
+    pub fn of(entry: &Entry) -> Option<PinnedTable> {
+        let version = entry.version()?;
+        Some(PinnedTable { name: entry.table.name.clone(), id: version.table, number: version.number })
+    }
+
+    /// Whether the entry is that very version.
+    pub fn is(&self, entry: &Entry) -> bool {
+        entry.version().is_some_and(|version| version.table == self.id && version.number == self.number)
+    }
+}
+
+impl Transaction {
+    /// The version of a table that a capture stands for, or `WI001` if that is gone. The table must be the capture's.
+    pub async fn pinned(&self, capture: &Entry, table: &str) -> Result<Found> {
+        let mut tables = capture.origin().into_iter().flat_map(|origin| &origin.tables);
+        let table =
+            tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
+        let capture = &capture.table.name;
+        Found::among(self.snapshot().await?, &pin_name(table.id, capture)).await?.ok_or_else(|| {
+            let message = format!("the version of \"{}\" that capture \"{capture}\" was made from is gone", table.name);
+            Error::new(Code::UNDECLARED, message).with_hint(
+                "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
+            )
+        })
+    }
+
+    /// The versions of a table that captures pin.
+    pub async fn pinned_versions(&self, table: TableId) -> Result<Vec<Found>> {
+        let names = self.snapshot().await?;
+        let mut versions = vec![];
+        for pin in pins_of_table(names, table) {
+            versions.extend(Found::among(names, &pin).await?);
+        }
+        Ok(versions)
+    }
+
+    /// Whether one of a capture's tables has changed since it was made.
+    pub async fn is_stale(&self, origin: &Origin) -> Result<bool> {
+        for table in &origin.tables {
+            match self.find(&table.name).await {
+                Ok(Some(found)) if table.is(&found.entry) => {}
+                Err(error) if error.code != UNREADABLE => return Err(error),
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Commits a capture or a scenario, and pins the versions of `tables`. Its files are those that were staged, and any of
+/// `tables` or of what it replaces.
+///
+/// `may_replace` sees what the name stands for now, just before each attempt to commit.
+pub async fn publish(
+    write: Write,
+    entry: &Entry,
+    staged: Vec<Staged>,
+    tables: &[Found],
+    may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
+) -> Result<()> {
+    let name = &entry.table.name;
+    let decide = async |names: Names| {
+        let current = Found::among(&names, name).await?;
+        let mut decision = Decision::of(name, entry.manifest(tables.iter().chain(&current))?);
+        decision.changes.extend(pins_of_capture(&names, name).map(|pin| (pin, Change::Remove)));
+        for table in tables {
+            let id = table.entry.table_version().table;
+            if let Some(now) = find_table(&names, &table.entry.table.name, id).await? {
+                let version = table.snapshot.clone().expect("a capture reads only what is committed");
+                decision.changes.insert(now.entry.table.name.clone(), Change::Keep);
+                decision.changes.insert(pin_name(id, name), Change::Alias(version));
+            }
+        }
+        may_replace(current.as_ref()).map(|()| decision)
+    };
+    write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
+}
+
+/// The table with this id, which most likely still has this name.
+async fn find_table(names: &Names, likely_name: &str, id: TableId) -> Result<Option<Found>> {
+    let others: Vec<_> = names.starting_with("").filter(|name| !is_pin(name)).collect();
+    for name in [likely_name].into_iter().chain(others) {
+        let snapshot = names.get(name).await.map_err(from_cluster)?;
+        let found = snapshot.and_then(|snapshot| Found::new(snapshot).ok());
+        if let Some(found) = found.filter(|found| found.entry.version().is_some_and(|version| version.table == id)) {
+            return Ok(Some(found));
+        }
+    }
+    Ok(None)
+}
+
+pub(crate) fn is_pin(name: &str) -> bool {
+    name.starts_with(PINS)
+}
+
+fn pin_name(table: TableId, capture: &str) -> String {
+    format!("{PINS}{:016x}.{capture}", table.0)
+}
+
+/// The name of the capture that a pin is for.
+pub(crate) fn capture_of(pin: &str) -> Option<&str> {
+    Some(pin.strip_prefix(PINS)?.split_once('.')?.1)
+}
+
+pub(crate) fn pins_of_table(names: &Names, table: TableId) -> Vec<String> {
+    names.starting_with(&pin_name(table, "")).map(str::to_owned).collect()
+}
+
+pub(crate) fn pins_of_capture(names: &Names, capture: &str) -> impl Iterator<Item = String> {
+    names.starting_with(PINS).filter(move |pin| capture_of(pin) == Some(capture)).map(str::to_owned)
+}

@@ -1,0 +1,157 @@
+//! One snapshot of all names, and the changes that a client has made to it.
+//!
+//! Every statement runs in a transaction, if only in one of its own. The snapshot is taken when the first name is looked
+//! up. Changes are entries that lie over it, in this node's memory; their files are staged like any load's, under one
+//! write for the whole transaction. Nobody else can see either until `commit` swaps all the names at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cluster::{Cluster, Names, Staged, Write, WriteId};
+use exact::Result;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::entry::{Entry, Found, Kind, begin};
+use crate::errors::{UNREADABLE, from_cluster};
+use crate::pins::{capture_of, is_pin};
+
+/// What each name is to stand for, if anything.
+pub(crate) type Changes = BTreeMap<String, Option<Arc<Entry>>>;
+
+/// Dropped before it commits, it leaves nothing behind.
+pub struct Transaction {
+    pub(crate) cluster: Cluster,
+    pub(crate) user: String,
+    snapshot: OnceCell<Names>,
+    /// Begun when the first file is staged.
+    pub(crate) write: tokio::sync::Mutex<Option<Write>>,
+    pub(crate) state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub changes: Changes,
+    /// Some may belong to no entry any more.
+    pub staged: Vec<Staged>,
+    /// The names whose rows were read.
+    pub read: BTreeSet<String>,
+}
+
+/// The changes that a transaction had made at some time.
+#[derive(Clone, Default)]
+pub struct Savepoint(Changes);
+
+impl Transaction {
+    /// Costs nothing until it is used.
+    pub fn new(cluster: Cluster, user: &str) -> Transaction {
+        let user = user.to_owned();
+        Transaction { cluster, user, snapshot: OnceCell::new(), write: Default::default(), state: Mutex::default() }
+    }
+
+    /// Takes the snapshot, unless that is done, for a statement that reads these names. No I/O in the usual case.
+    pub async fn open(&self, wanted: &BTreeSet<String>) -> Result<()> {
+        let is_wanted = |name: &str| wanted.contains(capture_of(name).unwrap_or(name));
+        let take = async || {
+            let names = self.cluster.names(is_wanted).await?;
+            if wanted.iter().all(|name| names.contains(name)) {
+                return Ok(names);
+            }
+            // So that what one node shows, all do, even if its writer died before telling them.
+            Box::pin(self.cluster.fresh_names(is_wanted)).await
+        };
+        self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
+    }
+
+    /// The same for a statement that writes, and had better not start from what is known to be old.
+    pub async fn open_fresh(&self) -> Result<()> {
+        self.snapshot.get_or_try_init(|| self.cluster.fresh_names(|_| true)).await.map(drop).map_err(from_cluster)
+    }
+
+    /// Whether the snapshot has been taken.
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshot.initialized()
+    }
+
+    pub(crate) async fn snapshot(&self) -> Result<&Names> {
+        self.snapshot.get_or_try_init(|| self.cluster.names(|_| true)).await.map_err(from_cluster)
+    }
+
+    /// What a name stands for.
+    pub async fn find(&self, name: &str) -> Result<Option<Found>> {
+        if let Some(changed) = self.state.lock().changes.get(name) {
+            return Ok(changed.clone().map(|entry| Found { entry, snapshot: None }));
+        }
+        if is_pin(name) { Ok(None) } else { Found::among(self.snapshot().await?, name).await }
+    }
+
+    /// Notes that the transaction's outcome depends on the rows that a name stands for.
+    pub fn note_read(&self, name: &str) {
+        self.state.lock().read.insert(name.to_owned());
+    }
+
+    /// Every entry, by name, but for those that are [`unreadable`](crate::unreadable).
+    pub async fn entries(&self) -> Result<Vec<Arc<Entry>>> {
+        let mut names: BTreeSet<_> = self.snapshot().await?.starting_with("").map(str::to_owned).collect();
+        names.extend(self.state.lock().changes.keys().cloned());
+        let mut entries = vec![];
+        for found in join_all(names.iter().map(|name| self.find(name))).await {
+            match found {
+                Err(error) if error.code == UNREADABLE => {}
+                found => entries.extend(found?.map(|found| found.entry)),
+            }
+        }
+        Ok(entries)
+    }
+
+    /// The write under which a table's new files are to be staged.
+    pub async fn write_id(&self, table: &str) -> Result<WriteId> {
+        let mut write = self.write.lock().await;
+        if write.is_none() {
+            *write = Some(begin(&self.cluster, Kind::Table, table, &self.user).await?);
+        }
+        Ok(write.as_ref().expect("it was begun").id())
+    }
+
+    /// Gives the entry its name. `staged` are the files that it is the first to list.
+    pub fn put(&self, entry: Entry, staged: Vec<Staged>) {
+        let mut state = self.state.lock();
+        state.staged.extend(staged);
+        state.changes.insert(entry.table.name.clone(), Some(Arc::new(entry)));
+    }
+
+    /// Has the name stand for nothing. That is committed even if it stands for nothing already: whoever dropped it may
+    /// have died before telling every node.
+    pub fn remove(&self, name: &str) {
+        if !is_pin(name) {
+            self.state.lock().changes.insert(name.to_owned(), None);
+        }
+    }
+
+    /// Whether there is anything to commit.
+    pub fn has_changes(&self) -> bool {
+        !self.state.lock().changes.is_empty()
+    }
+
+    /// The changes so far.
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint(self.state.lock().changes.clone())
+    }
+
+    /// Forgets the changes since.
+    pub fn roll_back_to(&self, savepoint: &Savepoint) {
+        self.state.lock().changes = savepoint.0.clone();
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        // Otherwise it would be listed as a failure, in the place of one that somebody wants to read.
+        if let Some(write) = self.write.get_mut().take()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(write.discard());
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! A table's versions, and how each follows from the one before.
+//!
+//! A write either *appends* files, or *rewrites*: it takes some files out, and adds what is left of their rows. Merging
+//! small files is neither, and makes no new version, since it changes no row.
+//!
+//! Appending and merging both keep the order of the rows within a group of files. So as long as nothing was rewritten,
+//! the rows that are new since an older version are those past its count in each group ([`Entry::appended_since`]).
+
+use std::sync::Arc;
+
+use algebra::Distribution;
+use cluster::Staged;
+use exact::{Expr, Value};
+use language::Table;
+use serde::{Deserialize, Serialize};
+use term_executor::Summary;
+
+use crate::entry::{Body, Entry};
+use crate::file::File;
+use crate::relation::{Format, Relation};
+
+/// Tells a table from all others that have had, or will have, its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableId(pub(crate) u64);
+
+/// Which state of which table an entry is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Version {
+    pub table: TableId,
+    /// Grows whenever the rows or the columns change.
+    pub number: u64,
+    /// The number of the last version that did more than append.
+    pub rewritten_in: u64,
+    /// The number of the last version that changed the columns.
+    pub altered_in: u64,
+    /// `PARTITION BY`. Rows that differ in it never share a file.
+    pub partition_by: Option<Expr>,
+    /// Has seen all of its rows, and perhaps some that have been deleted since.
+    pub summary: Summary,
+}
+
+/// Files that a write has staged for a table.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NewFiles {
+    /// In the order written.
+    pub files: Vec<File>,
+    /// Their segments.
+    pub staged: Vec<Staged>,
+    /// Of their rows.
+    pub summary: Summary,
+    /// The keys whose rows may be in any shard.
+    pub split: Vec<Value>,
+}
+
+/// The last rows of a file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Tail {
+    pub file: File,
+    /// How many rows come before them.
+    pub skipped_rows: u64,
+}
+
+impl NewFiles {
+    /// Adds those that were written after them.
+    pub fn append(&mut self, mut later: NewFiles) {
+        self.files.append(&mut later.files);
+        self.staged.append(&mut later.staged);
+        self.summary.merge(&later.summary);
+        add_missing(&mut self.split, &later.split);
+    }
+}
+
+/// Each of these makes a table's entry, and all but the first are called on one.
+impl Entry {
+    /// A table without rows.
+    pub fn new_table(owner: String, table: Table, distribution: Distribution, partition_by: Option<Expr>) -> Entry {
+        let summary = Summary::default();
+        let types = table.columns.iter().map(|column| column.ty).collect();
+        let relation = Relation::new(types, Format::Parquet, distribution, vec![], &summary);
+        let id = TableId(rand::random());
+        let version = Version { table: id, number: 0, rewritten_in: 0, altered_in: 0, partition_by, summary };
+        Entry { owner, table, relations: vec![Arc::new(relation)], body: Body::Table(version) }
+    }
+
+    /// The next version, with more files.
+    pub fn appended(&self, new: &NewFiles) -> Entry {
+        let version = Version { number: self.table_version().number + 1, ..self.table_version().clone() };
+        self.with_files(version, self.relations[0].files().to_vec(), new)
+    }
+
+    /// The next version, with only some of its files, and others in the place of the rest.
+    pub fn rewritten(&self, kept: Vec<File>, new: &NewFiles) -> Entry {
+        let number = self.table_version().number + 1;
+        let mut version = Version { number, rewritten_in: number, ..self.table_version().clone() };
+        if kept.is_empty() {
+            version.summary = Summary::default();
+        }
+        self.with_files(version, kept, new)
+    }
+
+    /// The same version, with the same rows in other files.
+    pub fn compacted(&self, files: Vec<File>) -> Entry {
+        self.with_files(self.table_version().clone(), files, &NewFiles::default())
+    }
+
+    /// The rows that it has and `older` has not, if nothing but appends came between the two.
+    pub fn appended_since(&self, older: &Entry) -> Option<Vec<Tail>> {
+        let version = self.table_version();
+        let older_version = older.version()?;
+        if version.table != older_version.table || version.rewritten_in > older_version.number {
+            return None;
+        }
+        let mut older_groups = older.relations[0].groups().peekable();
+        let mut tails = vec![];
+        for group in self.relations[0].groups() {
+            let older_group = older_groups.next_if(|older| older[0].compare_groups(&group[0]).is_eq());
+            let mut old_rows: u64 = older_group.into_iter().flatten().map(|file| file.rows).sum();
+            for file in group {
+                if old_rows < file.rows {
+                    tails.push(Tail { file: file.clone(), skipped_rows: old_rows });
+                }
+                old_rows = old_rows.saturating_sub(file.rows);
+            }
+        }
+        Some(tails)
+    }
+
+    pub(crate) fn table_version(&self) -> &Version {
+        self.version().expect("the entry is a table's")
+    }
+
+    /// The keys whose rows may be in any shard.
+    pub(crate) fn split_keys(&self) -> &[Value] {
+        match &self.relations[0].statistics.distribution {
+            Distribution::Sharded { split, .. } => split,
+            Distribution::Replicated => &[],
+        }
+    }
+
+    pub(crate) fn with_files(&self, mut version: Version, mut files: Vec<File>, new: &NewFiles) -> Entry {
+        let old = &self.relations[0];
+        let mut distribution = old.statistics.distribution.clone();
+        if let Distribution::Sharded { split, .. } = &mut distribution {
+            if files.is_empty() {
+                split.retain(|key| new.split.contains(key));
+            }
+            add_missing(split, &new.split);
+        }
+        files.extend_from_slice(&new.files);
+        version.summary.merge(&new.summary);
+        version.summary.rows = files.iter().map(|file| file.rows).sum();
+        let relation = Relation::new(old.types.clone(), Format::Parquet, distribution, files, &version.summary);
+        let relations = vec![Arc::new(relation)];
+        Entry { owner: self.owner.clone(), table: self.table.clone(), relations, body: Body::Table(version) }
+    }
+}
+
+fn add_missing(values: &mut Vec<Value>, more: &[Value]) {
+    for value in more {
+        if !values.contains(value) {
+            values.push(value.clone());
+        }
+    }
+}
