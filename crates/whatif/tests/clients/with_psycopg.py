@@ -30,11 +30,11 @@ class Psycopg(TestCase):
             row = self.db.execute("SELECT " + ", ".join([mark] * len(values)), values, binary=binary).fetchone()
             self.assertEqual(row, values)
 
-    def test_reads_work_in_the_default_transaction_and_writes_do_not(self):
+    def test_reads_work_in_the_default_transaction_and_writes_of_captures_do_not(self):
         with psycopg.connect() as db:
             self.assertEqual(db.execute("SELECT count(*) FROM revenue").fetchone(), (2,))
             self.assertEqual(db.info.transaction_status.name, "INTRANS")
-            self.assertRaises(psycopg.errors.ActiveSqlTransaction, db.execute, "DROP TABLE calls")
+            self.assertRaises(psycopg.errors.ActiveSqlTransaction, db.execute, "DROP CAPTURE IF EXISTS none")
 
     def test_copy_in_and_out(self):
         self.db.execute("CREATE TABLE notes (n integer, note text)")
