@@ -144,6 +144,7 @@ impl Expr {
         let (range, safe) = match (function, ranges.as_deref()) {
             (IsNull, _) => (truths(true, args[0].nullable), true),
             (NotNull(_) | Presumed(_), _) => (args[0].range.clone(), !args[0].nullable),
+            (Lookup(mapping), _) => (mapping.bounds(self.ty()).range, true),
             (NullIf | Canonical, _) => (args[0].range.clone(), true),
             (Not, _) => (truths(args[0].can_be(true), args[0].can_be(false)), true),
             (Same, _) if args.iter().any(|arg| arg.nullable) => (None, true),
@@ -161,7 +162,7 @@ impl Expr {
         let nullable = match function {
             IsNull | Same | NotNull(_) | Presumed(_) | Concat => false,
             Coalesce | Greatest | Least => args.iter().all(|arg| arg.nullable),
-            NullIf | ToChar => true,
+            Lookup(_) | NullIf | ToChar => true,
             In(members) if members.has_null() => true,
             _ => args.iter().any(|arg| arg.nullable),
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, Members, Result};
+use crate::{Code, Error, Mapping, Members, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
@@ -24,6 +24,8 @@ pub enum Function {
     Same,
     /// Membership in a list of constants.
     In(Members),
+    /// The constant that has the arguments as its key, or NULL.
+    Lookup(Mapping),
     /// `when, then, when, then, …, else`. A branch raises no error on a row that does not take it.
     Case,
     /// An argument raises no error on a row that earlier arguments have decided.
@@ -257,6 +259,7 @@ impl Function {
             Function::Not => "NOT",
             Function::IsNull => "IS NULL",
             Function::In(_) => "IN",
+            Function::Lookup(_) => "lookup",
             Function::Case => "CASE",
             Function::Negate => "-",
             Function::Canonical => "canonical",
@@ -293,7 +296,7 @@ impl Function {
         match self {
             In(members) => !members.is_empty(),
             And | Or | IsNull | Same | Case | Coalesce | NullIf | Greatest | Least => false,
-            NotNull(_) | Presumed(_) | OnlyRow | Concat | ConcatWith => false,
+            Lookup(_) | NotNull(_) | Presumed(_) | OnlyRow | Concat | ConcatWith => false,
             _ => true,
         }
     }

@@ -3,6 +3,7 @@
 //! [`parse`] turns text into [`Statement`]s without knowing any table. The caller fetches the relations that a
 //! statement [mentions](Statement::relations), and a [`Binder`] then resolves names and types by PostgreSQL's rules.
 
+mod answer;
 mod axis;
 mod bind;
 mod build;
@@ -17,16 +18,17 @@ mod syntax;
 mod table;
 mod what_if;
 
+pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{Argument, Binder, Relations};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use parse::parse;
 pub use query::{Field, Query};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
-pub use scenario::{Change, Edit, Scenario};
+pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
     AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration,
     Format, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
-pub use syntax::{Condition, Insert, Name, Select, WhatIf, quote, quote_relation};
+pub use syntax::{Condition, Insert, Name, Select, Step, WhatIf, quote, quote_relation};
 pub use table::{Table, TableColumn};

@@ -3,7 +3,8 @@
 //! Columns are positions in their table, and expressions use [`crate::Table::column`]. Whether a declared class admits
 //! a change is not decided here.
 
-use exact::{Expr, Value};
+use algebra::Plan;
+use exact::{Column, Expr, Value};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Scenario {
@@ -37,4 +38,34 @@ pub enum Edit {
     Insert {
         rows: Vec<Vec<Value>>,
     },
+}
+
+/// An `UPDATE`, a `DELETE` or an `INSERT`, checked.
+#[derive(Clone, Debug, PartialEq)]
+pub enum BoundChange {
+    Plain(Change),
+    Joined(JoinedChange),
+}
+
+/// A change that has a subquery, a `FROM` or a `USING`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct JoinedChange {
+    pub table: String,
+    pub effect: Effect,
+    /// The rows that it changes, each beside what it is joined to. Of an `INSERT`, the new rows, whole.
+    pub rows: Plan,
+    /// The columns of the scan in `rows` that gives the rows to change, by position. An `INSERT` has none.
+    pub row: Vec<Column>,
+    /// As [`Change::reads`].
+    pub reads: Vec<usize>,
+    pub position: u32,
+}
+
+/// What a [`JoinedChange`] does with its rows.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Effect {
+    /// Each position that is set, and the column with its new value.
+    Update(Vec<(usize, Column)>),
+    Delete,
+    Insert,
 }

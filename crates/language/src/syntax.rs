@@ -31,29 +31,50 @@ pub(crate) enum Form {
 #[derive(Clone, Debug)]
 pub struct Condition(pub(crate) Arc<ast::Expr>);
 
-/// `INSERT … VALUES`.
+/// `INSERT INTO table …`
 #[derive(Clone, Debug)]
 pub struct Insert {
     pub table: Name,
     pub(crate) columns: Vec<Name>,
+    pub(crate) rows: Inserted,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Inserted {
     /// `DEFAULT` is absent.
-    pub(crate) rows: Arc<Vec<Vec<Option<ast::Expr>>>>,
+    Values(Arc<Vec<Vec<Option<ast::Expr>>>>),
+    Query(Arc<ast::Query>),
 }
 
 /// The statements of `WHAT IF (…)`.
 #[derive(Clone, Debug, Default)]
 pub struct WhatIf(pub(crate) Arc<[Arc<Step>]>);
 
+/// One statement of a scenario.
 #[derive(Debug)]
-pub(crate) struct Step {
+pub struct Step {
+    /// As written.
     pub text: String,
+    /// Where it starts in what the client sent, for errors.
     pub position: u32,
     /// The table, the parameter or the scenario.
     pub target: Name,
-    pub alias: Option<Name>,
-    pub verb: Verb,
-    /// The named scenario that it comes from. Its `position` is then that of the name, and others mean nothing.
-    pub scenario: Option<String>,
+    /// Whether it has a subquery, a `FROM` or a `USING`.
+    pub is_joined: bool,
+    pub(crate) alias: Option<Name>,
+    pub(crate) verb: Verb,
+    pub(crate) origin: Origin,
+}
+
+/// Where a scenario's statement was written.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Origin {
+    /// In the client's statement.
+    Sent,
+    /// In a string, to which its positions refer.
+    Quoted,
+    /// In this named scenario. Its `position` is then that of the name, and others mean nothing.
+    Scenario(String),
 }
 
 /// An absent value is `DEFAULT`.
@@ -61,15 +82,56 @@ pub(crate) struct Step {
 pub(crate) enum Verb {
     Update {
         set: Vec<(Name, Option<ast::Expr>)>,
+        from: Vec<ast::TableWithJoins>,
         condition: Option<ast::Expr>,
     },
     Delete {
+        using: Vec<ast::TableWithJoins>,
         condition: Option<ast::Expr>,
     },
     Insert(Insert),
     Set(Option<ast::Expr>),
     /// `SCENARIO name`, which has to be written out before it is bound.
     Scenario,
+}
+
+impl Visit for Verb {
+    fn visit<V: Visitor>(&self, visitor: &mut V) -> ControlFlow<V::Break> {
+        match self {
+            Verb::Update { set, from, condition } => {
+                set.iter().try_for_each(|(_, value)| value.visit(visitor))?;
+                from.visit(visitor)?;
+                condition.visit(visitor)
+            }
+            Verb::Delete { using, condition } => {
+                using.visit(visitor)?;
+                condition.visit(visitor)
+            }
+            Verb::Insert(Insert { rows: Inserted::Values(rows), .. }) => rows.as_ref().visit(visitor),
+            Verb::Insert(Insert { rows: Inserted::Query(query), .. }) => query.as_ref().visit(visitor),
+            Verb::Set(value) => value.visit(visitor),
+            Verb::Scenario => ControlFlow::Continue(()),
+        }
+    }
+}
+
+impl Verb {
+    /// Whether it has a subquery, a `FROM` or a `USING`.
+    pub(crate) fn is_joined(&self) -> bool {
+        struct Finder;
+        impl Visitor for Finder {
+            type Break = ();
+
+            fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+                ControlFlow::Break(())
+            }
+
+            fn pre_visit_table_factor(&mut self, _: &ast::TableFactor) -> ControlFlow<()> {
+                ControlFlow::Break(())
+            }
+        }
+        self.visit(&mut Finder).is_break()
+    }
 }
 
 /// The lines of `ALLOW (…)`.
@@ -185,13 +247,17 @@ impl Select {
 
     /// See [`crate::Statement::relations`].
     pub fn relations(&self) -> BTreeSet<String> {
-        let mut mentions = Mentions::default();
         match &self.0 {
-            Form::Bare(name) => _ = mentions.names.insert(name.text.clone()),
-            Form::Tree(tree) => _ = tree.as_ref().visit(&mut mentions),
+            Form::Bare(name) => BTreeSet::from([name.text.clone()]),
+            Form::Tree(tree) => relations_in(tree.as_ref()),
         }
-        mentions.names
     }
+}
+
+pub(crate) fn relations_in(syntax: &impl Visit) -> BTreeSet<String> {
+    let mut mentions = Mentions::default();
+    _ = syntax.visit(&mut mentions);
+    mentions.names
 }
 
 /// Collects the names in `FROM` that no `WITH` explains.
@@ -222,6 +288,7 @@ impl Visitor for Mentions {
 
     fn pre_visit_table_factor(&mut self, source: &ast::TableFactor) -> ControlFlow<Self::Break> {
         let ast::TableFactor::Table { name: relation, args: None, .. } = source else {
+            self.names.extend(answer_name(source).and_then(Result::ok).map(|name| name.text));
             return ControlFlow::Continue(());
         };
         let name = Name::of_relation(relation).text;
@@ -241,5 +308,42 @@ impl Condition {
         }
         let conjuncts = crate::bind::naming::operands_of(&self.0, &ast::BinaryOperator::And).into_iter();
         conjuncts.map(|conjunct| (conjunct.to_string(), Condition(Arc::new(conjunct.clone())))).collect()
+    }
+}
+
+/// The functions that give an answer as a relation.
+pub(crate) const ANSWER_FUNCTIONS: [&str; 4] = ["what_if", "why_not", "sources", "answer"];
+
+/// If the item in `FROM` calls one of the [`ANSWER_FUNCTIONS`], the name by which it is looked up: the call itself, in
+/// a standard spelling that [`crate::Answer::named`] reads.
+pub(crate) fn answer_name(source: &ast::TableFactor) -> Option<exact::Result<Name>> {
+    let ast::TableFactor::Table { name, args: Some(ast::TableFunctionArgs { args, .. }), .. } = source else {
+        return None;
+    };
+    let Name { text, position } = Name::of_relation(name);
+    let function = text.strip_prefix("whatif.").unwrap_or(&text);
+    if !ANSWER_FUNCTIONS.contains(&function) {
+        return None;
+    }
+    let spelled = args.iter().map(|argument| match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => spelled_text(expr),
+        _ => None,
+    });
+    Some(match spelled.collect::<Option<Vec<_>>>() {
+        Some(arguments) => Ok(Name { text: format!("{function}({})", arguments.join(", ")), position }),
+        None => Err(exact::Error::unsupported(format_args!("computing an argument of {function}"))
+            .with_hint("Give a string, or a bound parameter.")
+            .at(position)),
+    })
+}
+
+fn spelled_text(expr: &ast::Expr) -> Option<String> {
+    match expr {
+        ast::Expr::Nested(inner) | ast::Expr::Cast { expr: inner, .. } => spelled_text(inner),
+        ast::Expr::Value(literal) => match &literal.value {
+            ast::Value::Placeholder(name) => Some(name.clone()),
+            value => value.clone().into_string().map(|text| format!("'{}'", text.replace('\'', "''"))),
+        },
+        _ => None,
     }
 }

@@ -8,12 +8,17 @@ use std::sync::Arc;
 use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
-use crate::syntax::{Step, Verb, is_input, reads_input};
+use crate::syntax::{Origin, Step, Verb, is_input, reads_input, relations_in};
 use crate::{Change, Declaration, Edit, Name, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Its statements, in order.
+    pub fn steps(&self) -> &[Arc<Step>] {
+        &self.0
     }
 
     /// Each statement, as written.
@@ -28,7 +33,7 @@ impl WhatIf {
     /// With `SCENARIO name` before its own statements.
     pub fn after(&self, name: Name) -> WhatIf {
         let (text, position) = (format!("SCENARIO {}", quote(&name.text)), name.position);
-        let step = Step { text, position, target: name, alias: None, verb: Verb::Scenario, scenario: None };
+        let step = Step::new(text, position, name, None, Verb::Scenario);
         WhatIf([Arc::new(step)].into_iter().chain(self.0.iter().cloned()).collect())
     }
 
@@ -43,7 +48,7 @@ impl WhatIf {
         let Name { text: name, position } = &self.0[place].target;
         let moved = crate::parse::steps(text)?.into_iter().map(|step| {
             let target = Name { position: *position, ..step.target };
-            Arc::new(Step { position: *position, target, scenario: Some(name.clone()), ..step })
+            Arc::new(Step { position: *position, target, origin: Origin::Scenario(name.clone()), ..step })
         });
         Ok(WhatIf(self.0[..place].iter().cloned().chain(moved).chain(self.0[place + 1..].iter().cloned()).collect()))
     }
@@ -55,23 +60,17 @@ impl WhatIf {
             return self.clone();
         }
         let value = ast::Expr::value(ast::Value::Placeholder(format!("${}", input.text)));
-        let step = Step {
-            text: format!("SET {value} = {value}"),
-            position: input.position,
-            target: input.clone(),
-            alias: None,
-            verb: Verb::Set(Some(value)),
-            scenario: None,
-        };
+        let step =
+            Step::new(format!("SET {value} = {value}"), input.position, input.clone(), None, Verb::Set(Some(value)));
         WhatIf(self.0.iter().cloned().chain([Arc::new(step)]).collect())
     }
 
-    /// Whether `$input` is read by a statement that bears on one of these captures, and that no later one overrides.
-    pub fn reads_input(&self, input: &str, asked: &[&Declaration]) -> bool {
+    /// Whether `$input` is read by a statement that `matters`, and that no later one overrides.
+    pub fn reads_input(&self, input: &str, matters: impl Fn(&Step) -> bool) -> bool {
         self.0.iter().enumerate().any(|(place, step)| {
             let is_overridden =
                 self.0[place + 1..].iter().any(|later| later.sets(&step.target) && step.sets(&step.target));
-            step.reads_input(input) && !is_overridden && asked.iter().any(|own| step.is_known_to(own))
+            step.reads_input(input) && !is_overridden && matters(step)
         })
     }
 
@@ -84,33 +83,66 @@ impl WhatIf {
     /// The columns that the statements set and read, without their values: enough to tell which classes they fit,
     /// even if they cannot be bound.
     pub fn outline(&self, declaration: &Declaration) -> Scenario {
-        let changes = self.0.iter().filter_map(|step| step.outline(declaration.tables.get(&step.target.text)?));
+        let plain = self.0.iter().filter(|step| !step.is_joined);
+        let changes = plain.filter_map(|step| step.outline(declaration.tables.get(&step.target.text)?));
         Scenario { changes: changes.collect(), parameters: Vec::new() }
     }
 
-    /// Refuses a statement whose table or parameter none of the captures that are asked knows. A named scenario serves
-    /// many captures, so its statements were checked only when it was made.
-    pub fn check_known(&self, asked: &[&Declaration]) -> Result<()> {
-        let mut own = self.0.iter().filter(|step| step.scenario.is_none() && !step.is_use());
-        match own.find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) {
-            Some(step) => Err(step.unknown()),
-            None => Ok(()),
-        }
+    /// Refuses a `SET` of a parameter that none of these captures has. A named scenario serves many captures, so its
+    /// statements were checked only when it was made.
+    pub fn check_parameters(&self, asked: &[&Declaration]) -> Result<()> {
+        let mut own = self.0.iter().filter(|step| step.is_setting() && !step.is_from_named_scenario());
+        let Some(step) = own.find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) else {
+            return Ok(());
+        };
+        let name = &step.target.text;
+        let error = Error::new(Code::UNDECLARED, format!("no capture that is asked has a parameter ${name}"))
+            .with_hint(format!(
+                "Ask a capture whose query uses it, made with ALLOW (SET ${name} <type> DEFAULT <value>)."
+            ));
+        Err(step.blame(error.at(step.target.position)))
     }
 }
 
 impl Step {
+    pub(crate) fn new(text: String, position: u32, target: Name, alias: Option<Name>, verb: Verb) -> Step {
+        Step { text, position, target, is_joined: verb.is_joined(), alias, verb, origin: Origin::Sent }
+    }
+
+    /// Whether it is a `SET`, whose target is a parameter and not a table.
+    pub fn is_setting(&self) -> bool {
+        matches!(self.verb, Verb::Set(_))
+    }
+
+    /// The table that it changes, if it is an `UPDATE`, a `DELETE` or an `INSERT`.
+    pub fn table(&self) -> Option<&Name> {
+        (!self.is_setting() && !self.is_use()).then_some(&self.target)
+    }
+
+    /// What its subqueries, its `FROM` and its `USING` read, by the names of [`crate::Statement::relations`].
+    pub fn relations(&self) -> BTreeSet<String> {
+        if self.is_joined { relations_in(&self.verb) } else { BTreeSet::new() }
+    }
+
+    /// Whether a `SCENARIO` line brought it.
+    pub fn is_from_named_scenario(&self) -> bool {
+        matches!(self.origin, Origin::Scenario(_))
+    }
+
     fn is_use(&self) -> bool {
         matches!(self.verb, Verb::Scenario)
     }
 
     /// Points an error in it at something that the client has sent.
-    pub(crate) fn blame(&self, error: Error) -> Error {
-        let Some(scenario) = &self.scenario else { return error.at(self.position) };
-        Error {
-            message: format!("{}, in scenario \"{scenario}\"", error.message),
-            position: Some(self.position),
-            ..error
+    pub fn blame(&self, error: Error) -> Error {
+        match &self.origin {
+            Origin::Sent => error.at(self.position),
+            Origin::Quoted => Error { position: None, ..error },
+            Origin::Scenario(name) => Error {
+                message: format!("{}, in scenario \"{name}\"", error.message),
+                position: Some(self.position),
+                ..error
+            },
         }
     }
 
@@ -119,25 +151,18 @@ impl Step {
     }
 
     fn reads_input(&self, input: &str) -> bool {
-        match &self.verb {
-            Verb::Update { set, condition } => {
-                set.iter().any(|(_, value)| reads_input(value, input)) || reads_input(condition, input)
-            }
-            Verb::Delete { condition: value } | Verb::Set(value) => reads_input(value, input),
-            Verb::Insert(insert) => reads_input(insert.rows.as_ref(), input),
-            Verb::Scenario => false,
-        }
+        reads_input(&self.verb, input)
     }
 
     fn outline(&self, table: &Table) -> Option<Change> {
         let (edit, written): (_, Vec<_>) = match &self.verb {
-            Verb::Update { set, condition } => {
+            Verb::Update { set, condition, .. } => {
                 let positions = set.iter().filter_map(|(column, _)| table.position(column).ok());
                 let nulls = positions.map(|at| (at, Expr::null(table.columns[at].ty))).collect();
                 let values = set.iter().flat_map(|(_, value)| value);
                 (Edit::Update { set: nulls, condition: false.into() }, values.chain(condition).collect())
             }
-            Verb::Delete { condition } => (Edit::Delete { condition: false.into() }, condition.iter().collect()),
+            Verb::Delete { condition, .. } => (Edit::Delete { condition: false.into() }, condition.iter().collect()),
             Verb::Insert(_) => (Edit::Insert { rows: Vec::new() }, Vec::new()),
             Verb::Set(_) | Verb::Scenario => return None,
         };
@@ -160,32 +185,12 @@ impl Step {
         }
     }
 
-    fn is_known_to(&self, declaration: &Declaration) -> bool {
+    /// Whether the capture has its table or its parameter.
+    pub fn is_known_to(&self, declaration: &Declaration) -> bool {
         match self.verb {
             Verb::Set(_) => declaration.parameters.iter().any(|parameter| parameter.name == self.target.text),
             _ => declaration.tables.contains_key(&self.target.text),
         }
-    }
-
-    fn unknown(&self) -> Error {
-        let name = &self.target.text;
-        let line = match &self.verb {
-            Verb::Update { set, .. } => {
-                let columns: Vec<_> = set.iter().map(|(column, _)| quote(&column.text)).collect();
-                format!("UPDATE {} SET {}", quote(name), columns.join(", "))
-            }
-            Verb::Delete { .. } => format!("DELETE FROM {}", quote(name)),
-            Verb::Insert(_) => format!("INSERT INTO {}", quote(name)),
-            Verb::Set(_) => format!("SET ${name} <type> DEFAULT <value>"),
-            Verb::Scenario => unreachable!("a capture need not know a scenario's name"),
-        };
-        let message = match self.verb {
-            Verb::Set(_) => format!("no capture that is asked has a parameter ${name}"),
-            _ => format!("no capture that is asked reads table \"{name}\""),
-        };
-        Error::new(Code::UNDECLARED, message)
-            .with_hint(format!("Ask a capture whose query uses it, made with ALLOW ({line})."))
-            .at(self.target.position)
     }
 }
 

@@ -9,8 +9,8 @@ use super::Binder;
 use super::expr::blame;
 use super::qualify::in_order_of_cost;
 use super::scope::{Clause, Scope};
-use crate::syntax::{Step, Verb};
-use crate::{Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
+use crate::syntax::{Inserted, Step, Verb};
+use crate::{BoundChange, Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
 
 pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Result<Value> {
     Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
@@ -44,33 +44,47 @@ impl Binder<'_> {
         self.within(Scope::default(), Clause::Plain("INSERT"), |binder| binder.inserted_rows(insert, table))
     }
 
-    /// What the statements mean to one capture. See also [`WhatIf::check_known`].
+    /// What the statements mean to one capture, if none of them reads other tables.
     pub fn scenario(&mut self, what_if: &WhatIf, declaration: &Declaration) -> Result<Scenario> {
         let mut scenario = Scenario::default();
-        for step in what_if.0.iter() {
-            let here = |error| step.blame(error);
-            if let Verb::Set(value) = &step.verb {
-                scenario.parameters.extend(self.setting(&step.target, value.as_ref(), declaration).map_err(here)?);
+        for step in what_if.steps() {
+            if step.is_joined {
+                return Err(step.blame(Error::unsupported("reading other tables here")));
+            } else if step.is_setting() {
+                scenario.parameters.extend(self.setting(step, declaration)?);
             } else if let Some(table) = declaration.tables.get(&step.target.text) {
-                scenario.changes.push(self.change(step, table).map_err(here)?);
+                scenario.changes.push(self.plain_change(step, table).map_err(|error| step.blame(error))?);
             }
         }
         Ok(scenario)
     }
 
-    fn setting(&mut self, name: &Name, value: Option<&ast::Expr>, of: &Declaration) -> Result<Option<(usize, Value)>> {
-        let Some(place) = of.parameters.iter().position(|parameter| parameter.name == name.text) else {
+    /// What an `UPDATE`, a `DELETE` or an `INSERT` does to this table.
+    pub fn change(&mut self, step: &Step, table: &Table) -> Result<BoundChange> {
+        let bound = match step.is_joined {
+            true => self.joined_change(step, table).map(BoundChange::Joined),
+            false => self.plain_change(step, table).map(BoundChange::Plain),
+        };
+        bound.map_err(|error| step.blame(error))
+    }
+
+    /// The place and the value of the parameter that a `SET` without subqueries gives, if the capture has it.
+    pub fn setting(&mut self, step: &Step, of: &Declaration) -> Result<Option<(usize, Value)>> {
+        let Verb::Set(value) = &step.verb else { return Ok(None) };
+        let Some(place) = of.parameters.iter().position(|parameter| parameter.name == step.target.text) else {
             return Ok(None);
         };
         let parameter = &of.parameters[place];
         let value = match value {
-            Some(value) => self.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)?,
+            Some(value) => self
+                .cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)
+                .map_err(|error| step.blame(error))?,
             None => parameter.default.clone(),
         };
         Ok(Some((place, value)))
     }
 
-    fn change(&mut self, step: &Step, table: &Table) -> Result<Change> {
+    fn plain_change(&mut self, step: &Step, table: &Table) -> Result<Change> {
         let scope = match step.verb {
             Verb::Insert(_) => Scope::default(),
             _ => Scope::of_table(&step.alias.as_ref().unwrap_or(&step.target).text, table),
@@ -85,24 +99,33 @@ impl Binder<'_> {
 
     fn edit(&mut self, verb: &Verb, table: &Table) -> Result<Edit> {
         Ok(match verb {
-            Verb::Update { set: assignments, condition } => {
-                let mut set = Vec::new();
-                for (name, value) in assignments {
-                    let position = table.position(name)?;
-                    if set.iter().any(|(known, _)| *known == position) {
-                        let message = format!("multiple assignments to same column \"{}\"", name.text);
-                        return Err(Error::new(Code::SYNTAX, message).at(name.position));
-                    }
-                    set.push((position, self.updated(value.as_ref(), &table.columns[position])?));
-                }
-                // PostgreSQL computes the values in the order of the table's columns.
-                set.sort_by_key(|(position, _)| *position);
-                Edit::Update { set, condition: self.edit_condition(condition.as_ref())? }
+            Verb::Update { set, condition, .. } => {
+                Edit::Update { set: self.assignments(set, table)?, condition: self.edit_condition(condition.as_ref())? }
             }
-            Verb::Delete { condition } => Edit::Delete { condition: self.edit_condition(condition.as_ref())? },
+            Verb::Delete { condition, .. } => Edit::Delete { condition: self.edit_condition(condition.as_ref())? },
             Verb::Insert(insert) => Edit::Insert { rows: self.inserted_rows(insert, table)? },
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         })
+    }
+
+    /// The position and the new value of each column that an `UPDATE` sets.
+    pub(super) fn assignments(
+        &mut self,
+        written: &[(Name, Option<ast::Expr>)],
+        table: &Table,
+    ) -> Result<Vec<(usize, Expr)>> {
+        let mut set = Vec::new();
+        for (name, value) in written {
+            let position = table.position(name)?;
+            if set.iter().any(|(known, _)| *known == position) {
+                let message = format!("multiple assignments to same column \"{}\"", name.text);
+                return Err(Error::new(Code::SYNTAX, message).at(name.position));
+            }
+            set.push((position, self.stored_value(value.as_ref(), &table.columns[position])?));
+        }
+        // PostgreSQL computes the values in the order of the table's columns.
+        set.sort_by_key(|(position, _)| *position);
+        Ok(set)
     }
 
     fn edit_condition(&mut self, condition: Option<&ast::Expr>) -> Result<Expr> {
@@ -112,7 +135,7 @@ impl Binder<'_> {
     }
 
     /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.
-    fn updated(&mut self, written: Option<&ast::Expr>, column: &TableColumn) -> Result<Expr> {
+    pub(super) fn stored_value(&mut self, written: Option<&ast::Expr>, column: &TableColumn) -> Result<Expr> {
         let value = match written {
             Some(written) => {
                 let operand = self.operand(written)?;
@@ -123,31 +146,16 @@ impl Binder<'_> {
             }
             None => Expr::Literal(column.default.clone(), column.ty),
         };
-        Ok(match value {
-            Expr::Literal(ref constant, _) if *constant != Value::Null => value,
-            _ if !column.not_null => value,
-            _ => {
-                let function = exact::Function::NotNull(column.name.as_str().into());
-                Expr::Call { function, args: vec![value], ty: column.ty }
-            }
-        })
+        Ok(checked_for_null(value, column))
     }
 
     fn inserted_rows(&mut self, insert: &Insert, table: &Table) -> Result<Vec<Vec<Value>>> {
-        let positions = table.positions(&insert.columns)?;
-        let width = insert.rows[0].len();
-        let mismatch = if insert.rows.iter().any(|row| row.len() != width) {
-            Some("VALUES lists must all be the same length")
-        } else if width > positions.len() {
-            Some("INSERT has more expressions than target columns")
-        } else {
-            (width < insert.columns.len()).then_some("INSERT has more target columns than expressions")
+        let Inserted::Values(values) = &insert.rows else {
+            return Err(Error::unsupported("INSERT … SELECT here").at(insert.table.position));
         };
-        if let Some(message) = mismatch {
-            return Err(Error::new(Code::SYNTAX, message).at(insert.table.position));
-        }
-        let mut rows = Vec::with_capacity(insert.rows.len());
-        for written in insert.rows.iter() {
+        let positions = inserted_positions(insert, table, values.iter().map(Vec::len))?;
+        let mut rows = Vec::with_capacity(values.len());
+        for written in values.iter() {
             let mut row: Vec<_> = table.columns.iter().map(|column| column.default.clone()).collect();
             for (position, value) in positions.iter().zip(written) {
                 if let Some(value) = value {
@@ -195,4 +203,32 @@ impl Binder<'_> {
         let operand = self.within(Scope::default(), clause, |binder| binder.operand(written))?;
         self.typing.cast(operand, ty).and_then(|value| self.typing.constant(value.cast(ty.0)?)).map_err(blame(written))
     }
+}
+
+/// The value, which raises an error where it is NULL and the column forbids that.
+pub(super) fn checked_for_null(value: Expr, column: &TableColumn) -> Expr {
+    if !column.not_null || value.literal().is_some_and(|constant| !constant.is_null()) {
+        return value;
+    }
+    Expr::Call { function: exact::Function::NotNull(column.name.as_str().into()), args: vec![value], ty: column.ty }
+}
+
+/// The positions in the table that an `INSERT`'s values go to, if its rows have fitting `widths`.
+pub(super) fn inserted_positions(
+    insert: &Insert,
+    table: &Table,
+    mut widths: impl Iterator<Item = usize>,
+) -> Result<Vec<usize>> {
+    let positions = table.positions(&insert.columns)?;
+    let width = widths.next().expect("an INSERT has a row");
+    let mismatch = if widths.any(|other| other != width) {
+        "VALUES lists must all be the same length"
+    } else if width > positions.len() {
+        "INSERT has more expressions than target columns"
+    } else if width < insert.columns.len() {
+        "INSERT has more target columns than expressions"
+    } else {
+        return Ok(positions);
+    };
+    Err(Error::new(Code::SYNTAX, mismatch).at(insert.table.position))
 }

@@ -14,6 +14,7 @@ use super::series::GENERATE_SERIES;
 use super::typing::common_type;
 use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
+use crate::syntax::answer_name;
 use crate::{Name, OperatorKind};
 
 /// The side of a join whose rows are kept when they have no match.
@@ -41,15 +42,8 @@ impl MovedConjuncts<'_> {
 impl Binder<'_> {
     /// The rows that pass `WHERE`, and their names.
     pub(super) fn filtered_sources(&mut self, select: &ast::Select) -> Result<(Plan, Scope)> {
-        let (mut items, mut scope, mut conditions) = (Vec::new(), Scope::default(), Vec::new());
-        for item in &select.from {
-            self.scopes.enter(scope, Clause::Lateral);
-            let (plan, names) =
-                self.joined(item, MovedConjuncts { padded: !items.is_empty(), to_where: &mut conditions })?;
-            scope = self.scopes.leave().scope;
-            scope.append(names)?;
-            items.push(plan);
-        }
+        let mut conditions = Vec::new();
+        let (items, scope) = self.listed_sources(&select.from, &mut conditions)?;
         self.scopes.enter(scope, Clause::Row("WHERE"));
         let mut conjuncts = self.conjuncts(select.selection.as_ref(), "WHERE")?;
         let scope = self.scopes.leave().scope;
@@ -66,6 +60,25 @@ impl Binder<'_> {
         }
         conditions.extend(self.switches.droppable(conjuncts, OperatorKind::Where));
         Ok((self.subqueries.filter(&mut self.builder, plan, conditions)?, scope))
+    }
+
+    /// The items that commas part in a `FROM`, and their names. Conjuncts that move to `WHERE` join the `conditions`.
+    pub(super) fn listed_sources(
+        &mut self,
+        from: &[ast::TableWithJoins],
+        conditions: &mut Vec<Expr>,
+    ) -> Result<(Vec<Plan>, Scope)> {
+        let mut items = Vec::new();
+        let mut scope = Scope::default();
+        for item in from {
+            self.scopes.enter(scope, Clause::Lateral);
+            let (plan, names) =
+                self.joined(item, MovedConjuncts { padded: !items.is_empty(), to_where: conditions })?;
+            scope = self.scopes.leave().scope;
+            scope.append(names)?;
+            items.push(plan);
+        }
+        Ok((items, scope))
     }
 
     pub(super) fn conjuncts<'q>(&mut self, clause: Option<&'q ast::Expr>, name: &str) -> Result<Vec<Conjunct<'q>>> {
@@ -105,6 +118,10 @@ impl Binder<'_> {
                 let (plan, columns) = self.relation(&name, written.0.len() == 1)?;
                 name.text.drain(..name.text.rfind('.').map_or(0, |dot| dot + 1));
                 (plan, Some(name), columns, alias)
+            }
+            TableFactor::Table { name: function, alias, .. } if let Some(name) = answer_name(source) => {
+                let (plan, columns) = self.relation(&name?, false)?;
+                (plan, function.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);

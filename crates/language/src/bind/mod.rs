@@ -25,6 +25,7 @@ mod cte;
 mod expr;
 mod from;
 mod group;
+mod joined_change;
 mod membership;
 pub(crate) mod naming;
 mod order;
@@ -127,19 +128,26 @@ impl<'a> Binder<'a> {
 
     /// The plan and the fields of a `SELECT`.
     pub fn query(&mut self, select: &Select) -> Result<Query> {
-        self.complexity = Complexity::default();
-        self.builder.start_query();
+        self.start_plan();
         let tree = match &select.0 {
             Form::Bare(name) => return self.whole_relation(name),
             Form::Tree(tree) => tree,
         };
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
-        let BoundQuery { mut plan, outputs } = self.rows(tree, consumer)?;
-        if !self.typing.describing {
-            plan = self.builder.simplified(plan)?;
-        }
+        let BoundQuery { plan, outputs } = self.rows(tree, consumer)?;
+        let plan = self.finish_plan(plan)?;
         let fields = outputs.into_iter().map(|output| Field { name: output.name, ty: output.column.ty }).collect();
         Ok(Query { plan, fields })
+    }
+
+    /// The limits on complexity hold for each plan by itself.
+    fn start_plan(&mut self) {
+        self.complexity = Complexity::default();
+        self.builder.start_query();
+    }
+
+    fn finish_plan(&self, plan: Plan) -> Result<Plan> {
+        if self.typing.describing { Ok(plan) } else { self.builder.simplified(plan) }
     }
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {

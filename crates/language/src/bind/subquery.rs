@@ -50,8 +50,6 @@ impl Binder<'_> {
 
     fn subquery(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         match self.scopes.current().clause {
-            Clause::Scenario => Err(Error::new(Code::UNDECLARED, "a scenario's statement cannot have a subquery")
-                .with_hint("No line of ALLOW admits it. Run the subquery first, and list its values.")),
             Clause::Question => Err(Error::unsupported("a subquery in this condition")),
             Clause::Plain(place) => Err(Error::unsupported(format_args!("a subquery in {place}"))),
             _ => self.count_relation().and_then(|()| self.rows(query, Consumer::Query)),

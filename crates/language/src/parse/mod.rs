@@ -4,6 +4,7 @@ mod capture;
 mod dialect;
 mod exclusion;
 mod explore;
+pub(crate) mod quoted;
 mod session;
 mod table;
 mod tokens;

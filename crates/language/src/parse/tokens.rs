@@ -39,6 +39,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         true
     });
     mark_allow(&mut tokens);
+    quote_questions(&mut tokens, text);
     respell(&mut tokens)?;
     super::exclusion::carry_in_names(&mut tokens);
     check_depth(&tokens)?;
@@ -85,6 +86,39 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Turns `FROM (WHAT IF … SWEEP …)` and the like, which `sqlparser` cannot read, into `FROM answer('WHAT IF …')`.
+fn quote_questions(tokens: &mut Vec<TokenWithSpan>, text: &str) {
+    let mut open = 1;
+    while open + 2 < tokens.len() {
+        if let Some(close) = question_end(&tokens[open - 1..]).map(|length| open - 1 + length) {
+            let first = tokens[open].span.end.column as usize - 1;
+            let question = text.chars().take(start(tokens[close].span) as usize - 1).skip(first).collect();
+            let span = tokens[open].span;
+            let call = [Token::make_word("answer", None), Token::LParen, Token::SingleQuotedString(question)];
+            tokens.splice(open..close, call.map(|token| TokenWithSpan::new(token, span)));
+        }
+        open += 1;
+    }
+}
+
+/// If the tokens begin with `FROM`, `JOIN` or a comma and then one of our questions in parentheses, where those close.
+fn question_end(tokens: &[TokenWithSpan]) -> Option<usize> {
+    let [before, Token::LParen, first, second] = [0, 1, 2, 3].map(|place| &tokens[place].token) else { return None };
+    let is_any = |token: &Token, words: &[&str]| words.iter().any(|word| is_word(token, word));
+    let is_question = (is_word(first, "what") && is_word(second, "if"))
+        || (is_word(first, "why") && is_word(second, "not") && *before != Token::Comma)
+        || (is_word(first, "compare") && is_any(second, &["select", "with", "table", "by", "stepwise"]))
+        || (is_any(first, &["sweep", "seek"]) && matches!(second, Token::Placeholder(_)));
+    if !is_question || !(*before == Token::Comma || is_any(before, &["from", "join"])) {
+        return None;
+    }
+    let mut depth = 0;
+    tokens.iter().position(|token| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0 && token.token == Token::RParen
+    })
 }
 
 fn mark_allow(tokens: &mut [TokenWithSpan]) {

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use sqlparser::ast;
+use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
 use super::Reader;
-use crate::syntax::{Step, Verb};
+use crate::syntax::{Inserted, Step, Verb};
 use crate::{Insert, Name, WhatIf};
 
 impl Reader<'_> {
@@ -25,18 +26,14 @@ impl Reader<'_> {
             let (table, alias) = self.target()?;
             self.expect_word("set")?;
             let set = self.list(Self::assignment)?.into_iter().flatten().collect();
-            self.refuse_in_scenario("from")?;
-            (table, alias, Verb::Update { set, condition: self.condition()? })
+            let from = self.joined_tables("from")?;
+            (table, alias, Verb::Update { set, from, condition: self.condition()? })
         } else if self.words(&["delete", "from"]) {
             let (table, alias) = self.target()?;
-            self.refuse_in_scenario("using")?;
-            (table, alias, Verb::Delete { condition: self.condition()? })
+            let using = self.joined_tables("using")?;
+            (table, alias, Verb::Delete { using, condition: self.condition()? })
         } else if self.words(&["insert", "into"]) {
-            let undeclarable = |error: Error| match error.code {
-                Code::UNSUPPORTED => Error { code: Code::UNDECLARED, ..error },
-                _ => error,
-            };
-            let insert = self.insert().map_err(undeclarable)?;
+            let insert = self.insert()?;
             (insert.table.clone(), None, Verb::Insert(insert))
         } else if self.word("set") {
             let parameter = self.parameter()?;
@@ -48,20 +45,25 @@ impl Reader<'_> {
             (self.relation()?, None, Verb::Scenario)
         } else {
             for verb in ["with", "merge", "truncate"] {
-                self.refuse_in_scenario(verb)?;
+                self.refuse_word(verb)?;
             }
             return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO, SET or SCENARIO"));
         };
-        self.refuse_in_scenario("returning")?;
-        Ok(Step { text: self.text_since(position).to_owned(), position, target, alias, verb, scenario: None })
+        self.refuse_word("returning")?;
+        Ok(Step::new(self.text_since(position).to_owned(), position, target, alias, verb))
     }
 
-    fn refuse_in_scenario(&self, word: &str) -> Result<()> {
+    /// The tables after `FROM` or `USING`, if that word comes.
+    fn joined_tables(&mut self, word: &str) -> Result<Vec<ast::TableWithJoins>> {
+        if self.word(word) { self.list(|reader| reader.read(Parser::parse_table_and_joins)) } else { Ok(Vec::new()) }
+    }
+
+    fn refuse_word(&self, word: &str) -> Result<()> {
         if !self.at_word(word) {
             return Ok(());
         }
-        Err(Error::new(Code::UNDECLARED, format!("a scenario's statement cannot use {}", word.to_uppercase()))
-            .with_hint("No line of ALLOW admits it. Write an UPDATE, DELETE or INSERT … VALUES on a single table.")
+        Err(Error::unsupported(format_args!("{} at this place in a change", word.to_uppercase()))
+            .with_hint("Write a plain UPDATE, DELETE or INSERT. It may have FROM, USING and subqueries.")
             .at(self.position()))
     }
 
@@ -85,7 +87,7 @@ impl Reader<'_> {
         self.expect(Token::Eq)?;
         self.word("row");
         let position = self.position();
-        let values = self.enclosed(|reader| reader.refuse_in_scenario("select").and_then(|()| reader.value()))?;
+        let values = self.enclosed(|reader| reader.refuse_word("select").and_then(|()| reader.value()))?;
         if values.len() != columns.len() {
             return Err(Error::new(Code::SYNTAX, "number of columns does not match number of values").at(position));
         }
@@ -98,24 +100,24 @@ impl Reader<'_> {
 
     pub(super) fn insert(&mut self) -> Result<Insert> {
         let table = self.relation()?;
-        let listed =
-            *self.peek() == Token::LParen && !super::is_word(&self.parser.peek_nth_token_ref(1).token, "select");
+        let opens_query = |word: &&str| super::is_word(&self.parser.peek_nth_token_ref(1).token, word);
+        let listed = *self.peek() == Token::LParen && !["select", "with"].iter().any(opens_query);
         let columns = if listed { self.enclosed(Self::name)? } else { Vec::new() };
         let rows = if self.words(&["default", "values"]) {
-            vec![Vec::new()]
+            Inserted::Values(Arc::new(vec![Vec::new()]))
         } else if self.word("values") {
-            self.list(|reader| reader.enclosed(Self::value))?
+            Inserted::Values(Arc::new(self.list(|reader| reader.enclosed(Self::value))?))
         } else if self.at_query() {
-            return Err(Error::unsupported("INSERT … SELECT").with_hint("Use INSERT … VALUES.").at(self.position()));
+            Inserted::Query(self.tree()?.into())
         } else {
-            return Err(self.unexpected("VALUES"));
+            return Err(self.unexpected("VALUES or SELECT"));
         };
         for (word, clause) in [("on", "ON CONFLICT"), ("returning", "RETURNING")] {
             if self.at_word(word) {
                 return Err(Error::unsupported(clause).at(self.position()));
             }
         }
-        Ok(Insert { table, columns, rows: Arc::new(rows) })
+        Ok(Insert { table, columns, rows })
     }
 
     pub(super) fn change_outside_what_if(&mut self) -> Error {

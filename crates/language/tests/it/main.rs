@@ -37,7 +37,7 @@ fn check(text: &str, arguments: &[Argument]) -> Result<Vec<exact::Type>> {
                 binder.query(select)?;
                 if let Some(what_if) = what_if {
                     let asked = capture("CREATE CAPTURE q AS SELECT $n FROM a, b ALLOW (SET $n date DEFAULT NULL)")?;
-                    what_if.check_known(&[&asked.declaration])?;
+                    what_if.check_parameters(&[&asked.declaration])?;
                     binder.scenario(what_if, &asked.declaration)?;
                 }
             }

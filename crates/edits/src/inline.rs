@@ -1,0 +1,263 @@
+//! Turning a statement that reads other tables into a function of one row.
+//!
+//! The binder leaves such a statement as a plan: a scan of its table, joined to whatever else it reads. There are two
+//! ways to be rid of the joins.
+//!
+//! * Where each is on equal keys, its other side is read by itself, and the join becomes a list or a lookup. That costs
+//!   what the other tables do, and never reads the table that is changed, which may have billions of rows.
+//! * Any other plan is run whole, on each distinct combination of the values that it reads from the changed table. Its
+//!   result is then one lookup by those values.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{Fresh, JoinKind, Plan, join_keys};
+use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
+use language::{Change, Edit, Effect, JoinedChange};
+
+use crate::apply::{is_true, not, only_if, substituted};
+
+/// The most rows that a statement's lists and lookups may each have. They travel with every plan that uses them.
+const CONSTANT_ROWS_MAX: usize = 4_000_000;
+
+/// Runs plans on the tables as they are just before the statement.
+pub trait Reader: Sync {
+    /// All rows of a plan that is not yet optimised.
+    fn rows(&self, plan: Plan) -> impl Future<Output = Result<Vec<Vec<Value>>>> + Send;
+}
+
+/// The plain change that does the same to the table, as long as the other tables stay as they are.
+pub async fn inline(joined: JoinedChange, reader: &impl Reader) -> Result<Change> {
+    let edit = match &joined.effect {
+        Effect::Insert => Edit::Insert { rows: bounded(joined.rows.clone(), reader).await?.ok_or_else(too_many)? },
+        _ => match by_keys(&joined, reader).await? {
+            Some(edit) => edit,
+            None => by_distinct_rows(&joined, reader).await?,
+        },
+    };
+    Ok(Change { table: joined.table, edit, reads: joined.reads, position: joined.position })
+}
+
+fn too_many() -> Error {
+    Error::new(
+        Code::LIMIT_EXCEEDED,
+        format!("the statement takes more than {CONSTANT_ROWS_MAX} rows from other tables"),
+    )
+    .with_hint("Narrow its subquery, or state the condition on the table's own columns.")
+}
+
+/// Absent if there are too many.
+async fn bounded(plan: Plan, reader: &impl Reader) -> Result<Option<Vec<Vec<Value>>>> {
+    let count = Expr::Literal(Value::Int(CONSTANT_ROWS_MAX as i64 + 1), Type::Int8);
+    let rows = reader.rows(Plan::Limit { input: Box::new(plan), offset: Expr::null(Type::Int8), count }).await?;
+    Ok((rows.len() <= CONSTANT_ROWS_MAX).then_some(rows))
+}
+
+/// The columns of the statement's plan that hold new values.
+fn new_values(joined: &JoinedChange) -> Vec<Column> {
+    match &joined.effect {
+        Effect::Update(set) => set.iter().map(|(_, column)| *column).collect(),
+        Effect::Delete | Effect::Insert => vec![],
+    }
+}
+
+/// How an edit refers to each column of the changed table.
+fn own_columns(joined: &JoinedChange) -> BTreeMap<Column, Expr> {
+    joined.row.iter().zip(0..).map(|(column, id)| (*column, Column { id, ty: column.ty }.into())).collect()
+}
+
+fn edit(joined: &JoinedChange, condition: Expr, values: impl IntoIterator<Item = Expr>) -> Edit {
+    match &joined.effect {
+        Effect::Update(set) => {
+            Edit::Update { set: set.iter().map(|(position, _)| *position).zip(values).collect(), condition }
+        }
+        _ => Edit::Delete { condition },
+    }
+}
+
+/// Absent if some join is on more than equal keys, or if its other side is too large.
+async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<Edit>> {
+    let wanted = new_values(joined);
+    let plan = algebra::prune(joined.rows.clone().keep(wanted.clone()));
+    let mut operators = vec![&plan];
+    while let Some(input) = operators[operators.len() - 1].inputs().first() {
+        operators.push(input);
+    }
+    let mut function = RowFunction { values: own_columns(joined), conditions: vec![], fresh: Fresh::after([&plan]) };
+    while let Some(operator) = operators.pop() {
+        match operator {
+            Plan::Scan { columns, .. } if columns.iter().all(|(_, column)| joined.row.contains(column)) => {}
+            Plan::Keep { .. } => {}
+            Plan::Filter { conditions, .. } => function.conditions.extend(function.all_over_row(conditions)),
+            Plan::Extend { column, value, .. } => {
+                _ = function.values.insert(*column, substituted(value, &function.values))
+            }
+            Plan::Join { kind, left, right, on } => {
+                let is_last_test =
+                    !operators.iter().any(|above| matches!(above, Plan::Filter { .. } | Plan::Join { .. }));
+                if !function.join(Join { kind: *kind, left, right, on, is_last_test }, reader).await? {
+                    return Ok(None);
+                }
+            }
+            _ => return Ok(None),
+        }
+    }
+    let condition = function.condition();
+    let values: Vec<_> = wanted.iter().map(|column| function.values[column].clone()).collect();
+    // A subquery's value is now a constant, but its errors must still wait for a row that needs it.
+    let fails_when_folded = values.iter().chain([&condition]).any(|expr| expr.clone().simplify().is_err());
+    if fails_when_folded {
+        return Ok(None);
+    }
+    let values = values.into_iter().map(Expr::simplify).collect::<Result<Vec<_>>>()?;
+    Ok(Some(edit(joined, condition.simplify()?, values)))
+}
+
+/// A part of the statement's plan, as expressions over one row of the changed table.
+struct RowFunction {
+    values: BTreeMap<Column, Expr>,
+    /// Each sees only rows that passed those before it.
+    conditions: Vec<Expr>,
+    fresh: Fresh,
+}
+
+struct Join<'a> {
+    kind: JoinKind,
+    left: &'a Plan,
+    right: &'a Plan,
+    on: &'a [Expr],
+    /// If so, any one of a row's matches will do, as it does in PostgreSQL.
+    is_last_test: bool,
+}
+
+impl RowFunction {
+    fn all_over_row(&self, exprs: &[Expr]) -> Vec<Expr> {
+        exprs.iter().map(|expr| substituted(expr, &self.values)).collect()
+    }
+
+    fn condition(&self) -> Expr {
+        // `AND` goes on after a NULL, where a filter stops.
+        let guards = |place: usize| self.conditions[place + 1..].iter().any(Expr::can_fail);
+        let conditions = self.conditions.iter().cloned().enumerate();
+        Expr::all(conditions.map(|(place, condition)| if guards(place) { is_true(condition) } else { condition }))
+    }
+
+    /// Takes in a join, unless it cannot be a lookup.
+    async fn join(&mut self, join: Join<'_>, reader: &impl Reader) -> Result<bool> {
+        let left_columns = join.left.columns();
+        let reads_left = |column: &Column| left_columns.contains(column);
+        let (keys, rest) = join_keys(join.on, &left_columns);
+        let (on_left, on_right): (Vec<_>, Vec<_>) =
+            rest.into_iter().partition(|rest| rest.columns().iter().all(reads_left));
+        if on_right.iter().flat_map(Expr::columns).any(|column| reads_left(&column)) {
+            return Ok(false);
+        }
+
+        let gives_columns = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+        let given = if gives_columns { join.right.columns() } else { vec![] };
+        let key_columns: Vec<_> = keys.iter().map(|key| self.fresh.column(key.right.ty())).collect();
+        let side = join.right.clone().filter(on_right);
+        let side =
+            keys.iter().zip(&key_columns).fold(side, |side, (key, column)| side.extend(*column, key.right.clone()));
+        let Some(mut rows) =
+            bounded(distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh), reader).await?
+        else {
+            return Ok(false);
+        };
+        rows.retain(|row| keys.iter().zip(row).all(|(key, value)| key.nulls_equal || !value.is_null()));
+        let row_count = rows.len();
+        let table = Constants::new(keys.iter().map(|key| substituted(&key.left, &self.values)).collect(), rows);
+        if table.rows.len() < row_count && !join.is_last_test {
+            return Ok(false);
+        }
+
+        let on_left = self.all_over_row(&on_left);
+        for (place, column) in given.iter().enumerate() {
+            let value = table.value(place, column.ty);
+            let value = if on_left.is_empty() { value } else { only_if(Expr::all(on_left.clone()), value) };
+            self.values.insert(*column, value);
+        }
+        let matched = Expr::all(on_left.into_iter().chain([table.has_key()]));
+        match join.kind {
+            JoinKind::Inner | JoinKind::Semi => self.conditions.push(matched),
+            JoinKind::Anti => self.conditions.push(not(is_true(matched))),
+            JoinKind::Mark(mark) => _ = self.values.insert(mark, is_true(matched)),
+            JoinKind::Left => {}
+            JoinKind::Full => return Ok(false),
+        }
+        Ok(true)
+    }
+}
+
+/// Each combination of these columns once. Without any, one row if the plan has some.
+fn distinct(plan: Plan, columns: Vec<Column>, fresh: &mut Fresh) -> Plan {
+    if !columns.is_empty() {
+        return plan.aggregate(columns, vec![]);
+    }
+    let constant = fresh.column(Type::Bool);
+    plan.extend(constant, true.into()).aggregate(vec![constant], vec![])
+}
+
+async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result<Edit> {
+    let wanted = new_values(joined);
+    let mut plan = joined.rows.clone();
+    let mut fresh = Fresh::after([&plan]);
+    let read: BTreeSet<_> = joined.reads.iter().map(|position| joined.row[*position]).collect();
+    let read = Vec::from_iter(read);
+    plan = algebra::prune(plan.keep([&read[..], &wanted].concat()));
+    plan.walk_mut(&mut |node| {
+        if matches!(node, Plan::Scan { .. }) && !read.is_empty() && node.columns().contains(&read[0]) {
+            let columns = node.columns();
+            *node = node.take().aggregate(columns, vec![]);
+        }
+    });
+    let plan = distinct(plan, [&read[..], &wanted].concat(), &mut fresh);
+    let own = own_columns(joined);
+    let rows = bounded(plan, reader).await?.ok_or_else(too_many)?;
+    let table = Constants::new(read.iter().map(|column| own[column].clone()).collect(), rows);
+    Ok(edit(joined, table.has_key(), wanted.iter().enumerate().map(|(place, column)| table.value(place, column.ty))))
+}
+
+/// Rows that have been read, and how a row of the changed table finds its own among them.
+struct Constants {
+    key: Vec<Expr>,
+    /// Each is a key and then its values. No key comes twice.
+    rows: Vec<Vec<Value>>,
+}
+
+impl Constants {
+    /// Of the rows with one key the least is kept, so that asking twice gives the same.
+    fn new(key: Vec<Expr>, mut rows: Vec<Vec<Value>>) -> Constants {
+        let order = |a: &[Value], b: &[Value]| {
+            a.iter().zip(b).map(|(a, b)| a.compare(b)).find(|order| order.is_ne()).unwrap_or(std::cmp::Ordering::Equal)
+        };
+        rows.sort_unstable_by(|a, b| order(a, b));
+        let mut seen = foldhash::HashSet::default();
+        rows.retain(|row| seen.insert(row[..key.len()].to_vec()));
+        Constants { key, rows }
+    }
+
+    /// True if the row's key is there, and otherwise false or NULL.
+    fn has_key(&self) -> Expr {
+        match &self.key[..] {
+            _ if self.rows.is_empty() => false.into(),
+            [only] if !only.ty().has_synonyms() && self.rows.iter().all(|row| !row[0].is_null()) => {
+                let members = self.rows.iter().map(|row| row[0].clone()).collect();
+                Expr::Call { function: Function::In(members), args: vec![only.clone()], ty: Type::Bool }
+            }
+            _ => self.lookup(|_| Value::Bool(true), Type::Bool),
+        }
+    }
+
+    /// The value at this place after the key, or NULL.
+    fn value(&self, place: usize, ty: Type) -> Expr {
+        self.lookup(|row| row[self.key.len() + place].clone(), ty)
+    }
+
+    fn lookup(&self, value: impl Fn(&[Value]) -> Value, ty: Type) -> Expr {
+        if self.key.is_empty() || self.rows.is_empty() {
+            return Expr::Literal(self.rows.first().map_or(Value::Null, |row| value(row)), ty);
+        }
+        let pairs: Vec<_> = self.rows.iter().map(|row| (row[..self.key.len()].to_vec(), value(row))).collect();
+        Expr::Call { function: Function::Lookup(pairs.into()), args: self.key.clone(), ty }
+    }
+}

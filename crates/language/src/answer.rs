@@ -1,0 +1,88 @@
+//! Answers as relations: the functions in `FROM` that take statements as text.
+//!
+//! They are standard SQL on the outside, so any tool can parse a query that uses them. A call is looked up like a table,
+//! under a name that spells it out, and [`Answer::named`] tells whoever looks it up what it stands for.
+
+use exact::{Code, Error, Result, Value};
+
+use crate::parse::quoted;
+use crate::syntax::ANSWER_FUNCTIONS;
+use crate::{Argument, Command, Condition, Name, Statement, WhatIf};
+
+/// What a call stands for. Each takes only its own scenario, whatever surrounds it.
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// `what_if('capture' [, 'statements'])`: the capture's rows under the statements.
+    WhatIf { capture: Name, what_if: WhatIf },
+    /// `sources('capture', 'table', 'condition' [, 'statements'])`: the table's rows that fed the matching ones.
+    Sources { capture: Name, table: Name, condition: Condition, what_if: WhatIf },
+    /// `answer('statement')`, and `why_not('capture', 'condition' [, 'statements'])`: that statement's rows.
+    Statement(Box<Statement>),
+}
+
+impl Answer {
+    /// Absent if the name is that of no call. While an argument is pending, only the columns are right.
+    pub fn named(name: &str, arguments: &[Argument]) -> Result<Option<Answer>> {
+        let Some((function, _)) = name.split_once('(').filter(|(function, _)| ANSWER_FUNCTIONS.contains(function))
+        else {
+            return Ok(None);
+        };
+        let texts = quoted::arguments(name)?.into_iter().map(|written| text_of(written, arguments));
+        // An error's position would count from the start of some string.
+        let within =
+            |error: Error| Error { message: format!("{}, in {function}(…)", error.message), position: None, ..error };
+        texts.collect::<Result<Vec<_>>>().and_then(|texts| Answer::called(function, &texts)).map(Some).map_err(within)
+    }
+
+    fn called(function: &str, texts: &[Option<String>]) -> Result<Answer> {
+        let statements =
+            |rest: &[Option<String>]| quoted::what_if(rest.iter().flatten().next().map_or("", String::as_str));
+        let condition = |text: &Option<String>| quoted::condition(text.as_deref().unwrap_or("true"));
+        Ok(match (function, texts) {
+            ("what_if", [capture, rest @ ..]) if rest.len() <= 1 => {
+                Answer::WhatIf { capture: quoted::relation(known(capture)?)?, what_if: statements(rest)? }
+            }
+            ("sources", [capture, table, row, rest @ ..]) if rest.len() <= 1 => Answer::Sources {
+                capture: quoted::relation(known(capture)?)?,
+                table: quoted::relation(known(table)?)?,
+                condition: condition(row)?,
+                what_if: statements(rest)?,
+            },
+            ("why_not", [capture, row, rest @ ..]) if rest.len() <= 1 => {
+                let capture = quoted::relation(known(capture)?)?;
+                let command = Command::WhyNot { what_if: Some(statements(rest)?), capture, condition: condition(row)? };
+                Answer::Statement(Box::new(Statement { text: String::new(), placeholders: 0, command }))
+            }
+            ("answer", [text]) => Answer::Statement(Box::new(quoted::question(known(text)?)?)),
+            _ => {
+                let message = format!("no such function takes {} arguments", texts.len());
+                return Err(Error::new(Code::UNKNOWN_FUNCTION, message).with_hint(
+                    "There are what_if(capture, statements), why_not(capture, condition [, statements]), \
+                     sources(capture, table, condition [, statements]) and answer(statement).",
+                ));
+            }
+        })
+    }
+}
+
+/// An argument on which the columns depend.
+fn known(text: &Option<String>) -> Result<&str> {
+    text.as_deref().ok_or_else(|| {
+        Error::unsupported("a bound parameter that decides the columns").with_hint("Write this argument as a string.")
+    })
+}
+
+/// Absent while it is pending.
+fn text_of(written: quoted::Text, arguments: &[Argument]) -> Result<Option<String>> {
+    let name = match written {
+        quoted::Text::Literal(text) => return Ok(Some(text)),
+        quoted::Text::Placeholder(name) => name,
+    };
+    match name[1..].parse::<usize>().ok().and_then(|number| arguments.get(number.checked_sub(1)?)) {
+        Some(Argument::Untyped(Some(text))) => Ok(Some(text.clone())),
+        Some(Argument::Typed(Value::Text(text), _)) => Ok(Some(text.to_string())),
+        Some(Argument::Pending(_)) => Ok(None),
+        Some(_) => Err(Error::new(Code::TYPE_MISMATCH, format!("{name} must be text, and not NULL"))),
+        None => Err(Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"))),
+    }
+}

@@ -1,0 +1,148 @@
+//! Changes that read other tables, through `FROM`, `USING`, subqueries or `INSERT … SELECT`.
+//!
+//! Each becomes the query that finds its rows. The changed table is scanned first, and everything else is joined to it.
+
+use algebra::{JoinKind, Plan, Source};
+use exact::{Column, Expr, Result};
+use sqlparser::ast;
+
+use super::Binder;
+use super::change::{checked_for_null, inserted_positions};
+use super::order::Consumer;
+use super::qualify::in_order_of_cost;
+use super::scope::{Clause, Scope};
+use super::typing::Operand;
+use crate::build::decorrelate::Decorrelator;
+use crate::syntax::{Inserted, Step, Verb};
+use crate::{Declaration, Effect, Insert, JoinedChange, Table};
+
+impl Binder<'_> {
+    pub(super) fn joined_change(&mut self, step: &Step, table: &Table) -> Result<JoinedChange> {
+        self.start_plan();
+        self.scopes.mentions.clear();
+        let mut row: Vec<_> = table.columns.iter().map(|column| self.builder.column(column.ty)).collect();
+        let (rows, effect) = match &step.verb {
+            Verb::Update { set, from, condition } => {
+                let (mut rows, scope) = self.changed_rows(step, table, &row, from, condition.as_ref())?;
+                let set = self.within(scope, Clause::Scenario, |binder| binder.assignments(set, table))?;
+                let (positions, values): (Vec<_>, _) = set.into_iter().unzip();
+                let columns = self.computed(&mut rows, values)?;
+                (rows, Effect::Update(positions.into_iter().zip(columns).collect()))
+            }
+            Verb::Delete { using, condition } => {
+                (self.changed_rows(step, table, &row, using, condition.as_ref())?.0, Effect::Delete)
+            }
+            Verb::Insert(insert) => {
+                row.clear();
+                (self.new_rows(insert, table)?, Effect::Insert)
+            }
+            Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
+        };
+        let is_mentioned = |position: &usize| self.scopes.mentions.iter().any(|(column, _)| *column == row[*position]);
+        let reads = (0..row.len()).filter(is_mentioned).collect();
+        let rows = self.finish_plan(rows)?;
+        Ok(JoinedChange { table: table.name.clone(), effect, rows, row, reads, position: step.position })
+    }
+
+    /// For a `SET` with subqueries: the parameter's place, and a plan for its one value. Absent if the capture lacks it.
+    pub fn joined_setting(&mut self, step: &Step, of: &Declaration) -> Result<Option<(usize, Plan)>> {
+        let place = of.parameters.iter().position(|parameter| parameter.name == step.target.text);
+        let (Some(place), Verb::Set(Some(written))) = (place, &step.verb) else { return Ok(None) };
+        let parameter = &of.parameters[place];
+        let mut bind = || {
+            self.start_plan();
+            let operand = self.within(Scope::default(), Clause::Scenario, |binder| binder.operand(written))?;
+            let value = self.typing.cast(operand, (parameter.ty, parameter.max_chars))?.cast(parameter.ty)?;
+            let mut plan = Plan::unit();
+            let columns = self.computed(&mut plan, vec![value])?;
+            self.finish_plan(plan.keep(columns))
+        };
+        bind().map(|plan| Some((place, plan))).map_err(|error| step.blame(error))
+    }
+
+    /// The rows that pass `WHERE`, joined to the tables of `FROM` or `USING`, and the names that they bring.
+    fn changed_rows(
+        &mut self,
+        step: &Step,
+        table: &Table,
+        row: &[Column],
+        from: &[ast::TableWithJoins],
+        condition: Option<&ast::Expr>,
+    ) -> Result<(Plan, Scope)> {
+        let named = table.columns.iter().zip(row).map(|(own, column)| (own.name.clone(), (*column).into()));
+        let mut alias = step.alias.as_ref().unwrap_or(&step.target).clone();
+        if step.alias.is_none() {
+            alias.text.drain(..alias.text.rfind('.').map_or(0, |dot| dot + 1));
+        }
+        let mut scope = Scope::of(Some(alias), named.collect());
+        let mut conditions = Vec::new();
+        let (items, others) = self.listed_sources(from, &mut conditions)?;
+        scope.append(others)?;
+        let conjuncts = self.within(scope.clone(), Clause::Scenario, |binder| binder.conjuncts(condition, "WHERE"))?;
+        conditions.extend(conjuncts.into_iter().map(|conjunct| conjunct.bound));
+
+        let with_subqueries: Vec<_> = conditions.extract_if(.., |own| self.subqueries.has_subquery(own)).collect();
+        let reads_only_row = |condition: &Expr| condition.columns().iter().all(|column| row.contains(column));
+        let (own, on): (Vec<_>, Vec<_>) = conditions.into_iter().partition(reads_only_row);
+        let columns = row.iter().copied().enumerate().collect();
+        let mut rows = Plan::Scan { source: Source::Named(table.name.clone()), columns };
+        rows = rows.filter(vec![in_order_of_cost(self.typing.simplified(Expr::all(own))?)]);
+        let mut items = items.into_iter();
+        if let Some(first) = items.next() {
+            let mut decorrelator = Decorrelator::new(&mut self.builder);
+            let others = items
+                .try_fold(first, |left, right| decorrelator.dependent_join(left, JoinKind::Inner, right, vec![]))?;
+            rows = rows.join(JoinKind::Inner, others, on);
+        }
+        Ok((self.subqueries.filter(&mut self.builder, rows, with_subqueries)?, scope))
+    }
+
+    /// Adds a column for each value, with the subqueries that it needs.
+    fn computed(&mut self, rows: &mut Plan, mut values: Vec<Expr>) -> Result<Vec<Column>> {
+        *rows = self.subqueries.attach(&mut self.builder, rows.take(), &mut values)?;
+        Ok(values.into_iter().map(|value| self.builder.compute(rows, value)).collect())
+    }
+
+    /// The rows that an `INSERT` adds, with all the table's columns.
+    fn new_rows(&mut self, insert: &Insert, table: &Table) -> Result<Plan> {
+        match &insert.rows {
+            Inserted::Query(query) => {
+                let query = self.rows(query, Consumer::Query)?;
+                let positions = inserted_positions(insert, table, [query.outputs.len()].into_iter())?;
+                let mut given = Vec::new();
+                for (position, output) in positions.into_iter().zip(query.outputs) {
+                    let operand = output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped);
+                    let column = &table.columns[position];
+                    given.push((position, checked_for_null(self.typing.assign(operand, column)?, column)));
+                }
+                self.completed(query.plan, given, table)
+            }
+            Inserted::Values(rows) => {
+                let positions = inserted_positions(insert, table, rows.iter().map(Vec::len))?;
+                let mut inputs = Vec::new();
+                for written in rows.iter() {
+                    let given = self.within(Scope::default(), Clause::Scenario, |binder| {
+                        let value = |(position, written): (&usize, &Option<ast::Expr>)| {
+                            Ok((*position, binder.stored_value(written.as_ref(), &table.columns[*position])?))
+                        };
+                        positions.iter().zip(written).map(value).collect()
+                    })?;
+                    inputs.push(self.completed(Plan::unit(), given, table)?);
+                }
+                let columns = table.columns.iter().map(|column| self.builder.column(column.ty)).collect();
+                Ok(Plan::Union { inputs, columns })
+            }
+        }
+    }
+
+    /// Whole rows of the table: the values that are `given` for some positions, and defaults for the others.
+    fn completed(&mut self, mut rows: Plan, given: Vec<(usize, Expr)>, table: &Table) -> Result<Plan> {
+        let defaults = table.columns.iter().map(|column| self.stored_value(None, column));
+        let mut values = defaults.collect::<Result<Vec<_>>>()?;
+        for (position, value) in given {
+            values[position] = value;
+        }
+        let columns = self.computed(&mut rows, values)?;
+        Ok(rows.keep(columns))
+    }
+}

@@ -1,0 +1,65 @@
+//! The parts of statements that come as strings, in the arguments of `what_if` and its kin.
+
+use std::sync::Arc;
+
+use exact::{Error, Result};
+use sqlparser::tokenizer::Token;
+
+use super::{Reader, with_reader};
+use crate::syntax::{Origin, Step};
+use crate::{Command, Condition, Name, Statement, WhatIf};
+
+/// An argument of such a function.
+pub(crate) enum Text {
+    Literal(String),
+    /// With its `$`.
+    Placeholder(String),
+}
+
+/// The arguments of a call, from its standard spelling.
+pub(crate) fn arguments(call: &str) -> Result<Vec<Text>> {
+    let text = |token: sqlparser::tokenizer::TokenWithSpan| match token.token {
+        Token::SingleQuotedString(text) => Some(Text::Literal(text)),
+        Token::Placeholder(name) => Some(Text::Placeholder(name)),
+        _ => None,
+    };
+    Ok(super::tokenize(call)?.into_iter().filter_map(text).collect())
+}
+
+pub(crate) fn relation(text: &str) -> Result<Name> {
+    whole(text, |reader| reader.relation())
+}
+
+pub(crate) fn condition(text: &str) -> Result<Condition> {
+    whole(text, |reader| reader.expr()).map(|condition| Condition(Arc::new(condition)))
+}
+
+/// Statements parted by semicolons.
+pub(crate) fn what_if(text: &str) -> Result<WhatIf> {
+    // The line's end closes a comment.
+    let steps = whole(&format!("({text}\n)"), |reader| reader.lines(Reader::step))?;
+    Ok(WhatIf(steps.into_iter().map(|step| Arc::new(Step { origin: Origin::Quoted, ..step })).collect()))
+}
+
+/// A statement that only asks, and gives rows.
+pub(crate) fn question(text: &str) -> Result<Statement> {
+    let command = whole(text, |reader| reader.command())?;
+    if !matches!(command, Command::Select { .. } | Command::Explore { .. } | Command::WhyNot { .. }) {
+        return Err(Error::unsupported("this statement in FROM")
+            .with_hint("It takes SELECT, WHY NOT, COMPARE, SWEEP and SEEK."));
+    }
+    Ok(Statement { text: text.to_owned(), placeholders: 0, command })
+}
+
+/// Reads all of the text as one part.
+fn whole<T>(text: &str, part: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
+    with_reader(text, |reader| {
+        let read = part(reader)?;
+        if *reader.peek() != Token::EOF {
+            return Err(reader.unexpected("the end of the string"));
+        } else if reader.placeholders_since(0)? > 0 {
+            return Err(Error::unsupported("a bound parameter inside a string").with_hint("Bind the whole string."));
+        }
+        Ok(read)
+    })
+}
