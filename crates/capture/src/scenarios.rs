@@ -3,11 +3,9 @@
 //! A name is looked up each time it is used, so replacing a scenario changes those that are stacked on it. It is written
 //! out before a statement is bound; nothing after that knows of names.
 
-use std::borrow::Cow;
-
 use exact::{Code, Error, Result};
-use language::{CreateScenario, Name, Statement, WhatIf};
-use statement::{Call, Scope};
+use language::{CreateScenario, WhatIf};
+use statement::Call;
 use tables::{Body, Entry, Found, Kind, Transaction, unknown};
 
 use crate::stored::Capture;
@@ -23,7 +21,13 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
-    create.what_if.check_known(&declarations)?;
+    create.what_if.check_parameters(&declarations)?;
+    for table in create.what_if.steps().iter().filter_map(|step| step.table()) {
+        let is_captured = declarations.iter().any(|declaration| declaration.tables.contains_key(&table.text));
+        if !is_captured && !entries.iter().any(|entry| entry.kind() == Kind::Table && entry.table.name == table.text) {
+            return Err(unknown(Kind::Table, table));
+        }
+    }
     write_out(&call.transaction, create.what_if.clone(), Some(create)).await?;
 
     let (owner, table) = (call.user.name.clone(), language::Table::of_fields(name, &[]));
@@ -36,22 +40,9 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     call.publish(call.begin(Kind::Scenario, name).await?, &entry, vec![], &[], may_replace).await
 }
 
-/// The statement with its named scenarios written out, after the session's own if it asks a capture.
-pub async fn with_scenarios<'a>(
-    transaction: &Transaction,
-    statement: &'a Statement,
-    scope: &Scope,
-    selected: Option<&str>,
-) -> Result<Cow<'a, Statement>> {
-    let Some(written) = statement.command.what_if() else { return Ok(Cow::Borrowed(statement)) };
-    let what_if = match (selected.filter(|_| scope.has_capture()), written) {
-        (Some(name), written) => written.clone().unwrap_or_default().after(Name { text: name.into(), position: 1 }),
-        (None, Some(written)) if written.first_use().is_some() => written.clone(),
-        (None, _) => return Ok(Cow::Borrowed(statement)),
-    };
-    let mut statement = statement.clone();
-    statement.command.set_what_if(write_out(transaction, what_if, None).await?);
-    Ok(Cow::Owned(statement))
+/// The statements, with the named scenarios among them written out.
+pub async fn written_out(transaction: &Transaction, what_if: WhatIf) -> Result<WhatIf> {
+    write_out(transaction, what_if, None).await
 }
 
 async fn write_out(
@@ -65,7 +56,7 @@ async fn write_out(
             let limit = format!("{USES_MAX} uses of a name, or {} KiB", TEXT_BYTES_MAX >> 10);
             return Err(Error::new(Code::LIMIT_EXCEEDED, format!("the named scenarios come to more than {limit}")));
         }
-        let Some(name) = what_if.first_use() else { return Ok(what_if) };
+        let Some(name) = what_if.first_use() else { return what_if.check_size().map(|()| what_if) };
         if creating.is_some_and(|create| create.name.text == name.text) {
             let message = format!("scenario \"{}\" would be stacked on itself", name.text);
             return Err(Error::new(Code::new(b"42P19"), message).at(name.position));

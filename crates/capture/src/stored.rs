@@ -1,12 +1,15 @@
 //! A capture, as its manifest holds it.
 
-use algebra::Source;
-use dataflow::{Input, Inputs};
-use exact::Result;
-use language::{Declaration, Field, Name};
-use provenance::{Polynomials, Variables};
+use std::collections::BTreeSet;
+
+use algebra::{Plan, Source};
+use dataflow::{Batches, Executor, Input, Inputs};
+use exact::{Code, Error, Result};
+use itertools::Itertools;
+use language::{Declaration, Field, Name, Scenario, Table};
+use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
-use statement::Scope;
+use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Kind};
 use whynot::Relaxations;
 
@@ -14,6 +17,8 @@ use whynot::Relaxations;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Capture {
     pub query_text: String,
+    /// The query, bound but not optimised, for reruns.
+    pub plan: Plan,
     pub fields: Vec<Field>,
     pub declaration: Declaration,
     pub polynomials: Artefact<Polynomials>,
@@ -38,6 +43,12 @@ impl<T> Artefact<T> {
     pub fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
         let input = |source| if let Source::Terms(id) = source { Some((source, self.input(found, id))) } else { None };
         sources.into_iter().filter_map(input).collect()
+    }
+
+    /// Runs a plan over its tables of terms.
+    pub async fn run(&self, call: &Call, found: &Found, plan: Plan, executor: Executor) -> Result<Batches> {
+        let inputs = self.inputs(found, plan.sources());
+        Ok(call.dataflow.run(plan, inputs, executor).await?.batches)
     }
 }
 
@@ -68,12 +79,26 @@ impl Capture {
         Ok((found, Capture::of(&found.entry)?.expect("it is a capture")))
     }
 
-    /// All captures that a statement names.
-    pub fn all(scope: &Scope) -> Result<Vec<(&String, &Found, &Capture)>> {
+    /// The captures among these names.
+    pub fn among<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> Result<Vec<(&'a String, &'a Found, &'a Capture)>> {
         let mut captures = vec![];
-        for (name, found) in &scope.stored {
+        for (name, found) in names.iter().filter_map(|name| scope.stored.get_key_value(name)) {
             captures.extend(Capture::of(&found.entry)?.map(|capture| (name, found, capture)));
         }
         Ok(captures)
+    }
+
+    /// One of its own tables, as it was when captured.
+    pub fn table(&self, name: &Name) -> Result<&Table> {
+        self.declaration.tables.get(&name.text).ok_or_else(|| {
+            let tables = self.declaration.tables.keys().join(", ");
+            Error::new(Code::UNKNOWN_RELATION, format!("the capture reads no table \"{}\"", name.text))
+                .with_hint(format!("It reads {tables}."))
+        })
+    }
+
+    /// The classes that the scenario's text fits, or `WI001`.
+    pub fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
+        Admission::new(scenario, &self.declaration, &self.variables.content)
     }
 }

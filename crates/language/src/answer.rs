@@ -9,7 +9,7 @@ use crate::parse::quoted;
 use crate::syntax::ANSWER_FUNCTIONS;
 use crate::{Argument, Command, Condition, Name, Statement, WhatIf};
 
-/// What a call stands for. Each takes only its own scenario, whatever surrounds it.
+/// What a call stands for. Each but `answer` takes only its own scenario, whatever surrounds it.
 #[derive(Clone, Debug)]
 pub enum Answer {
     /// `what_if('capture' [, 'statements'])`: the capture's rows under the statements.

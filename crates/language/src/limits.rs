@@ -22,6 +22,9 @@ pub const MAX_EXPRESSION_DEPTH: usize = 200;
 pub const MAX_RELATIONS: usize = 256;
 /// Relational operators on top of one another.
 pub const MAX_PLAN_DEPTH: usize = 1_000;
+/// The statements of a scenario and their assignments, each of which is an operator on top of the last. A statement
+/// counts again for each `INSERT` into its table that comes before it.
+pub const MAX_SCENARIO_PARTS: usize = 2_000;
 /// Operators and expression nodes that are made by copying, as each use of a `WITH` query does. Copies of copies grow
 /// exponentially.
 pub const MAX_COPIED_PARTS: usize = 200_000;

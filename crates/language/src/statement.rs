@@ -245,6 +245,16 @@ impl Statement {
 }
 
 impl Command {
+    /// Puts these statements before those of its `WHAT IF`, if it is a command that may have one.
+    pub fn put_under(&mut self, first: &WhatIf) {
+        if let Command::Select { what_if, .. } | Command::Explore { what_if, .. } | Command::WhyNot { what_if, .. } =
+            self
+        {
+            let own = what_if.iter().flat_map(WhatIf::steps);
+            *what_if = Some(WhatIf(first.steps().iter().chain(own).cloned().collect()));
+        }
+    }
+
     /// Its `WHAT IF`, or the lack of one, if it is a command that may have one.
     pub fn what_if(&self) -> Option<&Option<WhatIf>> {
         match self {
@@ -253,16 +263,6 @@ impl Command {
             | Command::WhyNot { what_if, .. }
             | Command::CopyTo(CopyTo { what_if, .. }) => Some(what_if),
             _ => None,
-        }
-    }
-
-    pub fn set_what_if(&mut self, new: WhatIf) {
-        match self {
-            Command::Select { what_if, .. }
-            | Command::Explore { what_if, .. }
-            | Command::WhyNot { what_if, .. }
-            | Command::CopyTo(CopyTo { what_if, .. }) => *what_if = Some(new),
-            _ => unreachable!("the command has no WHAT IF"),
         }
     }
 }

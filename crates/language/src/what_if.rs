@@ -1,6 +1,6 @@
 //! What can be done with a scenario's statements before they are bound.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
+use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
 use crate::syntax::{Origin, Step, Verb, is_input, reads_input, relations_in};
 use crate::{Change, Declaration, Edit, Name, Scenario, Table, WhatIf, quote};
 
@@ -86,6 +87,29 @@ impl WhatIf {
         let plain = self.0.iter().filter(|step| !step.is_joined);
         let changes = plain.filter_map(|step| step.outline(declaration.tables.get(&step.target.text)?));
         Scenario { changes: changes.collect(), parameters: Vec::new() }
+    }
+
+    /// Refuses a scenario whose plans would be too deep.
+    pub fn check_size(&self) -> Result<()> {
+        let mut inserts: HashMap<&str, usize> = HashMap::new();
+        let mut parts = 0;
+        for step in self.steps() {
+            let own = match &step.verb {
+                Verb::Update { set, .. } => 1 + set.len(),
+                Verb::Insert(_) => {
+                    *inserts.entry(&step.target.text).or_default() += 1;
+                    parts += 1;
+                    continue;
+                }
+                _ => 1,
+            };
+            parts += own * (1 + inserts.get(step.target.text.as_str()).unwrap_or(&0));
+        }
+        if parts <= MAX_SCENARIO_PARTS {
+            return Ok(());
+        }
+        Err(too_complex("statements and assignments in its scenario", MAX_SCENARIO_PARTS)
+            .with_hint("Put the new values in a table, and write one UPDATE … FROM that table."))
     }
 
     /// Refuses a `SET` of a parameter that none of these captures has. A named scenario serves many captures, so its

@@ -83,10 +83,35 @@ impl<'a> Admission<'a> {
         Ok(valuation)
     }
 
+    /// For each change, whether the ranges of the columns show that it picks no row. It errs towards no.
+    pub fn changing_nothing(&self, variables: &Variables) -> impl Iterator<Item = bool> {
+        self.changes.iter().enumerate().map(move |(index, change)| match &change.edit {
+            Edit::Update { condition, .. } | Edit::Delete { condition } => {
+                condition.bounds(&|column| self.bounds_before(index, column, variables)).decided() == Some(false)
+            }
+            Edit::Insert { rows } => rows.is_empty(),
+        })
+    }
+
+    /// What is known of a column of a change's table, just before that change.
+    fn bounds_before(&self, index: usize, column: Column, variables: &Variables) -> Bounds {
+        let table = &self.changes[index].table;
+        let is_as_captured = |position| {
+            let mut earlier = self.changes[..index].iter().filter(|earlier| earlier.table == *table);
+            earlier.all(|earlier| match &earlier.edit {
+                Edit::Insert { .. } => false,
+                edit => !assigned(edit).contains(&position),
+            })
+        };
+        match variables.statistics(table, column.id as usize) {
+            Some(statistics) if is_as_captured(column.id as usize) => bounds_of(statistics),
+            _ => Bounds::ANY,
+        }
+    }
+
     /// Whether a change can neither leave its class nor fail, as most show without a plan. It errs towards no.
     fn is_plainly_sound(&self, index: usize, variables: &Variables) -> bool {
-        let Change { table, edit, .. } = &self.changes[index];
-        let (set, condition) = match edit {
+        let (set, condition) = match &self.changes[index].edit {
             Edit::Update { set, condition } => (&set[..], condition),
             Edit::Delete { condition } => (&[][..], condition),
             Edit::Insert { .. } => return true,
@@ -96,17 +121,7 @@ impl<'a> Admission<'a> {
             Action::Update(domains) => domains.iter().any(|(_, domain)| !matches!(domain, Domain::Any)),
             _ => false,
         };
-        let is_as_captured = |position| {
-            let mut earlier = self.changes[..index].iter().filter(|earlier| earlier.table == *table);
-            earlier.all(|earlier| match &earlier.edit {
-                Edit::Insert { .. } => false,
-                edit => !assigned(edit).contains(&position),
-            })
-        };
-        let bounds = |column: Column| match variables.statistics(table, column.id as usize) {
-            Some(statistics) if is_as_captured(column.id as usize) => bounds_of(statistics),
-            _ => Bounds::ANY,
-        };
+        let bounds = |column| self.bounds_before(index, column, variables);
         let can_fail = |expr: &Expr| expr.can_fail() && expr.bounds(&bounds).can_fail;
         class.scope.is_none() && !has_domain && !can_fail(condition) && !set.iter().any(|(_, value)| can_fail(value))
     }

@@ -1,24 +1,22 @@
 //! One client's conversation.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use capture::{ask, build, explore, scenarios, why_not};
 use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
-use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Transaction as Control, WhatIf};
-use load::{Copying, Loader, Loads};
+use language::{Argument, Command, Field, Statement, Transaction as Control};
+use load::{Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
-use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Scope, Settings, User};
+use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Settings, User};
 use tables::{CONFLICT, Kind, Transaction};
 
 use crate::access::Writes;
+use crate::dispatch::{describe, run};
 use crate::engine::Listed;
 use crate::outcome::{Description, Outcome};
 use crate::transaction::{BlockStatus, State};
-use crate::{definition, names, query};
 
 /// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
 const MAX_ATTEMPTS: u32 = 50;
@@ -89,36 +87,11 @@ impl Session {
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
-        let transaction = self.transaction();
-        let scope = names::scope(&self.dataflow().cluster, &transaction, statement.relations()).await?;
-        let statement =
-            scenarios::with_scenarios(&transaction, statement, &scope, self.state.settings().scenario()).await?;
-        let mut binder = Binder::new(&scope, &arguments);
-        let fields = match &statement.command {
-            Command::Select { explain, what_if, select } => {
-                let query = binder.query(select)?;
-                ask::scenarios(&mut binder, &scope, what_if.as_ref())?;
-                Some(if *explain { Rows::explanation(vec![]).fields } else { query.fields })
-            }
-            Command::CreateCapture(create) => create.explain.then(build::size_fields),
-            Command::ShowPolynomial { capture: name, condition, .. } => {
-                ask::check_condition(&mut binder, &scope, name, condition.as_ref())?;
-                Some(ask::polynomial_fields())
-            }
-            Command::WhyNot { what_if, capture, condition } => {
-                why_not::Question::bind(&mut binder, &scope, what_if.as_ref(), capture, condition)?;
-                Some(whynot::fields())
-            }
-            Command::Explore { what_if, how, select } => {
-                Some(explore::describe(&mut binder, &scope, &what_if.clone().unwrap_or_default(), how, select)?)
-            }
-            Command::DescribeCapture(_) => Some(ask::describe::fields()),
-            Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
-            Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
-            Command::Show(name) => Some(self.show(name.as_deref())?.fields),
-            _ => None,
-        };
-        Ok(Description { parameters: binder.argument_types(), fields })
+        let settings = self.state.settings();
+        if let Command::Show(name) = &statement.command {
+            return Ok(Description { parameters: vec![], fields: Some(self.show(name.as_deref())?.fields) });
+        }
+        describe(&self.dataflow().cluster, &self.transaction(), statement, &arguments, settings.scenario(), 0).await
     }
 
     /// Runs a statement. Dropping the future, or the outcome, frees its work on every node.
@@ -181,7 +154,7 @@ impl Session {
         let loader = self.loader();
         let mut attempts = 1;
         loop {
-            let outcome = run(&call, &loader, statement).await?;
+            let outcome = run(&call, &loader, statement, call.settings.scenario(), 0).await?;
             if !call.is_autocommit || !call.transaction.has_changes() {
                 return Ok(outcome);
             }
@@ -311,86 +284,4 @@ fn heap_mib() -> Result<String> {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kib = status.split_once("RssAnon:").and_then(|(_, rest)| rest.split_whitespace().next()?.parse::<u64>().ok());
     kib.map(|kib| (kib >> 10).to_string()).ok_or_else(|| Error::unsupported("heap_mib on a system other than Linux"))
-}
-
-/// Runs a statement that reads or writes what is stored.
-async fn run(call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
-    if Writes::of(&statement.command) != Writes::Nothing {
-        call.transaction.open_fresh().await?;
-    }
-    let scope = &Arc::new(names::scope(&call.dataflow.cluster, &call.transaction, statement.relations()).await?);
-    if call.settings.is_serializable() && !matches!(statement.command, Command::Insert(_) | Command::CopyFrom(_)) {
-        scope.stored.keys().for_each(|name| call.transaction.note_read(name));
-    }
-    if !call.is_autocommit && scope.views.is_empty() {
-        // A block's snapshot dates from its first query, even one that reads nothing.
-        call.transaction.open(&BTreeSet::new()).await?;
-    }
-    let statement = scenarios::with_scenarios(&call.transaction, statement, scope, call.settings.scenario()).await?;
-    match (carry_out(call, loader, scope, &statement).await, statement.command.what_if()) {
-        // The statements of a sweep or a search mean nothing apart from a point.
-        (Err(error), Some(Some(what_if))) if !matches!(statement.command, Command::Explore { .. }) => {
-            Err(ask::first_fault(call, scope, what_if, error).boxed().await)
-        }
-        (outcome, _) => outcome,
-    }
-}
-
-async fn carry_out(call: &Call, loader: &Loader, scope: &Arc<Scope>, statement: &Statement) -> Result<Outcome> {
-    match &statement.command {
-        Command::CreateTable(create) => definition::create(call, create).await,
-        Command::DropTables { names, if_exists } => definition::drop(call, Kind::Table, names, *if_exists).await,
-        Command::DropCaptures { names, if_exists } => definition::drop(call, Kind::Capture, names, *if_exists).await,
-        Command::Truncate(names) => definition::truncate(call, scope, names),
-        Command::RefreshCapture(name) => {
-            build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
-        }
-        Command::AlterCapture(alter) => {
-            build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
-        }
-        Command::CreateScenario(create) => {
-            scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
-        }
-        Command::DropScenarios { names, if_exists } => definition::drop(call, Kind::Scenario, names, *if_exists).await,
-        Command::Explore { what_if, how, select } => {
-            explore::answer(call, scope, what_if.as_ref(), how, select).boxed().await.map(Outcome::Rows)
-        }
-        Command::Insert(insert) => {
-            Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))
-        }
-        Command::CopyFrom(copy) => Ok(match load::copy(call, loader, scope, copy).await? {
-            Copying::Done(rows) => Outcome::Done(format!("COPY {rows}")),
-            Copying::FromClient(copy) => Outcome::CopyIn(copy),
-        }),
-        Command::CopyTo(CopyTo { what_if, select, options }) => {
-            query::copy_out(rows(call, scope, what_if.as_ref(), select, false).await?, options).map(Outcome::CopyOut)
-        }
-        Command::Select { explain, what_if, select } => {
-            rows(call, scope, what_if.as_ref(), select, *explain).await.map(Outcome::Rows)
-        }
-        Command::CreateCapture(create) => {
-            let sizes = build::create(call, scope, create).boxed().await?;
-            Ok(sizes.map_or_else(|| Outcome::Done("CREATE CAPTURE".into()), Outcome::Rows))
-        }
-        Command::ShowPolynomial { capture, condition, limit } => {
-            let rows = ask::show_polynomial(call, scope, capture, condition.as_ref(), *limit).await?;
-            Ok(Outcome::Rows(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows }))
-        }
-        Command::WhyNot { what_if, capture, condition } => {
-            let question =
-                why_not::Question::bind(&mut call.binder(scope), scope, what_if.as_ref(), capture, condition)?;
-            why_not::answer(call, scope, capture, question).boxed().await.map(Outcome::Rows)
-        }
-        Command::DescribeCapture(name) => ask::describe::capture(call, scope, name).boxed().await.map(Outcome::Rows),
-        _ => Err(Error::unsupported("this statement")),
-    }
-}
-
-async fn rows(call: &Call, scope: &Scope, what_if: Option<&WhatIf>, select: &Select, explain: bool) -> Result<Rows> {
-    let rows = if what_if.is_some() || scope.has_capture() {
-        ask::select(call, scope, what_if, select, explain).boxed().await?
-    } else {
-        query::select(call, scope, select, explain).await?
-    };
-    Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
 }

@@ -8,12 +8,11 @@ use dataflow::Dataflow;
 use exact::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use language::{Argument, Binder, Coordinate};
+use language::{Argument, Binder, Coordinate, Relations};
 use scheduler::{Account, Canceller};
 use tables::{Entry, Found, Kind, Transaction};
 
 use crate::rows::Notices;
-use crate::scope::Scope;
 use crate::settings::Settings;
 use crate::user::User;
 
@@ -34,8 +33,8 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn binder<'a>(&'a self, scope: &'a Scope) -> Binder<'a> {
-        let mut binder = Binder::new(scope, &self.arguments);
+    pub fn binder<'a>(&'a self, relations: &'a dyn Relations) -> Binder<'a> {
+        let mut binder = Binder::new(relations, &self.arguments);
         binder.move_to(self.point.to_vec());
         binder
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::Source;
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
-use language::{Name, Table};
+use language::{Answer, Name, Table};
 use tables::{Found, Kind, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
@@ -13,6 +13,8 @@ use tables::{Found, Kind, Transaction, unknown};
 pub struct Scope {
     pub stored: BTreeMap<String, Found>,
     pub views: BTreeMap<String, (Table, Input)>,
+    /// Calls of `what_if` and `sources`, and captures under a named scenario's schema, each with its columns.
+    pub answers: BTreeMap<String, (Table, Answer)>,
 }
 
 impl Scope {
@@ -26,7 +28,7 @@ impl Scope {
         for name in names {
             let Some(found) = transaction.find(&name).await? else { continue };
             if found.entry.kind() == Kind::Scenario {
-                let hint = format!("Ask a capture under it: WHAT IF (SCENARIO {}) SELECT …", language::quote(&name));
+                let hint = format!("Ask a capture under it: SELECT * FROM {}.<capture>", language::quote(&name));
                 let message = format!("\"{name}\" is a scenario, and has no rows");
                 return Err(Error::new(Code::new(b"42809"), message).with_hint(hint));
             }
@@ -35,9 +37,9 @@ impl Scope {
         Ok(())
     }
 
-    /// Whether any of the names is a capture's.
-    pub fn has_capture(&self) -> bool {
-        self.stored.values().any(|found| found.entry.kind() == Kind::Capture)
+    /// Whether the name is a capture's.
+    pub fn is_capture(&self, name: &str) -> bool {
+        self.stored.get(name).is_some_and(|found| found.entry.kind() == Kind::Capture)
     }
 
     /// What the name stands for, which must be of this kind.
@@ -46,17 +48,22 @@ impl Scope {
         found.entry.expect(kind).map(|()| found).map_err(|error| error.at(name.position))
     }
 
+    /// The rows of a table or a view.
+    pub fn input(&self, name: &str) -> Option<Input> {
+        let table = self.stored.get(name).filter(|found| found.entry.kind() == Kind::Table);
+        table.map(|found| Input::Committed(found.clone(), 0)).or_else(|| Some(self.views.get(name)?.1.clone()))
+    }
+
     /// The tables and views, each as the `Source::Named` that the binder makes of it.
     pub fn inputs(&self) -> Inputs {
-        let tables = self.stored.iter().filter(|(_, found)| found.entry.kind() == Kind::Table);
-        let tables = tables.map(|(name, found)| (name, Input::Committed(found.clone(), 0)));
-        let views = self.views.iter().map(|(name, (_, rows))| (name, rows.clone()));
-        tables.chain(views).map(|(name, input)| (Source::Named(name.clone()), input)).collect()
+        let names = self.stored.keys().chain(self.views.keys());
+        names.filter_map(|name| Some((Source::Named(name.clone()), self.input(name)?))).collect()
     }
 }
 
 impl language::Relations for Scope {
     fn relation(&self, name: &str) -> Option<&Table> {
-        self.stored.get(name).map(|found| &found.entry.table).or_else(|| self.views.get(name).map(|(table, _)| table))
+        let stored = self.stored.get(name).map(|found| &found.entry.table);
+        stored.or_else(|| Some(&self.views.get(name)?.0)).or_else(|| Some(&self.answers.get(name)?.0))
     }
 }

@@ -43,6 +43,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("capture_budget", "0", Accepts::Bytes),
     ("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
     ("client_min_messages", "notice", Accepts::OneOf(MESSAGE_LEVELS)),
+    ("count_changes", "off", Accepts::Switch),
     ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy"])),
     ("default_transaction_deferrable", "off", Accepts::Switch),
     ("default_transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
@@ -74,6 +75,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("transaction_deferrable", "off", Accepts::Switch),
     ("transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
     ("transaction_read_only", "off", Accepts::Switch),
+    ("undeclared", "rerun", Accepts::OneOf(&["rerun", "refuse"])),
     ("unreachable_timeout", "10s", Accepts::Milliseconds),
     ("work_mem", "4MB", Accepts::Bytes),
 ];
@@ -219,6 +221,16 @@ impl Settings {
     pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
         let timeout_ms = self.amount("idle_in_transaction_session_timeout", TIME_UNITS);
         (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms))
+    }
+
+    /// Whether a scenario that a capture does not declare gets `WI001`, and not a rerun.
+    pub fn refuses_undeclared(&self) -> bool {
+        self.get("undeclared") == Ok("refuse")
+    }
+
+    /// Whether each statement of a scenario tells how many rows it changes, which takes a scan of its table.
+    pub fn counts_changes(&self) -> bool {
+        self.get("count_changes") == Ok("on")
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

@@ -2,17 +2,24 @@
 
 use itertools::Itertools;
 
+use crate::Answer;
 use crate::random::Random;
-use crate::sql::{Capture, Query, Statement, Table};
+use crate::sql::{Capture, Form, Query, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
 const WHY_NOT_PERCENT: u32 = 40;
+
+/// Without it, a scenario that is not declared must be answered all the same.
+pub const REFUSING: &str = "SET undeclared = 'refuse'";
+/// Enough for a sweep to be made in one plan.
+const SWEEP_POINTS: usize = 8;
 
 /// Tables this small would always be merged and read directly. These send them down the ways meant for large ones.
 const SETTINGS: &[(u32, &[&str])] = &[
     (50, &["SET merge_limit_terms = 0", "SET merge_limit_terms = 4", "SET merge_limit_terms = 20"]),
     (65, &["SET long_scan_terms = 0", "SET long_scan_terms = 0", "SET long_scan_terms = 10"]),
     (15, &["SET fast_paths = off"]),
+    (65, &[REFUSING]),
     (15, &["SET gather_limit_rows = 0", "SET gather_limit_rows = 5"]),
 ];
 
@@ -25,6 +32,17 @@ pub struct Case {
     /// `SET` statements for whatif alone. None may change an answer.
     pub settings: Vec<&'static str>,
     pub requests: Vec<Request>,
+    pub spelling: Spelling,
+}
+
+/// How scenarios are put to whatif, where they can be. None may change an answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Spelling {
+    WhatIf,
+    /// As `what_if(…)` in `FROM`.
+    Function,
+    /// With one of its constants swept over that same value, several times.
+    Sweep,
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +70,13 @@ impl Case {
                 settings.push(*random.pick(ones));
             }
         }
-        Case { tables, capture, why_not: random.chance(WHY_NOT_PERCENT), settings, requests }
+        let why_not = random.chance(WHY_NOT_PERCENT);
+        let spelling = match random.between(0..=9) {
+            0 => Spelling::Function,
+            1 => Spelling::Sweep,
+            _ => Spelling::WhatIf,
+        };
+        Case { tables, capture, why_not, settings, requests, spelling }
     }
 
     pub fn create_capture(&self) -> String {
@@ -77,7 +101,53 @@ impl Case {
             return query.to_string();
         };
         let select = outer.as_ref().map_or(format!("SELECT * FROM {}", self.capture.name), Query::to_string);
-        if statements.is_empty() { select } else { format!("WHAT IF ({}) {select}", statements.iter().format("; ")) }
+        if let Some((statements, axis)) = self.swept(request) {
+            format!("WHAT IF ({}) SWEEP {axis} {select}", statements.iter().format("; "))
+        } else if self.spelling == Spelling::Function && outer.is_none() {
+            format!("SELECT * FROM what_if('{}', $text${}$text$)", self.capture.name, statements.iter().format("; "))
+        } else if statements.is_empty() {
+            select
+        } else {
+            format!("WHAT IF ({}) {select}", statements.iter().format("; "))
+        }
+    }
+
+    /// If the request is sent as a sweep: its statements, and the axis that stands for a number in the last of them.
+    pub fn swept(&self, request: &Request) -> Option<(Vec<Statement>, String)> {
+        let mut statements = request.statements().to_vec();
+        let (input, number) = match statements.pop().filter(|_| self.spelling == Spelling::Sweep)? {
+            Statement::Set { parameter, value } => (parameter, value),
+            mut update @ Statement::Update { .. } => {
+                let Statement::Update { set, .. } = &mut update else { unreachable!("it was just matched") };
+                let value = &mut set.first_mut()?.1.form;
+                let Form::Literal(number) = std::mem::replace(value, Form::Parameter("swept".into())) else {
+                    return None;
+                };
+                statements.push(update);
+                ("swept".into(), number)
+            }
+            _ => return None,
+        };
+        let is_number = number.chars().all(|sign| sign.is_ascii_digit() || sign == '.');
+        is_number.then(|| (statements, format!("${input} IN ({})", vec![number; SWEEP_POINTS].join(", "))))
+    }
+
+    /// What whatif's reply says of the request. Of a sweep that is the first point's rows, if all points agree.
+    pub fn answer(&self, request: &Request, mut reply: Answer) -> Answer {
+        if self.swept(request).is_some() {
+            reply.names.remove(0);
+            reply.type_oids.remove(0);
+            reply.rows.iter_mut().for_each(|row| _ = row.remove(0));
+            let points: Vec<Vec<_>> = reply
+                .rows
+                .chunks((reply.rows.len() / SWEEP_POINTS).max(1))
+                .map(|rows| rows.iter().sorted().collect())
+                .collect();
+            if points.len() == SWEEP_POINTS && points.iter().all_equal() {
+                reply.rows.truncate(reply.rows.len() / SWEEP_POINTS);
+            }
+        }
+        reply
     }
 
     /// What PostgreSQL runs after the request's statements, with its parameters still to be filled.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result};
-pub use case::{Case, Request};
+pub use case::{Case, REFUSING, Request};
 pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;

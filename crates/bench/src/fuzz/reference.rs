@@ -10,7 +10,7 @@ use anyhow::Result;
 use itertools::Itertools;
 use oracle::Oracle;
 
-use super::case::{Case, Request};
+use super::case::{Case, REFUSING, Request};
 use super::plans;
 use crate::sql::{Action, Class, Expr, Form, Query, Statement};
 use crate::{Connection, Failure, Outcome};
@@ -147,6 +147,7 @@ impl Reference {
             None => self.connection.run(&query.to_string())?,
         };
         self.connection.execute("ROLLBACK")?;
+        let admission = if case.settings.contains(&REFUSING) { admission } else { Admission::Admitted };
         Ok(Expected { admission, outcome, failed_statement })
     }
 
@@ -165,7 +166,7 @@ impl Reference {
             // The outer query still sees the table as it was before the statement.
             Statement::Update { table, .. } | Statement::Delete { table, .. } | Statement::Insert { table, .. } => {
                 format!(
-                    "WITH new AS ({statement} RETURNING *) \
+                    "WITH new AS ({statement} RETURNING {table}.*) \
                      SELECT {verdicts} FROM new LEFT JOIN {table} old USING (row_number)"
                 )
             }
@@ -193,7 +194,7 @@ fn fitting<'a>(case: &'a Case, statement: &'a Statement) -> impl Iterator<Item =
             Form::Column { name, .. } => {
                 !settable.contains(&name) && class.by.as_ref().is_some_and(|by| !by.contains(name))
             }
-            form => matches!(form, Form::Subquery { .. }),
+            _ => false,
         };
         let values = statement.assignments().iter().map(|(_, value)| value);
         statement.table() == Some(&class.table)
@@ -239,5 +240,5 @@ fn domain<'a>(class: &'a Class, column: &str) -> Option<&'a Vec<String>> {
 }
 
 fn is_constant(expr: &Expr) -> bool {
-    !expr.has(|form| matches!(form, Form::Column { .. }))
+    !expr.has(|form| matches!(form, Form::Column { .. })) && !expr.to_string().contains("other_")
 }

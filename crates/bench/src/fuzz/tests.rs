@@ -2,6 +2,7 @@
 
 use oracle::Oracle;
 
+use super::case::{REFUSING, Spelling};
 use super::judge::judge;
 use super::reference::{Admission, Reference};
 use super::{Case, Request, Verdict};
@@ -112,7 +113,7 @@ fn an_error_must_be_one_that_the_first_failing_statement_raises_on_some_row() {
     let mut verdict = |values: &[&str], code: &str| {
         let update = |value: &&str| {
             let set = vec![("n".into(), Expr::call(Kind::Integer, *value, []))];
-            Statement::Update { table: "t".into(), set, filter: vec![] }
+            Statement::Update { table: "t".into(), set, joined: None, filter: vec![] }
         };
         let request = Request::Scenario { statements: values.iter().map(update).collect(), outer: None };
         judge(&mut reference, &case, &request, &Err(Failure { code: code.into(), ..Failure::default() })).unwrap().0
@@ -131,5 +132,12 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
     let query =
         Query::of(Select { items: vec![Item { expr, alias: Some("c".into()) }], from, filter, ..Select::default() });
     let capture = Capture { name: "capture".into(), query, classes: Vec::new(), parameters: Vec::new() };
-    Case { tables: vec![table], capture, why_not: false, settings: Vec::new(), requests: Vec::new() }
+    Case {
+        tables: vec![table],
+        capture,
+        why_not: false,
+        settings: vec![REFUSING],
+        requests: Vec::new(),
+        spelling: Spelling::WhatIf,
+    }
 }

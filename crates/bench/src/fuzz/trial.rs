@@ -14,7 +14,7 @@ use crate::{Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 5] = ["Read directly", "Factorised", "Corrected", "term executor", "table executor"];
+pub const WAYS: [&str; 6] = ["Read directly", "Factorised", "Corrected", "rerun", "term executor", "table executor"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
@@ -103,7 +103,7 @@ impl Trial {
                     break;
                 }
             }
-            let got = self.send(&case.sql(request));
+            let got = self.send(&case.sql(request)).map(|reply| case.answer(request, reply));
             let check = self.check(case, step, request, got)?;
             let hopeless = step != Step::Scenario && matches!(check.verdict, Verdict::Unjudged(_));
             checks.push(check);
@@ -117,7 +117,7 @@ impl Trial {
     fn check(&mut self, case: &Case, step: Step, request: &Request, got: Outcome) -> Result<Check> {
         let (verdict, expected) = judge(&mut self.reference, case, request, &got)?;
         let mut ways = Vec::new();
-        if step == Step::Scenario && verdict == Verdict::SameRows {
+        if step == Step::Scenario && verdict == Verdict::SameRows && case.swept(request).is_none() {
             let explanation = self.connections[0].execute(&format!("EXPLAIN {}", case.sql(request)))?;
             ways.extend(
                 WAYS.iter().filter(|way| explanation.golden_rows().concat().iter().any(|line| line.contains(*way))),

@@ -9,6 +9,7 @@
 
 mod data;
 mod expr;
+mod joined;
 mod query;
 mod scenario;
 mod templates;

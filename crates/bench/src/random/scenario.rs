@@ -4,12 +4,12 @@ use itertools::Itertools;
 
 use super::Random;
 use super::expr::Operand;
-use crate::sql::{
-    Action, Capture, Class, Column, Expr, Form, Item, Kind, Query, Relation, Select, Source, Statement, Table,
-};
+use crate::sql::{Action, Capture, Class, Column, Expr, Form, Kind, Query, Statement, Table};
 
 /// The share of statements written for a class that nobody declared.
 const UNDECLARED_PERCENT: u32 = 4;
+/// The share that read other tables.
+const JOINED_PERCENT: u32 = 12;
 
 impl Random {
     pub(super) fn classes(&mut self, tables: &[&Table], query: &Query) -> Vec<Class> {
@@ -37,7 +37,11 @@ impl Random {
             let class = this.pick(&capture.classes);
             let table = tables.iter().find(|table| table.name == class.table).expect("a class names a table");
             let class = if this.chance(UNDECLARED_PERCENT) { this.loosened(class, table) } else { class.clone() };
-            this.statement(&class, table)
+            let mut statement = this.statement(&class, table);
+            if this.chance(JOINED_PERCENT) {
+                this.join_to_another(&mut statement, &class, table, tables);
+            }
+            statement
         })
     }
 
@@ -89,9 +93,6 @@ impl Random {
         if self.tariff && may_read(&table.columns[0].name) && self.chance(60) {
             filter = vec![self.few_rows(table)];
         }
-        if self.chance(1) && self.chance(30) {
-            filter.push(any_row_of(table));
-        }
 
         let readable = |bound: &Expr| !bound.has(|form| matches!(form, Form::Column { name, .. } if !may_read(name)));
         let mut bound = class.scope.clone().filter(|bound| readable(bound) && self.chance(92));
@@ -100,7 +101,7 @@ impl Random {
             filter.extend(bound.take());
         }
         if settable.is_empty() {
-            return Statement::Delete { table: table.name.clone(), filter };
+            return Statement::Delete { table: table.name.clone(), joined: None, filter };
         }
         let set = self.subset(settable, 1..=2).into_iter().map(|(name, domain)| {
             let column = table.columns.iter().find(|column| column.name == name).expect("a class names a column");
@@ -114,7 +115,7 @@ impl Random {
                 None => (name, value),
             }
         });
-        Statement::Update { table: table.name.clone(), set: set.collect(), filter }
+        Statement::Update { table: table.name.clone(), set: set.collect(), joined: None, filter }
     }
 
     /// A condition that names one or two rows by their first column.
@@ -164,18 +165,10 @@ impl Random {
             listed.as_ref().unwrap_or(&table.columns).iter().map(cell).collect()
         });
         let columns = listed.map(|columns| columns.into_iter().map(|column| column.name).collect());
-        Statement::Insert { table: table.name.clone(), columns, rows }
+        Statement::Insert { table: table.name.clone(), columns, rows, selected: None }
     }
 }
 
 fn operand(column: &Column) -> Operand {
     Operand { expr: column.unqualified(), samples: column.samples.clone() }
-}
-
-/// A subquery, which no class allows.
-fn any_row_of(table: &Table) -> Expr {
-    let items = vec![Item { expr: Expr::literal(Kind::Integer, "1"), alias: None }];
-    let from = vec![Relation::new(Source::Named(table.name.clone()), "r".into())];
-    let query = Query::of(Select { items, from, ..Select::default() }).into();
-    Expr { kind: Kind::Boolean, form: Form::Subquery { template: "EXISTS ({query})".into(), arguments: vec![], query } }
 }

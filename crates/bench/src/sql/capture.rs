@@ -44,10 +44,30 @@ pub struct Parameter {
 
 #[derive(Clone, Debug)]
 pub enum Statement {
-    Update { table: String, set: Vec<(String, Expr)>, filter: Vec<Expr> },
-    Delete { table: String, filter: Vec<Expr> },
-    Insert { table: String, columns: Option<Vec<String>>, rows: Vec<Vec<String>> },
-    Set { parameter: String, value: String },
+    /// `joined` is what follows `FROM`.
+    Update {
+        table: String,
+        set: Vec<(String, Expr)>,
+        joined: Option<String>,
+        filter: Vec<Expr>,
+    },
+    /// `joined` is what follows `USING`.
+    Delete {
+        table: String,
+        joined: Option<String>,
+        filter: Vec<Expr>,
+    },
+    /// With `selected`, which is what follows `FROM`, the one row is a select list.
+    Insert {
+        table: String,
+        columns: Option<Vec<String>>,
+        rows: Vec<Vec<String>>,
+        selected: Option<String>,
+    },
+    Set {
+        parameter: String,
+        value: String,
+    },
 }
 
 impl Capture {
@@ -134,12 +154,19 @@ impl fmt::Display for Parameter {
 impl fmt::Display for Statement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Statement::Update { table, set, .. } => {
+            Statement::Update { table, set, joined, .. } => {
                 write!(f, "UPDATE {table} SET {}", set.iter().map(|(c, value)| format!("{c} = {value}")).format(", "))?;
+                clause(f, "FROM", joined, "")?;
             }
-            Statement::Delete { table, .. } => write!(f, "DELETE FROM {table}")?,
-            Statement::Insert { table, columns, rows } => {
+            Statement::Delete { table, joined, .. } => {
+                write!(f, "DELETE FROM {table}")?;
+                clause(f, "USING", joined, "")?;
+            }
+            Statement::Insert { table, columns, rows, selected } => {
                 let columns = columns.as_ref().map(|columns| format!(" ({})", columns.join(", "))).unwrap_or_default();
+                if let Some(from) = selected {
+                    return write!(f, "INSERT INTO {table}{columns} SELECT {} FROM {from}", rows[0].join(", "));
+                }
                 let rows = rows.iter().map(|row| format!("({})", row.join(", ")));
                 write!(f, "INSERT INTO {table}{columns} VALUES {}", rows.format(", "))?;
             }

@@ -13,7 +13,7 @@ use oracle::Oracle;
 use parking_lot::Mutex;
 
 use self::brute::Brute;
-use crate::fuzz::Case;
+use crate::fuzz::{Case, REFUSING};
 use crate::random::Random;
 use crate::sql::Statement;
 use crate::{Answer, Campaign, Connection, Outcome, Service};
@@ -75,6 +75,8 @@ struct Trial<'a> {
 impl<'a> Trial<'a> {
     fn new(seed: u64, ours: Connection, tally: &'a Mutex<Tally>) -> Trial<'a> {
         let mut case = Case::new(seed);
+        // WHY NOT has no rerun.
+        case.settings.push(REFUSING);
         for (place, item) in case.capture.query.selects[0].items.iter_mut().enumerate() {
             item.alias.get_or_insert(format!("output{place}"));
         }

@@ -8,7 +8,6 @@ use language::{Action, Class, Domain, Field, Name};
 use statement::{Call, Rows, Scope};
 use tables::Found;
 
-use super::read;
 use crate::stored::Capture;
 
 /// A column's values are listed only if they are few, and quick to find.
@@ -92,7 +91,7 @@ async fn captured(call: &Call, found: &Found, capture: &Capture, class: &Class, 
     let (plan, rows, statistics) = capture.variables.content.values(table, position);
     let mut known = Known { range: statistics.range.clone(), values: None };
     if statistics.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
-        let batches = read(call, found, &capture.variables, plan, Executor::Terms).await?.batches;
+        let batches = capture.variables.run(call, found, plan, Executor::Terms).await?;
         let batches: Vec<_> = batches.try_collect().await?;
         let values = batches.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.columns[0].value(row)));
         known.values.insert(values.collect()).sort_by(Value::compare);

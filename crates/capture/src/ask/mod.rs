@@ -1,149 +1,105 @@
 //! Asking captures: the main job.
 //!
-//! A scenario is bound and admitted for each capture that the `SELECT` reads. Each capture then gives a plan over its
-//! terms, which takes the place of its name in the `SELECT`, and the whole goes to the dataflow.
+//! | Step | Module |
+//! |---|---|
+//! | Find the captures that the `SELECT` reads, each with its own scenario | `question` |
+//! | Bind the scenario's statements, and run their subqueries | `database` |
+//! | Choose for each capture a plan over its terms, or else a `rerun` | `strategy` |
+//! | Put those plans in the place of the captures' names | `compose`, `push_down` |
+//!
+//! The whole is then one plan, which goes to the dataflow.
 
-mod answer;
+mod compose;
+mod database;
 pub mod describe;
 mod explain;
 mod fault;
+pub mod polynomial;
+mod push_down;
+mod question;
+mod rerun;
+mod strategy;
+mod validate;
 
-use algebra::{Plan, Source};
-use dataflow::{Executor, Flow, statistics};
-use exact::{Code, Error, Result, Type, Value};
-use futures::future::{try_join, try_join_all};
-use futures::{FutureExt, TryStreamExt};
-use language::{Binder, Condition, Field, Name, Scenario, Select, WhatIf};
-use provenance::{Admission, Valuation, Variables};
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
+
+use exact::Result;
+use futures::FutureExt;
+use language::{Binder, Declaration, Name, Scenario, Select, Table, WhatIf};
 use statement::{Call, Rows, Scope};
-use tables::{Found, Kind};
 
-use crate::stored::{Artefact, Capture};
-pub(crate) use answer::{Asked, Question, splice};
-pub use fault::first_fault;
+pub(crate) use self::compose::splice;
+pub use self::fault::first_fault;
+use self::question::Asker;
+pub(crate) use self::validate::validate;
+use crate::stored::Capture;
 
-/// How many terms `SHOW POLYNOMIAL` prints unless told.
-const SHOWN_TERMS: u64 = 100;
-
-/// What the statements mean to each of the scope's captures.
-pub fn scenarios(binder: &mut Binder, scope: &Scope, what_if: Option<&WhatIf>) -> Result<Vec<Scenario>> {
-    let declarations: Vec<_> = Capture::all(scope)?.into_iter().map(|(.., capture)| &capture.declaration).collect();
-    let Some(what_if) = what_if else { return Ok(vec![Scenario::default(); declarations.len()]) };
-    if let Some((table, _)) = scope.stored.iter().find(|(_, found)| found.entry.kind() == Kind::Table) {
-        return Err(Error::new(Code::UNDECLARED, format!("\"{table}\" is a table, and WHAT IF asks only captures"))
-            .with_hint("Capture the query first: CREATE CAPTURE name AS SELECT … ALLOW (…)."));
-    }
-    what_if.check_known(&declarations)?;
-    declarations.into_iter().map(|declaration| binder.scenario(what_if, declaration)).collect()
-}
-
-/// A `SELECT` that reads captures.
-pub async fn select(
-    call: &Call,
-    scope: &Scope,
-    what_if: Option<&WhatIf>,
-    select: &Select,
-    explain: bool,
-) -> Result<Rows> {
-    let (query, scenarios) = {
-        let mut binder = call.binder(scope);
-        (binder.query(select)?, scenarios(&mut binder, scope, what_if)?)
-    };
-    let admissions =
-        Capture::all(scope)?.into_iter().zip(&scenarios).map(|((.., capture), scenario)| capture.admission(scenario));
-    let admissions = admissions.collect::<Result<Vec<_>>>()?;
-    let tables = scope.inputs();
-    let plan = if is_bare(&query.plan) { query.plan } else { algebra::optimize(query.plan, &statistics(&tables))? };
-    let captures = Capture::all(scope)?;
-    let question_of = |valuations: Vec<_>| {
-        let asked = captures.iter().copied().zip(valuations).map(|((name, found, capture), valuation)| Asked {
-            source: Source::Named(name.clone()),
-            found,
-            polynomials: &capture.polynomials,
-            valuation,
-        });
-        Question { plan: &plan, tables: &tables, asked: asked.collect() }
-    };
-
-    let mut question = question_of(admissions.iter().map(|admission| admission.presumed().clone()).collect());
-    let flow = if admissions.iter().all(|admission| admission.validations().next().is_none()) {
-        question.answer(call).await?
-    } else {
-        // The trials nearly always pass, so the answer is worked out beside them.
-        let trying = Capture::all(scope)?
-            .into_iter()
-            .zip(&admissions)
-            .map(|((_, found, _), admission)| admit(call, found, admission));
-        let (admitted, flow) = try_join(try_join_all(trying), question.answer(call).map(Ok)).boxed().await?;
-        if admitted.iter().eq(admissions.iter().map(Admission::presumed)) {
-            flow?
-        } else {
-            question = question_of(admitted);
-            question.answer(call).await?
-        }
-    };
+/// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about.
+pub async fn select(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
+    let query = call.binder(scope).query(select)?;
+    let names = select.relations();
+    check_parameters(scope, &names, what_if)?;
+    let subqueries = AtomicUsize::new(0);
+    let (asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    let answered = strategy::answer_keeping(call, query.plan, &asked, &database, explain).await?;
     if explain {
-        return explain::lines(call, &question, flow).await.map(Rows::explanation);
+        return explain::lines(call, &asked, answered).boxed().await.map(Rows::explanation);
     }
-    Ok(Rows { fields: query.fields, batches: flow.0.batches, tag: None })
+    Ok(Rows { fields: query.fields, batches: answered.flow.batches, tag: None })
 }
 
-/// Whether the plan only picks and computes columns, so that there is nothing to optimise.
-fn is_bare(plan: &Plan) -> bool {
-    use Plan::{Extend, Keep, Scan};
-    !plan.contains(&|node| !matches!(node, Scan { .. } | Keep { .. } | Extend { .. }))
+/// What the statements mean to the capture of this name.
+pub(crate) async fn scenario(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf) -> Result<Scenario> {
+    what_if.check_parameters(&[&Capture::named(scope, name)?.1.declaration])?;
+    let subqueries = AtomicUsize::new(0);
+    let (mut asked, _) =
+        Asker::new(call, scope, &subqueries).prepare(&BTreeSet::from([name.text.clone()]), what_if).await?;
+    Ok(asked.remove(0).database.scenario)
 }
 
-impl Capture {
-    pub fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
-        Admission::new(scenario, &self.declaration, &self.variables.content)
+/// Checks a scenario for a statement that reads these `names`, and so infers its arguments' types. Nothing is run.
+pub fn check_scenario(binder: &mut Binder, scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
+    let declarations = declarations(scope, names)?;
+    check_parameters(scope, names, what_if)?;
+    for step in what_if.steps() {
+        let known = declarations.iter().find(|declaration| step.is_known_to(declaration));
+        match known {
+            Some(own) if step.is_setting() && step.is_joined => _ = binder.joined_setting(step, own)?,
+            Some(own) if step.is_setting() => _ = binder.setting(step, own)?,
+            Some(own) => _ = binder.change(step, &own.tables[&step.target.text])?,
+            None if step.is_from_named_scenario() || step.is_setting() => {}
+            None => _ = binder.change(step, database::changeable(scope, step)?)?,
+        }
     }
+    Ok(())
 }
 
-/// Runs a scenario's trials on the capture's variables.
-pub(crate) async fn admit<'a>(call: &Call, found: &Found, admission: &Admission<'a>) -> Result<Valuation<'a>> {
-    let variables = &Capture::of(&found.entry)?.expect("it is a capture").variables;
-    let trials: Vec<_> = admission.validations().map(|plan| outcome(call, found, variables, plan.clone())).collect();
-    admission.conclude(&try_join_all(trials).await?)
+/// Refuses a `SET` that neither the captures among these `names` know, nor those that the scenario's subqueries read.
+fn check_parameters(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
+    let read = what_if.steps().iter().flat_map(|step| step.relations()).collect();
+    what_if.check_parameters(&[declarations(scope, names)?, declarations(scope, &read)?].concat())
 }
 
-async fn outcome(call: &Call, found: &Found, variables: &Artefact<Variables>, trial: Plan) -> Result<Vec<Value>> {
-    let batches: Vec<_> = read(call, found, variables, trial, Executor::Terms).await?.batches.try_collect().await?;
-    let row = batches.iter().find(|batch| batch.rows > 0).ok_or_else(|| Error::internal("a trial gave no row"))?;
-    Ok(row.columns.iter().map(|column| column.value(0)).collect())
+/// The names that must be looked up for a scenario, besides these `names` that its statement reads.
+pub fn scenario_names(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<BTreeSet<String>> {
+    let declarations = declarations(scope, names)?;
+    let mut needed = BTreeSet::new();
+    for step in what_if.steps() {
+        needed.extend(step.relations());
+        // A capture knows its own tables, also once they are dropped.
+        let is_known = declarations.iter().any(|declaration| step.is_known_to(declaration));
+        needed.extend(step.table().filter(|_| !is_known).map(|table| table.text.clone()));
+    }
+    Ok(needed)
 }
 
-/// Runs a plan over one reader's tables of terms.
-async fn read<T>(call: &Call, found: &Found, shelved: &Artefact<T>, plan: Plan, executor: Executor) -> Result<Flow> {
-    let inputs = shelved.inputs(found, plan.sources());
-    call.dataflow.run(plan, inputs, executor).await
+/// The columns of the table whose rows `sources()` gives.
+pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
+    Capture::named(scope, capture)?.1.table(table)
 }
 
-pub fn polynomial_fields() -> Vec<Field> {
-    ["cell", "term"].into_iter().map(|name| Field { name: name.into(), ty: Type::Text }).collect()
-}
-
-pub async fn show_polynomial(
-    call: &Call,
-    scope: &Scope,
-    name: &Name,
-    condition: Option<&Condition>,
-    limit: Option<u64>,
-) -> Result<Rows> {
-    let (found, capture) = Capture::named(scope, name)?;
-    let condition = match condition {
-        Some(condition) => call.binder(scope).condition(condition, &name.text, &capture.fields)?,
-        None => true.into(),
-    };
-    let polynomials = &capture.polynomials;
-    let plan =
-        polynomials.content.spelled(&capture.declaration, &capture.fields, &condition, limit.unwrap_or(SHOWN_TERMS))?;
-    let flow = read(call, found, polynomials, algebra::prune(plan), Executor::Tables).await?;
-    Ok(Rows { fields: polynomial_fields(), batches: flow.batches, tag: None })
-}
-
-/// Checks a condition on a capture's rows, without asking anything.
-pub fn check_condition(binder: &mut Binder, scope: &Scope, name: &Name, condition: Option<&Condition>) -> Result<()> {
-    let (_, capture) = Capture::named(scope, name)?;
-    condition.map_or(Ok(()), |condition| binder.condition(condition, &name.text, &capture.fields).map(drop))
+/// Those of the captures among the names.
+pub(crate) fn declarations<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> Result<Vec<&'a Declaration>> {
+    Ok(Capture::among(scope, names)?.into_iter().map(|(.., capture)| &capture.declaration).collect())
 }

@@ -56,7 +56,8 @@ fn now() -> Value {
 }
 
 fn bind(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Definition> {
-    if let Some(name) = scope.views.keys().chain(Capture::all(scope)?.into_iter().map(|(name, ..)| name)).next() {
+    let captures = scope.stored.keys().filter(|name| scope.is_capture(name));
+    if let Some(name) = scope.views.keys().chain(scope.answers.keys()).chain(captures).next() {
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
@@ -150,7 +151,15 @@ async fn provision<'a>(
     why_not.iter().for_each(|why_not| why_not.announce(call));
     let (query_text, fields) = (create.query_text.clone(), definition.query.fields.clone());
     Ok((
-        Capture { query_text, fields, declaration: declaration.clone(), polynomials, variables, why_not },
+        Capture {
+            query_text,
+            plan: definition.query.plan.clone(),
+            fields,
+            declaration: declaration.clone(),
+            polynomials,
+            variables,
+            why_not,
+        },
         provision.into_kept(),
     ))
 }

@@ -99,7 +99,7 @@ pub(super) async fn answer(
     is_stepwise: bool,
     fields: &[Field],
 ) -> Result<Batches> {
-    let roles = Roles::new(&subject.call.binder(&subject.scope).query(&subject.select)?.fields, keys)?;
+    let roles = Roles::new(&subject.call.binder(&*subject.scope).query(&subject.select)?.fields, keys)?;
     let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
     // How many of the statements each comparison applies, and what its rows begin with.
     let statements = subject.what_if.texts();

@@ -10,16 +10,17 @@ mod seek;
 mod sweep;
 mod together;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use language::{Axis, Binder, Coordinate, Exploration, Field, Name, Select, Ticks, WhatIf};
+use language::{Axis, Binder, Coordinate, Exploration, Field, Name, Select, Step, Ticks, WhatIf};
+use parking_lot::Mutex;
 use statement::{Call, Rows, Scope};
 
 use crate::ask;
-use crate::stored::Capture;
 
 /// How many of a statement's questions are under way at a time. Other clients' questions queue among them.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -35,14 +36,14 @@ struct Subject {
 pub async fn answer(
     call: &Call,
     scope: &Arc<Scope>,
-    what_if: Option<&WhatIf>,
+    what_if: &WhatIf,
     how: &Exploration,
     select: &Select,
 ) -> Result<Rows> {
-    let what_if = what_if.cloned().unwrap_or_default();
-    let fields = describe(&mut call.binder(scope), scope, &what_if, how, select)?;
-    let what_if = with_inputs(scope, what_if, axes_of(how), select)?;
-    let subject = Subject { call: call.clone(), scope: scope.clone(), what_if, select: select.clone() };
+    let fields = describe(&mut call.binder(&**scope), scope, what_if, how, select)?;
+    let what_if = with_inputs(scope, what_if.clone(), axes_of(how), select)?;
+    let subject =
+        Subject { call: without_repeated_notices(call), scope: scope.clone(), what_if, select: select.clone() };
     let batches = match how {
         Exploration::Compare { keys, is_stepwise } => {
             compare::answer(subject, keys.as_deref(), *is_stepwise, &fields).await?
@@ -72,7 +73,7 @@ pub fn describe(
     }
     binder.move_to(ticks.iter().map(|ticks| ticks.at(0)).collect());
     let mut own = binder.query(select)?.fields;
-    ask::scenarios(binder, scope, Some(what_if))?;
+    ask::check_scenario(binder, scope, &select.relations(), what_if)?;
     // Points may differ in type, and each column must hold its values at all of them.
     for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product().skip(1) {
         binder.move_to(point);
@@ -90,6 +91,18 @@ pub fn describe(
     }
 }
 
+/// Each of the statement's questions would give the same ones.
+fn without_repeated_notices(call: &Call) -> Call {
+    let given = Mutex::new(HashSet::new());
+    let notices = call.notices.clone();
+    let give_once = move |notice: String| {
+        if given.lock().insert(notice.clone()) {
+            notices(notice);
+        }
+    };
+    Call { notices: Arc::new(give_once), ..call.clone() }
+}
+
 fn axes_of(how: &Exploration) -> &[Axis] {
     match how {
         Exploration::Compare { .. } => &[],
@@ -102,15 +115,18 @@ fn axes_of(how: &Exploration) -> &[Axis] {
 /// a flat line would pass for an answer.
 fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Select) -> Result<WhatIf> {
     let read = select.relations();
-    let asked = Capture::all(scope)?.into_iter().filter(|(name, ..)| read.contains(*name));
-    let asked: Vec<_> = asked.map(|(.., capture)| &capture.declaration).collect();
+    let asked = ask::declarations(scope, &read)?;
+    let matters = |step: &Step| {
+        !step.is_from_named_scenario()
+            || asked.iter().any(|own| step.is_known_to(own))
+            || read.contains(&step.target.text)
+    };
     let is_parameter = |name: &Name| asked.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text);
     for Axis { name, .. } in axes.iter().filter(|axis| is_parameter(&axis.name)) {
         what_if = what_if.setting_parameter_to(name);
     }
     for Axis { name, .. } in axes {
-        if !what_if.reads_input(&name.text, &asked) && !select.reads_input(&name.text) {
-            what_if.check_known(&asked)?;
+        if !what_if.reads_input(&name.text, matters) && !select.reads_input(&name.text) {
             return Err(Error::new(Code::UNKNOWN_PARAMETER, format!("nothing uses the input ${}", name.text))
                 .with_hint("Use it in a statement or in the SELECT, or give it the name of a capture's parameter.")
                 .at(name.position));
@@ -120,7 +136,7 @@ fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Selec
 }
 
 fn ticks(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
-    let declarations: Vec<_> = Capture::all(scope)?.into_iter().map(|(.., capture)| &capture.declaration).collect();
+    let declarations = ask::declarations(scope, &scope.stored.keys().cloned().collect())?;
     axes.iter().map(|axis| axis.ticks(what_if.scale_assigned(&axis.name.text, &declarations))).collect()
 }
 
@@ -129,7 +145,7 @@ impl Subject {
         // One question leads straight to the next, and other connections share this thread.
         tokio::task::yield_now().await;
         let call = Call { point: point.into(), ..self.call.clone() };
-        ask::select(&call, &self.scope, Some(what_if), select, false).await
+        ask::select(&call, &self.scope, what_if, select, false).await
     }
 }
 

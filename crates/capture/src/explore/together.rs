@@ -39,8 +39,10 @@ pub(super) async fn answer(
     fields: &[Field],
 ) -> Result<Option<Vec<Batch>>> {
     let scope = &subject.scope;
-    let is_alone = scope.stored.len() == 1 && scope.views.is_empty();
-    let Some((name, found, capture)) = Capture::all(scope)?.into_iter().next().filter(|_| is_alone) else {
+    let is_alone = scope.stored.len() == 1 && scope.views.is_empty() && scope.answers.is_empty();
+    let Some((name, found, capture)) =
+        Capture::among(scope, &subject.select.relations())?.into_iter().next().filter(|_| is_alone)
+    else {
         return Ok(None);
     };
     let has_column_types =
@@ -66,7 +68,7 @@ impl Together<'_> {
     async fn answer(&self, source: Source, fields: &[Field]) -> Result<Option<Vec<Batch>>> {
         let Together { subject: Subject { call, scope, what_if, select }, capture, .. } = self;
         let (query, scenario) = {
-            let mut binder = call.binder(scope);
+            let mut binder = call.binder(&**scope);
             binder.move_to(self.points[0].clone());
             binder.leave_open(self.first_parameter());
             // The same text has been bound with values, so an error means that some place needs one.

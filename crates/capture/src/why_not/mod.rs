@@ -10,7 +10,7 @@ use algebra::Plan;
 use dataflow::{Batches, Executor, Inputs};
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
-use language::{Binder, Condition, Name, Scenario, WhatIf};
+use language::{Binder, Condition, Name, WhatIf};
 use provenance::Valuation;
 use statement::{Call, Rows, Scope};
 use tables::Found;
@@ -23,35 +23,30 @@ use crate::stored::{Capture, Kept};
 
 /// A question, checked.
 pub struct Question {
-    scenario: Scenario,
     whole: Expr,
     /// Its conjuncts, each with its text.
     parts: Vec<(String, Expr)>,
 }
 
 impl Question {
-    pub fn bind(
-        binder: &mut Binder,
-        scope: &Scope,
-        what_if: Option<&WhatIf>,
-        name: &Name,
-        row: &Condition,
-    ) -> Result<Question> {
+    pub fn bind(binder: &mut Binder, scope: &Scope, name: &Name, row: &Condition) -> Result<Question> {
         let (_, capture) = Capture::named(scope, name)?;
         let mut bind = |condition: &Condition| binder.condition(condition, &name.text, &capture.fields);
         let whole = bind(row)?;
         let parts = row.conjuncts().into_iter().filter_map(|(text, part)| Some((text, bind(&part).ok()?))).collect();
-        Ok(Question { scenario: ask::scenarios(binder, scope, what_if)?.remove(0), whole, parts })
+        Ok(Question { whole, parts })
     }
 }
 
-pub async fn answer(call: &Call, scope: &Scope, name: &Name, question: Question) -> Result<Rows> {
+/// The explanations of the question's row under the scenario.
+pub async fn answer(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
     let Some(why_not) = &capture.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
             .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
     };
-    let valuation = ask::admit(call, found, &capture.admission(&question.scenario)?).await?;
+    let scenario = ask::scenario(call, scope, name, what_if).await?;
+    let valuation = ask::validate(call, found, &capture.admission(&scenario)?).await?;
     let (declaration, unchanged) = (&capture.declaration, Valuation::baseline(&capture.declaration));
     let baseline = why_not.baseline.as_ref().map(|kept| Inquiry::new(call, found, kept, &unchanged)).transpose()?;
     let (inquiry, baseline) = match (&why_not.scenarios, baseline) {

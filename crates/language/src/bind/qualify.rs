@@ -50,6 +50,7 @@ fn is_list_with_null(alternatives: &[Expr]) -> bool {
 fn cost(expr: &Expr) -> usize {
     let Expr::Call { function, args, ty } = expr else { return 0 };
     let own = match function {
+        Function::Or if is_list_with_null(args) => 1,
         Function::And | Function::Or | Function::Not | Function::IsNull | Function::Case | Function::Coalesce => 0,
         Function::Same if matches!(args[1], Expr::Literal(Value::Bool(_), _)) => 0,
         Function::In(members) => {

@@ -58,7 +58,8 @@ fn whole<T>(text: &str, part: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T
         if *reader.peek() != Token::EOF {
             return Err(reader.unexpected("the end of the string"));
         } else if reader.placeholders_since(0)? > 0 {
-            return Err(Error::unsupported("a bound parameter inside a string").with_hint("Bind the whole string."));
+            return Err(Error::unsupported("a bound parameter in a statement that stands in FROM")
+                .with_hint("Bind the statements as one string: what_if('capture', $1)."));
         }
         Ok(read)
     })

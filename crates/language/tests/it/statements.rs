@@ -43,13 +43,9 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
         ("0A000", "SELECT ^now()"),
-        ("WI001", "WHAT IF (DELETE FROM a WHERE ^k IN (SELECT 1)) SELECT 1"),
-        ("WI001", "WHAT IF (UPDATE a SET k = 1 ^FROM b) SELECT 1"),
-        ("WI001", "WHAT IF (INSERT INTO a ^SELECT 1) SELECT 1"),
-        ("WI001", "WHAT IF (DELETE FROM ^nope) SELECT 1"),
         ("WI001", "WHAT IF (SET ^$nope = 1) SELECT 1"),
     ] {
-        let error = check(&marked.replace('^', ""), &[]).unwrap_err();
+        let error = check(&marked.replace('^', ""), &[]).expect_err(marked);
         let position = marked.chars().position(|c| c == '^').map(|at| at as u32 + 1);
         assert_eq!((error.code.as_str(), error.position), (code, position), "{marked}: {error}");
         assert!(code != "WI001" || error.hint.is_some(), "{marked}");

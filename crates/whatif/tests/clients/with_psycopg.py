@@ -52,12 +52,35 @@ class Psycopg(TestCase):
         self.db.execute("CREATE CAPTURE total AS SELECT sum(seconds) FROM calls ALLOW (DELETE FROM calls)")
         self.assertTrue(notices)
 
+    def test_a_scenario_can_be_a_bound_parameter(self):
+        statement = "UPDATE plans SET rate = rate * 2"
+        asked = self.db.execute("SELECT sum(revenue) FROM what_if('revenue', %s)", [statement], prepare=True)
+        self.assertEqual(asked.fetchall(), self.db.execute(f"WHAT IF ({statement}) SELECT sum(revenue) FROM revenue").fetchall())
+
+    def test_notices_tell_of_reruns_and_of_changed_rows(self):
+        notices = []
+        self.db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        self.db.execute("WHAT IF (DELETE FROM plans WHERE plan_id = 1) SELECT * FROM revenue")
+        self.assertIn("ALLOW: DELETE FROM plans BY (plan_id)", notices.pop())
+        self.db.execute("WHAT IF (UPDATE plans SET rate = 0 WHERE plan_id = -1) SELECT * FROM revenue")
+        self.db.execute("SET count_changes = on; WHAT IF (UPDATE plans SET rate = 0 WHERE plan_id < 3) SELECT * FROM revenue")
+        self.assertEqual(notices, ["UPDATE plans changes no row", "UPDATE plans changes 2 rows"])
+
+    def test_a_scenario_is_bounded(self):
+        def ask(count, column, relation):
+            statements = f"UPDATE plans SET {column} = {column} WHERE plan_id = 1;" * count
+            return self.db.execute(f"WHAT IF ({statements}) SELECT count(*) FROM {relation}")
+
+        for column, relation in [("rate", "revenue"), ("plan_id", "revenue"), ("rate", "plans")]:
+            ask(1000, column, relation)
+            self.assertRaises(psycopg.errors.StatementTooComplex, ask, 1001, column, relation)
+
     def test_errors_have_a_position_or_a_hint(self):
         with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:
             self.db.execute("SELECT 'é', nothing FROM plans")
         self.assertEqual(raised.exception.diag.statement_position, "13")
         with self.assertRaises(psycopg.Error) as raised:
-            self.db.execute("WHAT IF (DELETE FROM plans) SELECT * FROM revenue")
+            self.db.execute("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM revenue")
         self.assertEqual(raised.exception.sqlstate, "WI001")
         self.assertIn("DELETE FROM plans", raised.exception.diag.message_hint)
 

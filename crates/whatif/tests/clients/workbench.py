@@ -61,7 +61,7 @@ class Workbench(TestCase):
 
     def test_typed_sql_runs_and_errors_have_hints(self):
         expect(self.tile("Baseline")).to_be_visible()
-        self.page.get_by_label("SQL").fill("WHAT IF (DELETE FROM plans) SELECT * FROM usage")
+        self.page.get_by_label("SQL").fill("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")
         self.click("Run")
         expect(self.page.get_by_role("alert")).to_contain_text("WI001")
         self.page.get_by_label("SQL").fill("SELECT '<img src=nowhere>' AS \"<b>\"")

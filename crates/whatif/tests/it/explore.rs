@@ -101,7 +101,7 @@ impl Pair {
         }
         let axes = "$f FROM 0.75 TO 1.1 STEP 0.15, $family IN ('iot', 'family'), $s FROM 9 TO 10";
         self.assert_rows(&format!("WHAT IF ({statements}) SWEEP {axes} {select}"), &expected);
-        let bad = |statement, axis| format!("WHAT IF ({statement}) SWEEP {axis} {TOTAL}");
+        let bad = |statement, axis| format!("SET undeclared = 'refuse'; WHAT IF ({statement}) SWEEP {axis} {TOTAL}");
         assert_eq!(self.refusal(&bad("SET $min_seconds = $s", "$s FROM 29 TO 31")), "WI001");
         assert_eq!(self.refusal(&bad("UPDATE plans SET rate = rate / $d", "$d FROM -1 TO 1")), "22012");
         assert_eq!(self.refusal(&bad("UPDATE plans SET rate = $r", "$r FROM 0 TO 1")), "53400");
@@ -136,7 +136,7 @@ impl Pair {
             .unwrap();
         self.ours.execute(&format!("CREATE OR REPLACE SCENARIO cut AS ({cut}; {minimum})")).unwrap();
         assert_eq!(self.refusal("CREATE OR REPLACE SCENARIO cut AS (SCENARIO plan)"), "42P19");
-        assert_eq!(self.refusal("CREATE SCENARIO typo AS (DELETE FROM customer)"), "WI001");
+        assert_eq!(self.refusal("CREATE SCENARIO typo AS (DELETE FROM customer)"), "42P01");
         self.service.restart(0).unwrap();
         self.service.connect(0).unwrap();
         self.ours = self.service.connect(self.service.node_count() - 1).unwrap();

@@ -1,0 +1,94 @@
+//! One plan from a `SELECT` and the plans of the captures that it reads.
+
+use std::collections::HashMap;
+
+use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Statistics};
+use dataflow::{Inputs, statistics};
+use exact::Result;
+
+use super::push_down::push_down;
+
+/// An optimised plan for the rows of one capture.
+pub(super) struct Part<'a> {
+    /// What the `SELECT` calls them.
+    pub source: &'a Source,
+    pub plan: Plan,
+    pub inputs: Inputs,
+}
+
+/// The `SELECT`, optimised, with each part in the place of its name. `tables` are its other sources.
+pub(super) fn compose(select: &Plan, tables: &Inputs, mut parts: Vec<Part>) -> Result<(Plan, Inputs)> {
+    if let ([part], Plan::Scan { source, columns }) = (&parts[..], select)
+        && source == part.source
+        && columns.iter().map(|(position, _)| *position).eq(0..part.plan.columns().len())
+    {
+        let Part { plan, inputs, .. } = parts.remove(0);
+        return Ok((plan, inputs));
+    }
+    let mut plan = select.clone();
+    if !is_projection(&plan) {
+        let mut statistics = statistics(tables);
+        statistics.extend(parts.iter().map(|part| (part.source.clone(), part.statistics())));
+        plan = algebra::optimize(plan, &statistics)?;
+    }
+    if parts.is_empty() {
+        return Ok((plan, tables.clone()));
+    }
+    let is_filtered = plan.contains(&|operator| matches!(operator, Plan::Filter { .. }));
+    let mut inputs = tables.clone();
+    let mut fresh = Fresh::after([&plan]);
+    for part in parts {
+        let source = part.source;
+        splice(&mut plan, source, &part.with_sources_among(&mut inputs), &mut fresh);
+    }
+    Ok((algebra::prune(if is_filtered { push_down(plan) } else { plan }), inputs))
+}
+
+/// Whether the plan only picks and computes columns, so that there is nothing to optimise.
+fn is_projection(plan: &Plan) -> bool {
+    !plan.contains(&|operator| !matches!(operator, Plan::Scan { .. } | Plan::Keep { .. } | Plan::Extend { .. }))
+}
+
+impl Part<'_> {
+    /// Enough for the optimiser to order the joins of the `SELECT`.
+    fn statistics(&self) -> Statistics {
+        let rows = algebra::estimate_rows(&self.plan, &statistics(&self.inputs)) as u64;
+        let columns = vec![ColumnStatistics { distinct: rows, nullable: true, range: None }; self.plan.columns().len()];
+        Statistics { rows, distribution: Distribution::Replicated, columns }
+    }
+
+    /// Its plan, with its sources added to `inputs` under names that nothing else there has.
+    fn with_sources_among(mut self, inputs: &mut Inputs) -> Plan {
+        let mut renamed = HashMap::new();
+        for (source, input) in self.inputs {
+            let new = match &source {
+                Source::Named(table) => Source::Named(format!("{table} as captured, #{}", inputs.len())),
+                _ => Source::Terms(inputs.len() as u32),
+            };
+            inputs.insert(new.clone(), input);
+            renamed.insert(source, new);
+        }
+        self.plan.walk_mut(&mut |operator| {
+            if let Plan::Scan { source, .. } = operator
+                && let Some(new) = renamed.get(source)
+            {
+                *source = new.clone();
+            }
+        });
+        self.plan
+    }
+}
+
+/// Puts a copy of `rows` in the place of each scan of `capture`.
+pub(crate) fn splice(plan: &mut Plan, capture: &Source, rows: &Plan, fresh: &mut Fresh) {
+    plan.walk_mut(&mut |operator| {
+        let Plan::Scan { source, columns } = operator else { return };
+        if source == capture {
+            let copy = rows.renumbered(fresh);
+            let own = copy.columns();
+            let copy =
+                columns.iter().fold(copy, |copy, (position, column)| copy.extend(*column, own[*position].into()));
+            *operator = copy.keep(columns.iter().map(|(_, column)| *column).collect());
+        }
+    });
+}

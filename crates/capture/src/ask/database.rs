@@ -1,0 +1,278 @@
+//! Tables as a scenario leaves them.
+//!
+//! A scenario's statements are taken in order. One that reads other tables is run against the database as the earlier
+//! ones have left it, and so becomes a plain change (see [`edits`]). Nothing is ever copied: the database is the stored
+//! tables and the list of changes so far, which any plan can be made to read through.
+//!
+//! Each capture has a database of its own, in which its tables are at the versions that it pinned.
+
+use std::collections::BTreeSet;
+
+use algebra::{Plan, Source};
+use dataflow::{Executor, Input, Inputs};
+use edits::Edits;
+use exact::{Code, Error, Result, Value};
+use futures::{FutureExt, TryStreamExt};
+use language::{BoundChange, Change, Declaration, Edit, Relations, Scenario, Step, Table, WhatIf};
+use statement::{Call, Scope};
+use tables::{Found, Kind};
+
+use crate::stored::Capture;
+
+/// Answers the subqueries of a scenario's statements, which may themselves read captures.
+pub(super) trait Subqueries: Sync {
+    /// The rows of a plan over the tables of `database`, and over captures under `what_if`.
+    fn rows<'a>(
+        &'a self,
+        plan: Plan,
+        what_if: WhatIf,
+        database: &'a Database<'a>,
+    ) -> futures::future::BoxFuture<'a, Result<dataflow::Batches>>;
+}
+
+pub(super) struct Database<'a> {
+    call: &'a Call,
+    scope: &'a Scope,
+    /// Absent for the database of the tables as they are now.
+    captured: Option<(&'a Found, &'a Capture)>,
+    /// The changes to the capture's own tables, and its parameters.
+    pub scenario: Scenario,
+    /// The changes to other tables.
+    other_changes: Vec<Change>,
+}
+
+impl<'a> Database<'a> {
+    /// The tables as they are now, or as they were for this capture.
+    pub fn new(call: &'a Call, scope: &'a Scope, captured: Option<(&'a Found, &'a Capture)>) -> Database<'a> {
+        Database { call, scope, captured, scenario: Scenario::default(), other_changes: vec![] }
+    }
+
+    /// Takes in the statements at these places, which [`needed_statements`] has chosen.
+    pub async fn apply(
+        &mut self,
+        what_if: &WhatIf,
+        places: &BTreeSet<usize>,
+        subqueries: &impl Subqueries,
+    ) -> Result<()> {
+        for &place in places {
+            let step = &*what_if.steps()[place];
+            let earlier = Earlier { database: self, what_if, count: place, subqueries };
+            if step.is_setting() {
+                let setting = earlier.setting(step).await?;
+                self.scenario.parameters.extend(setting);
+                continue;
+            }
+            // It was chosen for the sake of another capture, which a later subquery reads.
+            if self.relation(&step.target.text).is_none() && earlier.is_for_a_later_capture(step) {
+                continue;
+            }
+            let change = earlier.change(step).await?;
+            if self.is_captured(&change.table) {
+                self.scenario.changes.push(change);
+            } else {
+                self.other_changes.push(change);
+                let edits = self.edits(&step.target.text);
+                self.run_change(&edits, edits.edits.len() - 1).boxed().await.map_err(|error| step.blame(error))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn declaration(&self) -> Option<&'a Declaration> {
+        self.captured.map(|(_, capture)| &capture.declaration)
+    }
+
+    /// Whether the name is that of one of the capture's own tables.
+    pub fn is_captured(&self, name: &str) -> bool {
+        self.declaration().is_some_and(|declaration| declaration.tables.contains_key(name))
+    }
+
+    fn edits(&self, name: &str) -> Edits<'_> {
+        let changes = self.scenario.changes.iter().chain(&self.other_changes).filter(|change| change.table == name);
+        let table = self.relation(name).expect("a change was bound to it");
+        Edits { table, edits: changes.map(|change| &change.edit).collect() }
+    }
+
+    /// A plan over the stored tables, as one over the changed ones.
+    pub fn edited(&self, plan: Plan) -> Plan {
+        let changed: BTreeSet<_> =
+            self.scenario.changes.iter().chain(&self.other_changes).map(|change| &change.table).collect();
+        changed.into_iter().fold(plan, |plan, name| self.edits(name).applied_in(plan))
+    }
+
+    /// The stored rows of those of the plan's sources that are tables or views.
+    pub async fn inputs(&self, plan: &Plan) -> Result<Inputs> {
+        let mut inputs = Inputs::new();
+        for source in plan.sources() {
+            if let Source::Named(name) = &source
+                && let Some(input) = self.input(name).await?
+            {
+                inputs.insert(source, input);
+            }
+        }
+        Ok(inputs)
+    }
+
+    async fn input(&self, name: &str) -> Result<Option<Input>> {
+        match self.captured {
+            Some((found, _)) if self.is_captured(name) => {
+                Ok(Some(Input::Committed(self.call.transaction.pinned(&found.entry, name).await?, 0)))
+            }
+            _ => Ok(self.scope.input(name)),
+        }
+    }
+
+    /// Runs the changes to the capture's own tables on all their rows, for the sake of their errors.
+    pub async fn run_changes(&self) -> Result<()> {
+        for (place, change) in self.scenario.changes.iter().enumerate() {
+            let earlier = self.scenario.changes[..place].iter().filter(|earlier| earlier.table == change.table);
+            self.run_change(&self.edits(&change.table), earlier.count())
+                .await
+                .map_err(|error| error.at(change.position))?;
+        }
+        Ok(())
+    }
+
+    async fn run_change(&self, edits: &Edits<'_>, place: usize) -> Result<()> {
+        if !self.call.settings.counts_changes() && !can_fail(edits.edits[place]) {
+            return Ok(());
+        }
+        let count = self.count_changed(edits, place).await?;
+        if count == 0 || self.call.settings.counts_changes() {
+            self.call.notice(changed_rows(&edits.table.name, edits.edits[place], count));
+        }
+        Ok(())
+    }
+
+    async fn count_changed(&self, edits: &Edits<'_>, place: usize) -> Result<i64> {
+        let plan = edits.count_changed(place)?;
+        let inputs = self.inputs(&plan).await?;
+        let rows = values(self.call, self.call.dataflow.run(plan, inputs, Executor::Tables).await?.batches).await?;
+        match rows.first().and_then(|row| row.first()) {
+            Some(Value::Int(count)) => Ok(*count),
+            _ => Err(Error::internal("a count gave no number")),
+        }
+    }
+}
+
+impl Relations for Database<'_> {
+    fn relation(&self, name: &str) -> Option<&Table> {
+        self.declaration().and_then(|declaration| declaration.tables.get(name)).or_else(|| self.scope.relation(name))
+    }
+}
+
+/// The places of the statements that are `wanted`, and of the earlier ones that change what those read.
+pub(super) fn needed_statements(
+    scope: &Scope,
+    what_if: &WhatIf,
+    wanted: impl Fn(usize, &Step) -> bool,
+) -> BTreeSet<usize> {
+    let mut places = BTreeSet::new();
+    let mut read = BTreeSet::new();
+    for (place, step) in what_if.steps().iter().enumerate().rev() {
+        if wanted(place, step) || step.table().is_some_and(|table| read.contains(&table.text)) {
+            places.insert(place);
+            read.extend(step.table().map(|table| table.text.clone()));
+            let relations = step.relations();
+            let captures = Capture::among(scope, &relations).into_iter().flatten();
+            read.extend(captures.flat_map(|(.., capture)| capture.declaration.tables.keys().cloned()));
+            read.extend(relations);
+        }
+    }
+    places
+}
+
+/// A database after the first `count` statements of a scenario.
+struct Earlier<'a, S> {
+    database: &'a Database<'a>,
+    what_if: &'a WhatIf,
+    count: usize,
+    subqueries: &'a S,
+}
+
+impl<S: Subqueries> Earlier<'_, S> {
+    fn is_for_a_later_capture(&self, step: &Step) -> bool {
+        let read = self.what_if.steps()[self.count + 1..].iter().flat_map(|later| later.relations()).collect();
+        Capture::among(self.database.scope, &read)
+            .into_iter()
+            .flatten()
+            .any(|(.., capture)| step.is_known_to(&capture.declaration))
+    }
+
+    async fn setting(&self, step: &Step) -> Result<Option<(usize, Value)>> {
+        let Database { call, .. } = self.database;
+        let Some(declaration) = self.database.declaration() else { return Ok(None) };
+        if !step.is_joined {
+            return call.binder(self.database).setting(step, declaration);
+        }
+        let Some((place, plan)) = call.binder(self.database).joined_setting(step, declaration)? else {
+            return Ok(None);
+        };
+        let mut rows = edits::Reader::rows(self, plan).boxed().await.map_err(|error| step.blame(error))?;
+        Ok(Some((place, rows.remove(0).remove(0))))
+    }
+
+    async fn change(&self, step: &Step) -> Result<Change> {
+        let Database { call, scope, .. } = self.database;
+        let table = match self.database.declaration().and_then(|own| own.tables.get(&step.target.text)) {
+            Some(table) => table,
+            None => changeable(scope, step)?,
+        };
+        let bound = call.binder(self.database).change(step, table)?;
+        match bound {
+            BoundChange::Plain(change) => Ok(change),
+            BoundChange::Joined(joined) => edits::inline(joined, self).boxed().await.map_err(|error| step.blame(error)),
+        }
+    }
+}
+
+impl<S: Subqueries> edits::Reader for Earlier<'_, S> {
+    async fn rows(&self, plan: Plan) -> Result<Vec<Vec<Value>>> {
+        values(self.database.call, self.subqueries.rows(plan, self.what_if.first(self.count), self.database).await?)
+            .await
+    }
+}
+
+fn can_fail(edit: &Edit) -> bool {
+    match edit {
+        Edit::Update { set, condition } => condition.can_fail() || set.iter().any(|(_, value)| value.can_fail()),
+        Edit::Delete { condition } => condition.can_fail(),
+        Edit::Insert { .. } => false,
+    }
+}
+
+/// The notice of how many rows a statement changes.
+pub(super) fn changed_rows(table: &str, edit: &Edit, count: i64) -> String {
+    let verb = match edit {
+        Edit::Update { .. } => "UPDATE",
+        Edit::Delete { .. } => "DELETE FROM",
+        Edit::Insert { .. } => "INSERT INTO",
+    };
+    match count {
+        0 => format!("{verb} {table} changes no row"),
+        1 => format!("{verb} {table} changes 1 row"),
+        _ => format!("{verb} {table} changes {count} rows"),
+    }
+}
+
+/// The table that a statement changes, as it is now.
+pub(super) fn changeable<'a>(scope: &'a Scope, step: &Step) -> Result<&'a Table> {
+    let found = scope.get(Kind::Table, &step.target).map_err(|error| match error.code {
+        Code::UNKNOWN_RELATION => error,
+        _ => error.with_hint("A scenario changes the tables that a capture was made from."),
+    });
+    Ok(&found.map_err(|error| step.blame(error))?.entry.table)
+}
+
+/// All the rows, as single values. They are refused once they and their copies would pass the memory for results.
+pub(super) async fn values(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
+    /// In a list or a lookup, in its index, and in the plans that carry it.
+    const COPIES: usize = 4;
+    let mut held = call.dataflow.node.transit.hold();
+    let mut rows = vec![];
+    while let Some(batch) = batches.try_next().await? {
+        held.count(COPIES * (batch.size_bytes() + batch.rows * (1 + batch.columns.len()) * size_of::<Value>()))?;
+        rows.extend((0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()));
+    }
+    Ok(rows)
+}

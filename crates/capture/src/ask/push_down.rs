@@ -1,0 +1,64 @@
+//! Moving a `SELECT`'s conditions into the captures that it reads.
+//!
+//! A capture's plans have their joins in a good order already, which the optimiser would only disturb. So this moves
+//! conditions and nothing else, and only those that cannot fail.
+
+use algebra::{JoinKind, Plan};
+use exact::{Column, Expr};
+
+/// The same rows, with each condition tested as early as its columns allow.
+pub(crate) fn push_down(plan: Plan) -> Plan {
+    filtered(plan, vec![])
+}
+
+fn filtered(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+    let mut taking = |available: &[Column]| -> Vec<Expr> {
+        conditions
+            .extract_if(.., |condition| condition.columns().iter().all(|column| available.contains(column)))
+            .collect()
+    };
+    let below: Vec<Vec<Expr>> = match &mut plan {
+        Plan::Filter { input, conditions: own } => {
+            // One that can fail stays, and so do those after it.
+            let safe = own.iter().take_while(|condition| !condition.can_fail()).count();
+            let mut moved: Vec<_> = own.drain(..safe).collect();
+            moved.append(&mut conditions);
+            return filtered(input.take(), moved).filter(std::mem::take(own));
+        }
+        Plan::Extend { column, value: Expr::Column(original), .. } => {
+            vec![conditions.drain(..).map(|condition| renamed(condition, &[*column], &[*original])).collect()]
+        }
+        Plan::Union { inputs, columns } => {
+            let of_input = |input: &Plan| {
+                let own = input.columns();
+                conditions.iter().map(|condition| renamed(condition.clone(), columns, &own)).collect()
+            };
+            let below = inputs.iter().map(of_input).collect();
+            conditions.clear();
+            below
+        }
+        Plan::Extend { input, .. } | Plan::Keep { input, .. } | Plan::Sort { input, .. } => {
+            vec![taking(&input.columns())]
+        }
+        Plan::Aggregate { keys, .. } if !keys.is_empty() => vec![taking(keys)],
+        Plan::Window { window, .. } => vec![taking(&window.partition)],
+        Plan::Join { kind: JoinKind::Inner, left, right, .. } => {
+            vec![taking(&left.columns()), taking(&right.columns())]
+        }
+        Plan::Join { kind, left, .. } if *kind != JoinKind::Full => vec![taking(&left.columns())],
+        _ => vec![],
+    };
+    let mut below = below.into_iter();
+    for input in plan.inputs_mut() {
+        *input = filtered(input.take(), below.next().unwrap_or_default());
+    }
+    plan.filter(conditions)
+}
+
+fn renamed(mut condition: Expr, old: &[Column], new: &[Column]) -> Expr {
+    condition.replace(&mut |part| match part {
+        Expr::Column(column) => old.iter().position(|own| own == column).map(|place| new[place].into()),
+        _ => None,
+    });
+    condition
+}

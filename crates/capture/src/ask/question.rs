@@ -1,0 +1,144 @@
+//! What each name in a `SELECT` stands for, under a scenario.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use algebra::{Plan, Source};
+use dataflow::Batches;
+use exact::{Code, Error, Expr, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use language::{Answer, Table, WhatIf};
+use statement::{Call, Scope};
+use tables::Found;
+
+use super::database::{Database, Subqueries, needed_statements};
+use super::strategy;
+use crate::stored::Capture;
+
+/// A subquery may read a capture, whose scenario may have subqueries in turn. This bounds that for one statement.
+const SUBQUERIES_MAX: usize = 1024;
+const SUBQUERY_DEPTH_MAX: usize = 16;
+
+/// Asks the questions of one statement.
+#[derive(Clone, Copy)]
+pub(super) struct Asker<'a> {
+    pub call: &'a Call,
+    pub scope: &'a Scope,
+    /// How many subqueries have been run so far.
+    subqueries: &'a AtomicUsize,
+    /// Inside how many of them this is.
+    depth: usize,
+}
+
+/// A capture that a `SELECT` reads, with its scenario bound.
+pub(super) struct Asked<'a> {
+    /// What the plan calls it.
+    pub source: Source,
+    pub found: &'a Found,
+    pub capture: &'a Capture,
+    pub database: Database<'a>,
+    /// For `sources()`: the table whose rows are wanted in place of the capture's, and the condition on the latter.
+    pub traced: Option<(&'a Table, Expr)>,
+}
+
+impl<'a> Asker<'a> {
+    pub fn new(call: &'a Call, scope: &'a Scope, subqueries: &'a AtomicUsize) -> Asker<'a> {
+        Asker { call, scope, subqueries, depth: 0 }
+    }
+
+    /// The captures among these names, and the database in which the tables among them are read.
+    pub async fn prepare(&self, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<(Vec<Asked<'a>>, Database<'a>)> {
+        let (asked, taken_in) = self.prepare_captures(names, what_if).await?;
+        // A statement that bears on nothing still runs, for the sake of its errors.
+        let places = needed_statements(self.scope, what_if, |place, step| {
+            let is_idle = !step.is_from_named_scenario() && !taken_in.contains(&place);
+            step.table().is_some_and(|table| names.contains(&table.text) || is_idle)
+        });
+        let bearing = needed_statements(self.scope, what_if, |_, step| {
+            step.table().is_some_and(|table| names.contains(&table.text))
+        });
+        for place in places.iter().filter(|place| !bearing.contains(place) && !taken_in.contains(place)) {
+            let table = &what_if.steps()[*place].target.text;
+            self.call.notice(format!("nothing that is asked reads \"{table}\", so changing it has no effect"));
+        }
+        let mut database = Database::new(self.call, self.scope, None);
+        database.apply(what_if, &places, self).await?;
+        Ok((asked, database))
+    }
+
+    /// Also gives the places of the statements that some capture has taken in.
+    async fn prepare_captures(
+        &self,
+        names: &BTreeSet<String>,
+        what_if: &WhatIf,
+    ) -> Result<(Vec<Asked<'a>>, BTreeSet<usize>)> {
+        let mut asked = vec![];
+        let mut used = BTreeSet::new();
+        for name in names {
+            if let Some((_, answer)) = self.scope.answers.get(name) {
+                asked.push(self.boxed_answer(name, answer).await?);
+            } else if let Some(found) = self.scope.stored.get(name)
+                && let Some(capture) = Capture::of(&found.entry)?
+            {
+                used.extend(bearing_on(self.scope, capture, what_if));
+                asked.push(self.under(name, (found, capture), what_if).await?);
+            }
+        }
+        Ok((asked, used))
+    }
+
+    /// The capture under the scenario.
+    pub async fn under(&self, name: &str, captured: (&'a Found, &'a Capture), what_if: &WhatIf) -> Result<Asked<'a>> {
+        let (found, capture) = captured;
+        let mut database = Database::new(self.call, self.scope, Some(captured));
+        database.apply(what_if, &bearing_on(self.scope, capture, what_if), self).await?;
+        Ok(Asked { source: Source::Named(name.to_owned()), found, capture, database, traced: None })
+    }
+
+    /// Boxed, since it and [`Asker::prepare`] call each other.
+    fn boxed_answer<'b>(&'b self, name: &'b str, answer: &'b Answer) -> BoxFuture<'b, Result<Asked<'a>>> {
+        self.answer(name, answer).boxed()
+    }
+
+    async fn answer(&self, name: &str, answer: &Answer) -> Result<Asked<'a>> {
+        let (Answer::WhatIf { capture, what_if } | Answer::Sources { capture, what_if, .. }) = answer else {
+            unreachable!("a statement's rows are at hand before anything is asked")
+        };
+        let (found, own) = Capture::named(self.scope, capture)?;
+        what_if.check_parameters(&[&own.declaration])?;
+        // For the errors of the statements that do not bear on the capture.
+        let mut asked = self.prepare(&BTreeSet::from([capture.text.clone()]), what_if).await?.0.remove(0);
+        asked.source = Source::Named(name.to_owned());
+        if let Answer::Sources { table, condition, .. } = answer {
+            let condition = self.call.binder(self.scope).condition(condition, &found.entry.table.name, &own.fields)?;
+            asked.traced = Some((own.table(table)?, condition));
+        }
+        Ok(asked)
+    }
+}
+
+/// The places of the statements that can change the capture's answer.
+fn bearing_on(scope: &Scope, capture: &Capture, what_if: &WhatIf) -> BTreeSet<usize> {
+    needed_statements(scope, what_if, |_, step| step.is_known_to(&capture.declaration))
+}
+
+impl Subqueries for Asker<'_> {
+    fn rows<'a>(&'a self, plan: Plan, what_if: WhatIf, database: &'a Database<'a>) -> BoxFuture<'a, Result<Batches>> {
+        let asking = async move {
+            if self.subqueries.fetch_add(1, Ordering::Relaxed) >= SUBQUERIES_MAX || self.depth >= SUBQUERY_DEPTH_MAX {
+                let limit =
+                    format!("more than {SUBQUERIES_MAX} subqueries, or {SUBQUERY_DEPTH_MAX} inside one another");
+                return Err(Error::new(Code::LIMIT_EXCEEDED, format!("the scenario comes to {limit}")));
+            }
+            let names = plan.sources().into_iter().filter_map(|source| match source {
+                Source::Named(name) if !database.is_captured(&name) => Some(name),
+                _ => None,
+            });
+            let inner = Asker { depth: self.depth + 1, ..*self };
+            let (asked, _) = inner.prepare_captures(&names.collect(), &what_if).await?;
+            Ok(strategy::answer(self.call, plan, &asked, database).await?.flow.batches)
+        };
+        asking.boxed()
+    }
+}

@@ -1,0 +1,62 @@
+//! Answering from the tables that a capture pinned: scenarios that it does not declare, and `sources()`.
+
+use algebra::Plan;
+use dataflow::{Inputs, statistics};
+use exact::{Code, Error, Expr, Result};
+use statement::Call;
+
+use super::question::Asked;
+
+/// Tells the client of the rerun, and runs the scenario's statements on every row, as PostgreSQL would.
+pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) -> Result<()> {
+    let is_gone = |gone: Error| match gone.code {
+        Code::UNDECLARED => {
+            Error { message: format!("{}, and {}", undeclared.message, gone.message), ..undeclared.clone() }
+        }
+        _ => gone,
+    };
+    asked.database.inputs(&asked.capture.plan).await.map_err(is_gone)?;
+    let hint = undeclared.hint.as_deref().unwrap_or_default();
+    call.notice(format!("{}, so \"{}\" is rerun. {hint}", undeclared.message, asked.found.entry.table.name));
+    metrics::counter!("whatif_reruns_total").increment(1);
+    asked.database.run_changes().await.map_err(is_gone)
+}
+
+/// An optimised plan for what is asked, and the tables that it reads.
+pub(super) async fn plan(asked: &Asked<'_>) -> Result<(Plan, Inputs)> {
+    let Asked { capture, database, .. } = asked;
+    let query = with_parameters(asked)?;
+    let Some((table, condition)) = &asked.traced else {
+        let inputs = database.inputs(&query).await?;
+        return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
+    };
+    let mut inputs = database.inputs(&query).await?;
+    inputs.extend(
+        database.inputs(&Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns: vec![] }).await?,
+    );
+    let columns = capture.plan.columns();
+    let mut condition = condition.clone();
+    condition.replace(&mut |part| {
+        if let Expr::Column(field) = part { Some(columns[field.id as usize].into()) } else { None }
+    });
+    let plan =
+        provenance::lineage(&query.filter(vec![condition]), table, |plan| database.edited(plan), &statistics(&inputs))?;
+    Ok((plan, inputs))
+}
+
+/// The capture's query, with the scenario's values in the place of its parameters.
+fn with_parameters(Asked { capture, database, .. }: &Asked<'_>) -> Result<Plan> {
+    let mut values: Vec<_> = capture.declaration.parameters.iter().map(|parameter| &parameter.default).collect();
+    for (place, value) in &database.scenario.parameters {
+        values[*place] = value;
+    }
+    capture.plan.clone().rewrite(&mut |mut operator| {
+        for expr in operator.exprs_mut() {
+            expr.replace(&mut |part| match part {
+                Expr::Parameter(place, ty) => Some(Expr::Literal(values[*place].clone(), *ty)),
+                _ => None,
+            });
+        }
+        Ok(operator)
+    })
+}

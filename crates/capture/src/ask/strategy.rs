@@ -1,0 +1,237 @@
+//! Choosing how each capture is answered, and choosing again when a choice turns out wrong.
+//!
+//! All of that is in [`answer`]. A capture is answered from its terms if its scenario is declared, by the quickest
+//! [`Strategy`] that does not decline, and otherwise by a rerun. Two things show only once rows are read:
+//!
+//! * whether the statements stay within their classes' scopes and domains. They nearly always do, so the validation
+//!   queries run beside the answer, which is thrown away if they find otherwise;
+//! * whether a shortcut holds. If it gives up, or meets an error that may be its own doing, a plainer one is tried.
+
+use algebra::Plan;
+use dataflow::{Executor, Flow, Inputs};
+use exact::{Code, Error, Result};
+use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use provenance::{Admission, CostContext, Declined, Route, Strategy, Valuation};
+use statement::Call;
+
+use super::compose::{Part, compose};
+use super::database::{Database, changed_rows};
+use super::question::Asked;
+use super::rerun;
+use super::validate::validate;
+
+/// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
+const TABLE_ROWS_FEW: u64 = 1_000_000;
+
+/// How one capture was answered.
+pub(super) enum Method {
+    /// From its terms, after these quicker strategies had declined.
+    Terms { route: Route, declined: Vec<(Strategy, Declined)> },
+    /// From its tables. Absent for `sources()`, or else the reason that the scenario is not declared.
+    Rerun(Option<Error>),
+}
+
+/// A running plan, and how it came about.
+pub(super) struct Answered {
+    pub flow: Flow,
+    /// For each capture that was asked.
+    pub methods: Vec<Method>,
+    /// The whole plan and what it reads, if they were asked for.
+    pub plan: Option<(Plan, Inputs)>,
+}
+
+/// Whether a scenario is declared, as far as is known.
+enum Verdict<'a> {
+    /// It is, if it passes its validation queries.
+    Presumed(Admission<'a>),
+    Declared(Valuation<'a>),
+    Rerun(Option<Error>),
+}
+
+/// Runs a plan whose sources are the captures that are `asked`, and the tables of `database`.
+pub(super) async fn answer(call: &Call, plan: Plan, asked: &[Asked<'_>], database: &Database<'_>) -> Result<Answered> {
+    answer_keeping(call, plan, asked, database, false).await
+}
+
+/// As [`answer`], and with `keeps_plan` it also gives the plan that ran.
+pub(super) async fn answer_keeping(
+    call: &Call,
+    plan: Plan,
+    asked: &[Asked<'_>],
+    database: &Database<'_>,
+    keeps_plan: bool,
+) -> Result<Answered> {
+    let plan = database.edited(plan);
+    let tables = database.inputs(&plan).await?;
+    let question = Question { call, plan: &plan, tables: &tables, asked, keeps_plan };
+    let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
+    let mut most_aggressive = Strategy::QUICKEST_FIRST[0];
+    loop {
+        let attempt = question.attempt(&verdicts, most_aggressive);
+        let (outcome, strategy) = if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Presumed(_))) {
+            let settling =
+                try_join_all(asked.iter().zip(&verdicts).map(|(asked, verdict)| settle(call, asked, verdict)));
+            let (settled, attempted) = try_join(settling, attempt.map(Ok)).boxed().await?;
+            let stands = verdicts.iter().zip(&settled).all(|(old, new)| old.valuation() == new.valuation());
+            verdicts = settled;
+            if !stands {
+                continue;
+            }
+            attempted?
+        } else {
+            attempt.await?
+        };
+        match (outcome, plainer(strategy)) {
+            (Err(error), Some(plainer)) if error.code == Code::DECLINED || error.code.is_about_data() => {
+                most_aggressive = plainer;
+            }
+            (outcome, _) => return outcome,
+        }
+    }
+}
+
+/// Raises the errors of the captures' statements, and of no query.
+pub(super) async fn check(call: &Call, asked: &[Asked<'_>]) -> Result<()> {
+    for asked in asked {
+        settle(call, asked, &presume(call, asked).await?).await?;
+    }
+    Ok(())
+}
+
+fn plainer(strategy: Strategy) -> Option<Strategy> {
+    Strategy::QUICKEST_FIRST.into_iter().find(|plainer| *plainer < strategy)
+}
+
+/// The verdict that the scenario's text allows.
+async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
+    if asked.traced.is_some() {
+        return asked.database.run_changes().boxed().await.map(|()| Verdict::Rerun(None));
+    }
+    match asked.capture.admission(&asked.database.scenario) {
+        Ok(admission) => {
+            if call.settings.counts_changes() {
+                asked.database.run_changes().boxed().await?;
+            } else {
+                let idle = asked
+                    .database
+                    .scenario
+                    .changes
+                    .iter()
+                    .zip(admission.changing_nothing(&asked.capture.variables.content))
+                    .filter(|(_, idle)| *idle);
+                idle.for_each(|(change, _)| call.notice(changed_rows(&change.table, &change.edit, 0)));
+            }
+            let needs_validation = admission.validations().next().is_some();
+            Ok(if needs_validation {
+                Verdict::Presumed(admission)
+            } else {
+                Verdict::Declared(admission.presumed().clone())
+            })
+        }
+        Err(error) => undeclared(call, asked, error).boxed().await,
+    }
+}
+
+/// The final verdict.
+async fn settle<'a>(call: &Call, asked: &Asked<'_>, verdict: &Verdict<'a>) -> Result<Verdict<'a>> {
+    match verdict {
+        Verdict::Presumed(admission) => match validate(call, asked.found, admission).await {
+            Ok(valuation) => Ok(Verdict::Declared(valuation)),
+            Err(error) => undeclared(call, asked, error).await,
+        },
+        Verdict::Declared(valuation) => Ok(Verdict::Declared(valuation.clone())),
+        Verdict::Rerun(reason) => Ok(Verdict::Rerun(reason.clone())),
+    }
+}
+
+async fn undeclared<'a>(call: &Call, asked: &Asked<'_>, error: Error) -> Result<Verdict<'a>> {
+    if error.code != Code::UNDECLARED || call.settings.refuses_undeclared() {
+        return Err(error);
+    }
+    rerun::begin(call, asked, &error).await?;
+    Ok(Verdict::Rerun(Some(error)))
+}
+
+impl<'a> Verdict<'a> {
+    fn valuation(&self) -> Option<&Valuation<'a>> {
+        match self {
+            Verdict::Presumed(admission) => Some(admission.presumed()),
+            Verdict::Declared(valuation) => Some(valuation),
+            Verdict::Rerun(_) => None,
+        }
+    }
+}
+
+struct Question<'a> {
+    call: &'a Call,
+    plan: &'a Plan,
+    /// The plan's other sources.
+    tables: &'a Inputs,
+    asked: &'a [Asked<'a>],
+    keeps_plan: bool,
+}
+
+impl Question<'_> {
+    /// What came of running the plan, and the most aggressive strategy in it.
+    async fn attempt(
+        &self,
+        verdicts: &[Verdict<'_>],
+        most_aggressive: Strategy,
+    ) -> Result<(Result<Answered>, Strategy)> {
+        let mut methods = vec![];
+        let mut parts = vec![];
+        let mut strategy = Strategy::Direct;
+        for (asked, verdict) in self.asked.iter().zip(verdicts) {
+            let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
+                methods.push(Method::Rerun(reason.clone()));
+                rerun::plan(asked).boxed().await?
+            } else {
+                let valuation = verdict.valuation().expect("it is no rerun");
+                let (mut route, declined) = self.route(asked, valuation, most_aggressive)?;
+                let plan = route.plan.take();
+                strategy = strategy.max(route.strategy);
+                methods.push(Method::Terms { route, declined });
+                let inputs = asked.capture.polynomials.inputs(asked.found, plan.sources());
+                (plan, inputs)
+            };
+            parts.push(Part { source: &asked.source, plan, inputs });
+        }
+        let (plan, inputs) = compose(self.plan, self.tables, parts)?;
+        let kept = self.keeps_plan.then(|| (plan.clone(), inputs.clone()));
+        let flow = self.run(plan, inputs, strategy).await;
+        Ok((flow.map(|flow| Answered { flow, methods, plan: kept }), strategy))
+    }
+
+    fn route(
+        &self,
+        asked: &Asked<'_>,
+        valuation: &Valuation,
+        most_aggressive: Strategy,
+    ) -> Result<(Route, Vec<(Strategy, Declined)>)> {
+        let shards = self.call.dataflow.cluster.shard_count().into();
+        let context = CostContext { long_scan_terms: self.call.settings.long_scan_terms(), shards };
+        let mut declined = vec![];
+        for strategy in Strategy::QUICKEST_FIRST.into_iter().filter(|strategy| *strategy <= most_aggressive) {
+            match asked.capture.polynomials.content.route(valuation, strategy, context)? {
+                Ok(route) => return Ok((route, declined)),
+                Err(reason) => declined.push((strategy, reason)),
+            }
+        }
+        unreachable!("the direct strategy never declines")
+    }
+
+    async fn run(&self, plan: Plan, inputs: Inputs, strategy: Strategy) -> Result<Flow> {
+        let of_tables = inputs.iter().filter(|(source, _)| matches!(source, algebra::Source::Named(_)));
+        let is_for_terms =
+            !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;
+        let executor = if is_for_terms && self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
+        let flow = self.call.dataflow.run(plan, inputs, executor).await?;
+        if plainer(strategy).is_none() {
+            return Ok(flow);
+        }
+        // No row may reach the client before it is known that this strategy holds.
+        let batches: Vec<_> = flow.batches.try_collect().await?;
+        Ok(Flow { batches: stream::iter(batches).map(Ok).boxed(), ..flow })
+    }
+}

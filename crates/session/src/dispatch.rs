@@ -1,0 +1,206 @@
+//! Handing a statement that reads or writes what is stored to the crate that carries it out.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use capture::{ask, build, explore, scenarios, why_not};
+use cluster::Cluster;
+use dataflow::Input;
+use exact::{Code, Error, Result};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Table, WhatIf};
+use load::{Copying, Loader};
+use statement::{Call, Rows, Scope};
+use tables::{Kind, Transaction};
+
+use crate::access::Writes;
+use crate::names::Names;
+use crate::outcome::{Description, Outcome};
+use crate::{definition, query};
+
+/// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
+const INNER_DEPTH_MAX: usize = 8;
+
+/// Checks a statement without running it. It is inside `depth` others, and `selected` is the session's scenario.
+pub(crate) fn describe<'a>(
+    cluster: &'a Cluster,
+    transaction: &'a Transaction,
+    statement: &'a Statement,
+    arguments: &'a [Argument],
+    selected: Option<&'a str>,
+    depth: usize,
+) -> BoxFuture<'a, Result<Description>> {
+    let describing = async move {
+        let Names { mut scope, mentioned, what_if, inner } =
+            Names::of(cluster, transaction, statement, arguments, selected).await?;
+        for (name, inner) in inner {
+            let description =
+                describe(cluster, transaction, &inner, arguments, None, deeper(depth)?).await.map_err(of_inner)?;
+            let fields = description.fields.expect("only a statement with rows can stand in FROM");
+            scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
+        }
+        let mut binder = Binder::new(&scope, arguments);
+        let fields = fields(&mut binder, &scope, &what_if, statement)?;
+        if !matches!(statement.command, Command::Explore { .. }) {
+            ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
+        }
+        Ok(Description { parameters: binder.argument_types(), fields })
+    };
+    describing.boxed()
+}
+
+fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
+    Ok(match &statement.command {
+        Command::Select { explain, select, .. } => {
+            let query = binder.query(select)?;
+            Some(if *explain { Rows::explanation(vec![]).fields } else { query.fields })
+        }
+        Command::CreateCapture(create) => create.explain.then(build::size_fields),
+        Command::ShowPolynomial { capture, condition, .. } => {
+            ask::polynomial::condition(binder, scope, capture, condition.as_ref())?;
+            Some(ask::polynomial::fields())
+        }
+        Command::WhyNot { capture, condition, .. } => {
+            why_not::Question::bind(binder, scope, capture, condition)?;
+            Some(whynot::fields())
+        }
+        Command::Explore { how, select, .. } => Some(explore::describe(binder, scope, what_if, how, select)?),
+        Command::DescribeCapture(_) => Some(ask::describe::fields()),
+        Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
+        Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
+        _ => None,
+    })
+}
+
+/// Runs a statement. It is inside `depth` others, and `selected` is the session's scenario.
+pub(crate) fn run<'a>(
+    call: &'a Call,
+    loader: &'a Loader,
+    statement: &'a Statement,
+    selected: Option<&'a str>,
+    depth: usize,
+) -> BoxFuture<'a, Result<Outcome>> {
+    let running = async move {
+        if Writes::of(&statement.command) != Writes::Nothing {
+            call.transaction.open_fresh().await?;
+        }
+        let names = Names::of(&call.dataflow.cluster, &call.transaction, statement, &call.arguments, selected).await?;
+        let Names { mut scope, mentioned, what_if, inner } = names;
+        if call.settings.is_serializable() && !matches!(statement.command, Command::Insert(_) | Command::CopyFrom(_)) {
+            scope.stored.keys().for_each(|name| call.transaction.note_read(name));
+        }
+        if !call.is_autocommit && scope.views.is_empty() {
+            // A block's snapshot dates from its first query, even one that reads nothing.
+            call.transaction.open(&BTreeSet::new()).await?;
+        }
+        for (name, inner) in inner {
+            let holding = async { hold(call, &name, run(call, loader, &inner, None, deeper(depth)?).await?).await };
+            let view = holding.await.map_err(of_inner)?;
+            scope.views.insert(name, view);
+        }
+        let scope = Arc::new(scope);
+        match carry_out(call, loader, &scope, &what_if, statement).await {
+            // The statements of a sweep or a search mean nothing apart from a point.
+            Err(error) if !what_if.is_empty() && !matches!(statement.command, Command::Explore { .. }) => {
+                Err(ask::first_fault(call, &scope, &mentioned, &what_if, error).boxed().await)
+            }
+            outcome => outcome,
+        }
+    };
+    running.boxed()
+}
+
+async fn carry_out(
+    call: &Call,
+    loader: &Loader,
+    scope: &Arc<Scope>,
+    what_if: &WhatIf,
+    statement: &Statement,
+) -> Result<Outcome> {
+    match &statement.command {
+        Command::CreateTable(create) => definition::create(call, create).await,
+        Command::DropTables { names, if_exists } => definition::drop(call, Kind::Table, names, *if_exists).await,
+        Command::DropCaptures { names, if_exists } => definition::drop(call, Kind::Capture, names, *if_exists).await,
+        Command::Truncate(names) => definition::truncate(call, scope, names),
+        Command::RefreshCapture(name) => {
+            build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
+        }
+        Command::AlterCapture(alter) => {
+            build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
+        }
+        Command::CreateScenario(create) => {
+            scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
+        }
+        Command::DropScenarios { names, if_exists } => definition::drop(call, Kind::Scenario, names, *if_exists).await,
+        Command::Explore { how, select, .. } => {
+            explore::answer(call, scope, what_if, how, select).boxed().await.map(Outcome::Rows)
+        }
+        Command::Insert(insert) => {
+            Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))
+        }
+        Command::CopyFrom(copy) => Ok(match load::copy(call, loader, scope, copy).await? {
+            Copying::Done(rows) => Outcome::Done(format!("COPY {rows}")),
+            Copying::FromClient(copy) => Outcome::CopyIn(copy),
+        }),
+        Command::CopyTo(CopyTo { select, options, .. }) => {
+            query::copy_out(rows(call, scope, what_if, select, false).await?, options).map(Outcome::CopyOut)
+        }
+        Command::Select { explain, select, .. } => {
+            rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
+        }
+        Command::CreateCapture(create) => {
+            let sizes = build::create(call, scope, create).boxed().await?;
+            Ok(sizes.map_or_else(|| Outcome::Done("CREATE CAPTURE".into()), Outcome::Rows))
+        }
+        Command::ShowPolynomial { capture, condition, limit } => {
+            let rows = ask::polynomial::show(call, scope, capture, condition.as_ref(), *limit).await?;
+            Ok(Outcome::Rows(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows }))
+        }
+        Command::WhyNot { capture, condition, .. } => {
+            let question = why_not::Question::bind(&mut call.binder(&**scope), scope, capture, condition)?;
+            why_not::answer(call, scope, capture, what_if, question).boxed().await.map(Outcome::Rows)
+        }
+        Command::DescribeCapture(name) => ask::describe::capture(call, scope, name).boxed().await.map(Outcome::Rows),
+        _ => Err(Error::unsupported("this statement")),
+    }
+}
+
+async fn rows(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
+    let is_plain =
+        what_if.is_empty() && scope.answers.is_empty() && !scope.stored.keys().any(|name| scope.is_capture(name));
+    let rows = match is_plain {
+        true => query::select(call, scope, select, explain).await?,
+        false => ask::select(call, scope, what_if, select, explain).boxed().await?,
+    };
+    Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
+}
+
+fn deeper(depth: usize) -> Result<usize> {
+    if depth < INNER_DEPTH_MAX {
+        return Ok(depth + 1);
+    }
+    Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {INNER_DEPTH_MAX} statements stand in each other's FROM")))
+}
+
+/// An inner statement's positions count from its own start.
+fn of_inner(error: Error) -> Error {
+    Error { position: None, ..error }
+}
+
+fn no_rows(fields: &[Field]) -> Input {
+    Input::of_values(&fields.iter().map(|field| field.ty).collect::<Vec<_>>(), &[])
+}
+
+/// An inner statement's rows, in memory.
+async fn hold(call: &Call, name: &str, outcome: Outcome) -> Result<(Table, Input)> {
+    let Outcome::Rows(Rows { fields, mut batches, .. }) = outcome else {
+        unreachable!("only a statement with rows can stand in FROM")
+    };
+    let mut held = call.dataflow.node.transit.hold();
+    while let Some(batch) = batches.try_next().await? {
+        held.push(batch)?;
+    }
+    let rows = if held.rows() == 0 { no_rows(&fields) } else { Input::Rows(Arc::new(held)) };
+    Ok((Table::of_fields(name, &fields), rows))
+}
