@@ -4,7 +4,7 @@ Figures are for a lone node pinned to one core of a busy shared machine, with 15
 
 ## Priorities
 
-Long work runs on threads of its own at a lower priority (`engine/src/lanes.rs`). To see what the priority adds to the
+Long work runs on threads of its own at a lower priority (now the `scheduler` crate; [governor.md](governor.md) tells what changed). To see what the priority adds to the
 separate threads, it was switched off by hand, while pgbench sent an everyday scenario flat out for 4 s beside two
 clients that reran the plain query. Two runs each, in turn:
 
