@@ -10,15 +10,19 @@ use crate::{JoinKind, Plan, Sources, join_keys};
 const UNKNOWN_ROWS: f64 = 10.0;
 /// The share of rows that pass a condition of which nothing is known.
 const UNKNOWN_SHARE: f64 = 1.0 / 3.0;
+/// So many that no share of them is rounded up to one row.
+const MANY_ROWS: f64 = 1e15;
 const PATTERN_SHARE: f64 = 0.1;
 const NULL_SHARE: f64 = 0.05;
 
+/// About how many rows the plan gives.
 pub fn estimate_rows(plan: &Plan, sources: &Sources) -> f64 {
     Estimate::of(plan, sources).rows
 }
 
+/// What a plan's rows should be like.
 #[derive(Clone, Debug)]
-pub(crate) struct Estimate {
+pub struct Estimate {
     /// At least 1.
     pub rows: f64,
     columns: HashMap<Column, Spread>,
@@ -31,6 +35,7 @@ struct Spread {
 }
 
 impl Estimate {
+    /// The estimate for a plan over these sources.
     pub fn of(plan: &Plan, sources: &Sources) -> Estimate {
         let of = |plan| Estimate::of(plan, sources);
         match plan {
@@ -105,7 +110,7 @@ impl Estimate {
     }
 
     /// The rows of an inner join on these pairs of this side's and the other's expressions.
-    pub fn matches(&self, other: &Estimate, keys: &[(&Expr, &Expr)]) -> f64 {
+    pub(crate) fn matches(&self, other: &Estimate, keys: &[(&Expr, &Expr)]) -> f64 {
         let (mut ours, mut theirs, mut finest) = (1.0, 1.0, 1.0_f64);
         for (our, their) in keys {
             let (our, their) = (self.distinct(our), other.distinct(their));
@@ -149,13 +154,16 @@ impl Estimate {
     }
 
     /// The share of rows for which the condition is true.
-    fn share(&self, condition: &Expr) -> f64 {
+    pub fn share(&self, condition: &Expr) -> f64 {
         let Expr::Call { function, args, .. } = condition else {
             return literal(condition).map_or(0.5, |value| f64::from(*value == Value::Bool(true)));
         };
         let equal = || 1.0 / args.iter().map(|arg| self.distinct(arg)).fold(1.0, f64::max);
         match function {
-            Function::And => args.iter().map(|arg| self.share(arg)).product(),
+            Function::And => {
+                let rows = Estimate { rows: MANY_ROWS, ..self.clone() };
+                args.iter().fold(rows, Estimate::filtered).rows / MANY_ROWS
+            }
             Function::Or => 1.0 - args.iter().map(|arg| 1.0 - self.share(arg)).product::<f64>(),
             Function::Not => (1.0 - self.share(&args[0])).max(NULL_SHARE),
             Function::IsNull => NULL_SHARE,
@@ -185,6 +193,7 @@ impl Estimate {
         }
     }
 
+    /// About how many different values the expression has.
     pub fn distinct(&self, expr: &Expr) -> f64 {
         self.spread(expr).distinct
     }

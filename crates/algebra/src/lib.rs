@@ -4,20 +4,26 @@
 
 mod defer;
 mod display;
+mod distinct;
 mod estimate;
 mod existence;
 mod join_keys;
 mod optimize;
 mod plan;
+mod selection;
 mod source;
 mod stage;
+mod thresholds;
 mod traverse;
 
 pub use defer::{Lookup, defer};
-pub use estimate::estimate_rows;
+pub use distinct::without_distinct;
+pub use estimate::{Estimate, estimate_rows};
 pub use existence::condense;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
+pub use selection::Selection;
 pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
 pub use stage::{Goal, Runs, Stage, Staged, stage};
+pub use thresholds::Thresholds;

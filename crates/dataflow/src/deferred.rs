@@ -14,7 +14,7 @@ use crate::pools::Permit;
 use crate::step::{Executor, Step};
 
 /// The most rows of a join's side that one run numbers in advance.
-pub(crate) const LOOKUP_ROWS_MAX: usize = 500_000;
+const LOOKUP_ROWS_MAX: usize = 500_000;
 
 impl Step {
     /// The same step, with the small sides of its joins in memory.

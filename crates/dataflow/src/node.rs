@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use algebra::Thresholds;
 use cluster::{Cluster, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
@@ -30,6 +31,8 @@ pub struct Dataflow {
     pub node: Arc<Node>,
     /// The most rows that are expected to be brought to one node, or copied to all, where a shuffle would do instead.
     pub gather_limit_rows: u64,
+    /// Those of the statement. They travel with each of its stages.
+    pub thresholds: Thresholds,
 }
 
 /// What all statements on a node share.

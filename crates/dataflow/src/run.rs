@@ -43,7 +43,7 @@ impl Dataflow {
 
     pub(crate) async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
         let (last, mut route) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
-        let (batches, trace) = last.stream().await?;
+        let (batches, trace) = last.on_all_cores().stream().await?;
         route.traces.push(trace);
         Ok(Flow { batches, route })
     }
@@ -67,7 +67,7 @@ impl Dataflow {
     }
 
     pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Staged> {
-        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows)
+        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows, self.thresholds)
     }
 
     /// Runs all stages but the last, which it returns ready to run.
@@ -89,7 +89,9 @@ impl Dataflow {
             }
             let source = Source::Stage(route.traces.len() as u32);
             let (result, trace) = match runs {
-                Runs::Once => step.collect(&[]).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?,
+                Runs::Once => {
+                    step.on_all_cores().collect(&[]).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?
+                }
                 Runs::Shuffled { key } => {
                     let (result, nodes) = self.shuffle(step, key).await?;
                     route.nodes = route.nodes.max(nodes);
@@ -103,12 +105,13 @@ impl Dataflow {
                     (Input::Rows(Arc::new(task.gather().await?)), None)
                 }
                 Runs::PerShard { combine } => {
+                    let shards = step.shards_needed();
                     let task = Arc::new(ShardTask::new(step, combine, source.clone()));
                     if executor == Executor::Tables && is_read_in_one_pass(&source, &stages) && task.is_large() {
                         route.nodes = self.cluster.node_count();
                         (Input::Waves(task), None)
                     } else {
-                        let (output, nodes) = task.gather(&self.shards()).await?;
+                        let (output, nodes) = task.gather(&shards).await?;
                         route.nodes = route.nodes.max(nodes);
                         (Input::Rows(Arc::new(output.rows)), output.trace)
                     }

@@ -44,7 +44,7 @@ impl ShardTask {
         if let Some(Plan::Aggregate { additive, .. }) = &mut combine {
             *additive = false;
         }
-        ShardTask { step, combine, source }
+        ShardTask { step: step.on_all_cores(), combine, source }
     }
 
     pub fn types(&self) -> Vec<Type> {
@@ -57,7 +57,8 @@ impl ShardTask {
 
     fn waves(&self) -> usize {
         let bytes = (self.estimate_rows() as usize).saturating_mul(self.types().len() * VALUE_BYTES);
-        bytes.div_ceil(self.step.dataflow.node.transit.limit_bytes() / WAVE_ONE_IN).max(1)
+        let Dataflow { node, thresholds, .. } = &self.step.dataflow;
+        bytes.div_ceil(thresholds.shrink(node.transit.limit_bytes() / WAVE_ONE_IN)).max(1)
     }
 
     pub fn is_large(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use algebra::{Plan, Source};
+use algebra::{Distribution, Plan, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
 use exact::{Code, Error, Result, Type, Vector};
@@ -13,7 +13,6 @@ use tables::{Format, Found, Relation, from_cluster};
 use term_executor::{Answer, Batch, Limits, Part, Terms, Trace};
 
 use crate::budget::Held;
-use crate::deferred::LOOKUP_ROWS_MAX;
 use crate::input::{Input, Inputs, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::read_terms;
@@ -45,12 +44,14 @@ pub(crate) struct Step {
     pub inputs: Arc<Inputs>,
     pub executor: Executor,
     pub priority: Priority,
+    /// Whether the table executor may use several cores for one run.
+    is_parallel: bool,
 }
 
 /// A source's rows, within an executor's reach.
 enum Opened {
     Parts(Vec<Part>),
-    Parquet(Vec<Arc<dyn table_executor::File>>),
+    Parquet(Vec<table_executor::TableFile>),
     Scan(table_executor::Scan),
 }
 
@@ -66,8 +67,8 @@ impl Step {
     pub fn new(dataflow: Dataflow, plan: Plan, inputs: &Inputs, executor: Executor) -> Step {
         let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
         let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
-        let priority = priority(&plan, &inputs, executor, dataflow.cluster.node_count());
-        Step { dataflow, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority }
+        let priority = priority(&plan, &inputs, executor, &dataflow);
+        Step { dataflow, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority, is_parallel: false }
     }
 
     /// The same step, for work that no analyst waits for.
@@ -85,8 +86,13 @@ impl Step {
 
     /// The pool for the table executor, to which what was little for the term executor may be much.
     fn general_pool(&self) -> &PriorityPool {
-        let nodes = self.dataflow.cluster.node_count();
-        self.dataflow.node.pools.of(self.priority.max(priority(&self.plan, &self.inputs, Executor::Tables, nodes)))
+        let priority = priority(&self.plan, &self.inputs, Executor::Tables, &self.dataflow);
+        self.dataflow.node.pools.of(self.priority.max(priority))
+    }
+
+    /// The same step, for rows whose order does not matter. Its runs on a node then share out all the cores.
+    pub fn on_all_cores(self) -> Step {
+        Step { is_parallel: true, ..self }
     }
 
     pub fn types(&self) -> Vec<Type> {
@@ -140,8 +146,8 @@ impl Step {
         }
     }
 
-    /// The term executor prepares the small inputs anew for each run, so it gets as few runs as will fill the cores.
-    /// The table executor gets a shard at a time, which keeps its tables small and lets other statements take turns.
+    /// Both executors prepare the replicated inputs anew for each run, so they get as few runs as will fill the cores. The
+    /// term executor needs a run for each core, and so does the table executor where rows are to keep their order.
     fn shards_a_run(&self, shards: usize) -> usize {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
@@ -149,7 +155,20 @@ impl Step {
             (Executor::Terms, _) if !self.is_better_by_shard(shards) => {
                 shards.div_ceil(self.dataflow.node.cores).max(1)
             }
+            (Executor::Tables, _) if self.is_parallel && !self.is_better_by_shard(shards) => shards.max(1),
             _ => 1,
+        }
+    }
+
+    /// How the table executor is to run these shards.
+    fn options(&self, shards: &[Shard]) -> table_executor::Options {
+        let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
+        let shards_here = (cluster.shard_count() as usize).div_ceil(cluster.node_count().max(1));
+        let runs_at_once = if shards.is_empty() { 1 } else { shards_here.div_ceil(shards.len()) };
+        table_executor::Options {
+            parallelism: if self.is_parallel { node.cores.div_ceil(runs_at_once) } else { 1 },
+            statistics: share_of(statistics(&self.inputs), shards.len() as u64, cluster.shard_count().into()),
+            thresholds: *thresholds,
         }
     }
 
@@ -195,7 +214,11 @@ impl Step {
         let rows =
             |sharded| self.inputs.values().filter(|input| is_sharded(input) == sharded).map(Input::rows).sum::<u64>();
         let rows_here = rows(true) * shards as u64 / u64::from(self.dataflow.cluster.shard_count());
-        self.plan.inputs().into_iter().any(|input| input.contains(&gathers)) && rows(false) * shards as u64 <= rows_here
+        let makes_tables = match self.executor {
+            Executor::Tables => self.plan.contains(&gathers),
+            Executor::Terms => self.plan.inputs().into_iter().any(|input| input.contains(&gathers)),
+        };
+        makes_tables && rows(false) * shards as u64 <= rows_here
     }
 
     pub fn waits_for_others(&self) -> bool {
@@ -226,25 +249,22 @@ impl Step {
                 answer => return answer.map(Started::Terms),
             }
         }
-        Ok(self.start_general(opened))
+        Ok(self.start_general(shards, opened))
     }
 
     /// With the rows of one source from elsewhere.
     pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: table_executor::Scan) -> Result<Started> {
         let mut opened = self.open_all(shards).await?;
         opened.insert(source.clone(), Opened::Scan(rows));
-        Ok(self.start_general(opened))
+        Ok(self.start_general(shards, opened))
     }
 
-    fn start_general(&self, opened: AllOpened) -> Started {
+    fn start_general(&self, shards: &[Shard], opened: AllOpened) -> Started {
+        let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
+        let batches = self.dataflow.node.table_executor.run(self.plan.clone(), inputs, self.options(shards));
+        // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
         let step = self.clone();
-        let starting = async move {
-            let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
-            let batches = step.dataflow.node.table_executor.run(&step.plan, &inputs, 1);
-            // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
-            batches.map(|batches| batches.inspect(move |_| _ = &step))
-        };
-        Started::Tables(stream::once(starting).try_flatten().boxed())
+        Started::Tables(batches.inspect(move |_| _ = &step).boxed())
     }
 
     async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
@@ -296,8 +316,13 @@ impl Step {
             Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
         };
         let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));
-        let (plan, executor, priority) = (self.plan.clone(), self.executor, self.priority);
-        Ok(StepRequest { plan, inputs: inputs.collect::<Result<_>>()?, executor, priority })
+        Ok(StepRequest {
+            plan: self.plan.clone(),
+            inputs: inputs.collect::<Result<_>>()?,
+            executor: self.executor,
+            priority: self.priority,
+            thresholds: self.dataflow.thresholds,
+        })
     }
 }
 
@@ -310,6 +335,18 @@ pub(crate) fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
     positions
 }
 
+/// The statistics of so many of all the shards.
+fn share_of(mut sources: Sources, shards: u64, shard_count: u64) -> Sources {
+    for statistics in sources.values_mut() {
+        let Distribution::Sharded { key, .. } = statistics.distribution else { continue };
+        statistics.rows = (statistics.rows * shards).div_ceil(shard_count);
+        if let Some(key) = key.and_then(|key| statistics.columns.get_mut(key)) {
+            key.distinct = (key.distinct * shards).div_ceil(shard_count);
+        }
+    }
+    sources
+}
+
 /// How often the plan reads the source.
 pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
     let mut count = 0;
@@ -317,14 +354,20 @@ pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
     count
 }
 
-fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> Priority {
+fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflow) -> Priority {
+    let nodes = dataflow.cluster.node_count();
+    let interactive_rows = dataflow.thresholds.shrink(if executor == Executor::Terms {
+        INTERACTIVE_TERMS
+    } else {
+        INTERACTIVE_TABLE_ROWS
+    });
     let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
     let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
     let mut rows: u64 = inputs.values().map(share).sum();
     if executor == Executor::Terms {
-        return if rows <= INTERACTIVE_TERMS { Priority::Interactive } else { Priority::Scan };
+        return if rows <= interactive_rows { Priority::Interactive } else { Priority::Scan };
     }
-    if rows <= INTERACTIVE_TABLE_ROWS {
+    if rows <= interactive_rows {
         // Small tables can have a large product.
         let sources = statistics(inputs);
         plan.walk(&mut |plan| {
@@ -334,8 +377,8 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, nodes: usize) -> P
         });
     }
     let is_terms = |input: &Input| input.relation().is_some_and(|relation| relation.format == Format::Terms);
-    match rows {
-        ..=INTERACTIVE_TABLE_ROWS => Priority::Interactive,
+    match () {
+        _ if rows <= interactive_rows => Priority::Interactive,
         _ if inputs.values().any(is_terms) => Priority::Scan,
         _ => Priority::Bulk,
     }
@@ -346,12 +389,6 @@ impl Opened {
         match self {
             Opened::Parquet(files) => table_executor::Input::Parquet(files),
             Opened::Scan(scan) => table_executor::Input::Scan(scan),
-            Opened::Parts(ref parts)
-                if let [Part::Rows(batch)] = &parts[..]
-                    && batch.rows <= LOOKUP_ROWS_MAX =>
-            {
-                table_executor::Input::Batches(vec![to_arrow(batch)])
-            }
             Opened::Parts(parts) => table_executor::Input::Scan(Arc::new(move |positions| {
                 let positions = positions.to_vec();
                 Ok(stream::iter(parts.clone()).flat_map(move |part| scan_part(&part, &positions)).boxed())
@@ -392,6 +429,7 @@ pub(crate) struct StepRequest {
     inputs: Vec<(Source, Sent)>,
     executor: Executor,
     priority: Priority,
+    thresholds: Thresholds,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -414,7 +452,14 @@ impl StepRequest {
             };
             inputs.insert(source, input);
         }
-        let StepRequest { plan, executor, priority, .. } = self;
-        Ok(Step { dataflow: dataflow.clone(), plan, inputs: Arc::new(inputs), executor, priority })
+        let StepRequest { plan, executor, priority, thresholds, .. } = self;
+        Ok(Step {
+            dataflow: Dataflow { thresholds, ..dataflow.clone() },
+            plan,
+            inputs: Arc::new(inputs),
+            executor,
+            priority,
+            is_parallel: false,
+        })
     }
 }

@@ -9,25 +9,33 @@ use cluster::{Cluster, Segment, SegmentFile};
 use exact::Result;
 use tables::from_cluster;
 
-pub(crate) struct TableFile(SegmentFile);
+pub(crate) struct TableFile {
+    segment: Segment,
+    file: SegmentFile,
+}
 
 impl TableFile {
-    pub async fn open(cluster: &Cluster, segment: Segment) -> Result<Arc<dyn table_executor::File>> {
-        Ok(Arc::new(TableFile(cluster.open_segment(&segment).await.map_err(from_cluster)?)))
+    pub async fn open(cluster: &Cluster, segment: Segment) -> Result<table_executor::TableFile> {
+        let file = cluster.open_segment(&segment).await.map_err(from_cluster)?;
+        Ok(table_executor::TableFile { file: Arc::new(TableFile { segment, file }), constants: vec![] })
     }
 }
 
 #[async_trait]
 impl table_executor::File for TableFile {
+    fn name(&self) -> String {
+        self.segment.to_string()
+    }
+
     fn bytes(&self) -> u64 {
-        self.0.bytes()
+        self.file.bytes()
     }
 
     async fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        self.0.read(range).await.map_err(from_cluster)
+        self.file.read(range).await.map_err(from_cluster)
     }
 
     fn close(&self) {
-        self.0.close();
+        self.file.close();
     }
 }

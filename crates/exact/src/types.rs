@@ -48,6 +48,7 @@ impl Type {
             Type::Int2 => DataType::Int16,
             Type::Int4 => DataType::Int32,
             Type::Int8 => DataType::Int64,
+            Type::Decimal { precision: Some(..=18), scale } => DataType::Decimal64(18, scale as i8),
             Type::Decimal { precision: Some(_), scale } => DataType::Decimal128(38, scale as i8),
             Type::Decimal { precision: None, .. } | Type::Numeric => DataType::BinaryView,
             Type::Text | Type::Json => DataType::Utf8View,

@@ -62,6 +62,24 @@ impl Index {
         lanes::take(&self.firsts, &numbers, ABSENT)
     }
 
+    /// At least as many as the different values in the column at this place, and at most three times as many.
+    pub fn distinct(&self, place: usize) -> usize {
+        self.columns[place].count.min(self.next.len())
+    }
+
+    /// Which of these values the column at this place may have.
+    pub fn may_have(&self, place: usize, values: &Vector) -> BooleanBuffer {
+        if place == 0 && self.can_sift() && values.validity().is_none() {
+            return self.sift(values);
+        }
+        lanes::test(&self.columns[place].numbers(values), |number| number != ABSENT)
+    }
+
+    /// Whether it finds a key without hashing.
+    pub fn is_direct(&self) -> bool {
+        matches!(&self.columns[..], [KeyColumn { values: Values::Integers { ranks, .. }, .. }] if !ranks.is_hashed())
+    }
+
     /// Whether most keys are likely to be told absent by their first column alone.
     pub fn can_sift(&self) -> bool {
         matches!(self.columns.first(), Some(KeyColumn { values: Values::Integers { ranks, .. }, null: ABSENT, .. })

@@ -59,6 +59,11 @@ impl Ranks {
         Ranks { count: count as usize, keys: Set::Bits { words, before } }
     }
 
+    /// Whether the keys lie so far apart that they are kept in a hash table.
+    pub fn is_hashed(&self) -> bool {
+        matches!(self.keys, Set::Hashed(_))
+    }
+
     /// Whether so few of the keys in its range are in the set that it pays to ask that first.
     pub fn is_sparse(&self) -> bool {
         matches!(&self.keys, Set::Bits { words, .. } if self.count * SPARSE_BITS_PER_KEY <= (words.len() - 2) * 64)

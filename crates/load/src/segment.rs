@@ -11,7 +11,8 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersi
 use parquet::schema::types::ColumnPath;
 use term_executor::Batch;
 
-const ROW_GROUP_ROWS: usize = 256 << 10;
+/// A scan skips whole row groups, and gives each to one core.
+const ROW_GROUP_ROWS: usize = 64 << 10;
 /// A column with more distinct values than fit is stored plainly, and the sooner that is known the better.
 const DICTIONARY_BYTES: usize = 128 << 10;
 

@@ -75,7 +75,12 @@ impl Engine {
         let Options { scratch, import_folders, s3, memory_bytes, generators } = options;
         let cores = (memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
         let node = Arc::new(Node::new(cores, memory_bytes, &scratch)?);
-        let dataflow = Dataflow { cluster, node, gather_limit_rows: Settings::default().gather_limit_rows() };
+        let dataflow = Dataflow {
+            cluster,
+            node,
+            gather_limit_rows: Settings::default().gather_limit_rows(),
+            thresholds: Default::default(),
+        };
         let loads = Arc::new(Loads::new(Origins { import_folders, s3, generators }, cores, memory_bytes / 8));
         let mut requests = Requests::default();
         Loader { dataflow: dataflow.clone(), loads: loads.clone() }.serve(&mut requests);

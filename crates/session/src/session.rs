@@ -226,7 +226,12 @@ impl Session {
         let settings = self.state.settings();
         let shared = &self.dataflow;
         let cluster = shared.cluster.with_timeout(settings.unreachable_timeout());
-        Dataflow { cluster, node: shared.node.clone(), gather_limit_rows: settings.gather_limit_rows() }
+        Dataflow {
+            cluster,
+            node: shared.node.clone(),
+            gather_limit_rows: settings.gather_limit_rows(),
+            thresholds: settings.thresholds(),
+        }
     }
 
     /// Whether the transaction and the role allow the command now. The server asks too, for those that it runs itself.

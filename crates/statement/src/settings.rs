@@ -68,6 +68,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("server_encoding", "UTF8", Accepts::Nothing),
     ("server_version", "15.0", Accepts::Nothing),
     ("server_version_num", "150000", Accepts::Nothing),
+    ("shrink_thresholds", "1", Accepts::Count),
     ("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
     ("statement_timeout", "0", Accepts::Milliseconds),
     ("synchronous_commit", "on", Accepts::Anything),
@@ -250,6 +251,11 @@ impl Settings {
     /// The most rows that are expected to be brought to one node, or copied to all, where a shuffle would do instead.
     pub fn gather_limit_rows(&self) -> u64 {
         self.amount("gather_limit_rows", COUNT_UNITS)
+    }
+
+    /// The sizes at which plans change their ways. Only tests shrink them.
+    pub fn thresholds(&self) -> algebra::Thresholds {
+        algebra::Thresholds::shrunk_by(self.amount("shrink_thresholds", COUNT_UNITS))
     }
 
     /// The most terms of a level that a capture merges across shards.

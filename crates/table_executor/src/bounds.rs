@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::Batches;
-use crate::step::Step;
+use crate::step::{Operator, Step, StepExec};
 
 /// What the texts and long numbers of a batch may take together, unless it has a single row.
 pub const BATCH_BYTES_MAX: usize = 8 << 20;
@@ -54,10 +54,17 @@ fn long_bytes(array: &ArrayRef) -> usize {
     }
 }
 
-/// Stands above a join, which can make rows for hours from what it has read already. It gives the thread back after
-/// each batch, so that the job is resumed at the priority that it has come down to.
+/// Stands above a scan, and above a join, which can make rows for hours from what it has read already. It gives the
+/// thread back after each batch, so that the job is resumed at the priority that it has come down to.
 #[derive(Debug)]
 pub(crate) struct Pause;
+
+impl Pause {
+    pub fn after(operator: Operator) -> Operator {
+        let schema = operator.schema();
+        StepExec::operator(Arc::new(Pause), vec![operator], schema)
+    }
+}
 
 impl Step for Pause {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {

@@ -11,7 +11,8 @@ use exact::{Column, Expr, Result, Vector};
 use futures::{StreamExt, TryStreamExt, future};
 
 use crate::frame::Frame;
-use crate::lookup::Index;
+use crate::join::Finder;
+use crate::scan::RowTest;
 use crate::step::Step;
 use crate::{Batches, batch, schema};
 
@@ -19,11 +20,12 @@ use crate::{Batches, batch, schema};
 pub(crate) enum Link {
     Extend(Column, Expr),
     Filter(Expr),
+    Test(RowTest),
     /// Finds each row's place in a small table.
     LookUp {
         side: usize,
-        key: Expr,
-        index: Arc<Index>,
+        keys: Vec<Expr>,
+        finder: Finder,
     },
     /// A column of that table.
     Attach {
@@ -41,9 +43,13 @@ enum Action {
         conditions: Vec<Expr>,
         live: Vec<Column>,
     },
+    Test {
+        test: RowTest,
+        live: Vec<Column>,
+    },
     LookUp {
-        key: Expr,
-        index: Arc<Index>,
+        keys: Vec<Expr>,
+        finder: Finder,
         columns: Vec<(Column, Vector)>,
     },
 }
@@ -58,17 +64,23 @@ impl Chain {
     /// The chain that makes the columns `wanted` from batches of `inputs`.
     pub fn new(inputs: Vec<Column>, links: Vec<Link>, wanted: impl IntoIterator<Item = Column>) -> Chain {
         let mut live: BTreeSet<Column> = wanted.into_iter().collect();
-        let (mut actions, mut attached) = (vec![], BTreeMap::<usize, Vec<_>>::new());
+        let mut actions = vec![];
+        let mut attached = BTreeMap::<usize, Vec<_>>::new();
         for link in links.into_iter().rev() {
             match link {
                 Link::Attach { side, column, values } => {
                     attached.entry(side).or_default().extend(live.contains(&column).then_some((column, values)));
                 }
-                Link::LookUp { side, key, index } => {
+                Link::LookUp { side, keys, finder } => {
                     let columns = attached.remove(&side).unwrap_or_default();
                     columns.iter().for_each(|(column, _)| _ = live.remove(column));
-                    live.extend(key.columns());
-                    actions.push(Action::LookUp { key, index, columns });
+                    live.extend(keys.iter().flat_map(Expr::columns));
+                    actions.push(Action::LookUp { keys, finder, columns });
+                }
+                Link::Test(test) => {
+                    let reads = test.columns();
+                    actions.push(Action::Test { test, live: live.iter().copied().collect() });
+                    live.extend(reads);
                 }
                 Link::Extend(column, value) => {
                     live.remove(&column);
@@ -103,7 +115,13 @@ impl Chain {
             }
             match action {
                 Action::Extend(column, value) => frame.extend(*column, value)?,
-                Action::LookUp { key, index, columns } => frame.attach(index.places(&frame.evaluate(key)?), columns),
+                Action::LookUp { keys, finder, columns } => {
+                    let keys = keys.iter().map(|key| frame.evaluate(key)).collect::<Result<Vec<_>>>()?;
+                    frame.attach(finder.places(frame.rows, &keys), columns);
+                }
+                Action::Test { test, live } => {
+                    frame.filter(test.passing(frame.rows, &|column| frame.vector(column))?, live)?;
+                }
                 Action::Filter { conditions, live } => {
                     let mut chosen = BooleanBuffer::new_set(frame.rows);
                     for condition in conditions {

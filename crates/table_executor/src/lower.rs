@@ -1,39 +1,71 @@
 //! From our operators to DataFusion's.
 //!
-//! Lowering goes down with the columns that are wanted, and comes up with [`Rows`]: an operator, and the expressions
-//! that are still to be computed on it. They wait so that a whole chain, and the aggregate on top, becomes one step.
+//! Lowering goes down with a [`Demand`], and comes up with [`Rows`]: an operator, and the expressions that are still to
+//! be computed on it. They wait so that a whole chain, and the aggregate on top, becomes one step.
+//!
+//! It is already part of running the plan, because a join reads its right side before it chooses how to join, and before
+//! its left side is lowered (see [`crate::join`]).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use algebra::{Fresh, Plan, SortKey, Source};
-use arrow::compute::SortOptions;
-use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr, expressions};
+use algebra::{Estimate, Fresh, Plan, Source};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::physical_expr::{PhysicalExpr, expressions};
 use datafusion::physical_plan::Partitioning;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
-use exact::{Aggregate, Code, Column, Error, Expr, Function, Result, Value, Vector};
+use exact::{Code, Column, Error, Expr, Function, Result, Value, Vector};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 
-use crate::compute::{Chain, Compute, Link};
+use crate::bounds::Pause;
+use crate::compute::{Compute, Link};
 use crate::failure::ours;
-use crate::group::Group;
 use crate::input::Read;
-use crate::lookup::{Links, Lookup};
+use crate::join::Links;
+use crate::scan::{RowTest, RowTests, TableScan};
 use crate::step::{Operator, StepExec, partitions};
-use crate::{Input, Inputs, batch, schema};
+use crate::{Input, Inputs, Options, batch, schema};
 
-/// The most rows that a sort under a limit keeps in a heap, which cannot spill.
-const TOP_ROWS_MAX: usize = 100_000;
+/// Fewer rows are not worth a further core.
+const PARTITION_ROWS_MIN: usize = 16_384;
 
 pub(crate) type Wanted = BTreeSet<Column>;
 
+/// What the operators above need of a plan's rows.
+#[derive(Clone, Default)]
+pub(crate) struct Demand {
+    /// At least those of these columns that the plan has.
+    pub columns: Wanted,
+    /// A row that fails one of these may be left out.
+    pub tests: RowTests,
+    /// Only so many will be read.
+    pub first_rows: Option<usize>,
+}
+
+impl Demand {
+    /// All rows, with these columns.
+    pub fn of(columns: impl IntoIterator<Item = Column>) -> Demand {
+        Demand { columns: columns.into_iter().collect(), ..Demand::default() }
+    }
+
+    /// What this asks of the input of an operator that makes one row, or none, of each.
+    fn through(mut self, operator: &Plan, input: &Plan) -> Demand {
+        self.columns.extend(operator.reads());
+        Demand { tests: self.tests.over(&input.columns()), ..self }
+    }
+}
+
+/// An operator, and what is still to be done to each of its rows.
 pub(crate) struct Rows {
-    operator: Operator,
-    columns: Vec<Column>,
-    pending: Links,
+    pub operator: Operator,
+    /// The operator's.
+    pub columns: Vec<Column>,
+    pub pending: Links,
 }
 
 impl Rows {
@@ -41,8 +73,14 @@ impl Rows {
         Rows { operator, columns, pending: Links::default() }
     }
 
-    pub fn filter(&mut self, condition: Expr) {
-        self.pending.links.push(Link::Filter(condition));
+    /// No rows.
+    pub fn none(columns: Vec<Column>) -> Rows {
+        Rows::read(Input::Batches(vec![]), columns)
+    }
+
+    /// The rows of an input that has just these columns.
+    pub fn read(input: Input, columns: Vec<Column>) -> Rows {
+        Rows::new(read(input, (0..columns.len()).collect(), &columns), columns)
     }
 
     /// An operator with just these columns.
@@ -57,81 +95,47 @@ impl Rows {
     }
 }
 
+/// The state of one plan's lowering.
 pub(crate) struct Lowering<'a> {
     inputs: &'a Inputs,
-    parallelism: usize,
-    fresh: Fresh,
+    pub options: &'a Options,
+    pub context: Arc<TaskContext>,
+    pub fresh: Fresh,
+    /// For the joins' sides, which the operators will refer to until the plan has run.
+    pub reservations: Vec<MemoryReservation>,
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(plan: &Plan, inputs: &'a Inputs, parallelism: usize) -> Lowering<'a> {
-        Lowering { inputs, parallelism, fresh: Fresh::after([plan]) }
+    pub fn new(plan: &Plan, inputs: &'a Inputs, options: &'a Options, context: Arc<TaskContext>) -> Lowering<'a> {
+        Lowering { inputs, options, context, fresh: Fresh::after([plan]), reservations: vec![] }
     }
 
-    pub fn root(&mut self, plan: &Plan) -> Result<Operator> {
+    /// An operator with exactly the plan's columns, whose rows need not fail the `tests`.
+    pub async fn root(&mut self, plan: &Plan, tests: RowTests) -> Result<Operator> {
         let columns = plan.columns();
-        let rows = self.lower(plan, columns.iter().copied().collect(), None)?;
+        let rows = self.lower(plan, Demand { tests, ..Demand::of(columns.clone()) }).await?;
         Ok(rows.finish(&columns))
     }
 
-    /// Rows with at least those of the `wanted` columns that the plan has. Only the `first_rows` will be read.
-    pub fn lower(&mut self, plan: &Plan, wanted: Wanted, first_rows: Option<usize>) -> Result<Rows> {
-        let with_reads = || &wanted | &plan.reads();
+    pub fn lower<'b>(&'b mut self, plan: &'b Plan, demand: Demand) -> BoxFuture<'b, Result<Rows>> {
         match plan {
-            Plan::Scan { source, columns } => self.scan(source, columns, &wanted),
-            Plan::Values { columns, rows } => values(columns, rows),
-            Plan::Keep { input, .. } => self.lower(input, wanted, first_rows),
-            Plan::Extend { input, column, value } => {
-                let mut rows = self.lower(input, with_reads(), first_rows)?;
-                rows.pending.extend(*column, value.clone(), &mut self.fresh);
-                Ok(rows)
+            Plan::Scan { source, columns } => self.scan(plan, source, columns, demand).boxed(),
+            Plan::Values { columns, rows } => std::future::ready(values(columns, rows)).boxed(),
+            Plan::Keep { input, .. } => self.lower(input, demand),
+            Plan::Extend { input, column, value } => self.extend(plan, input, *column, value, demand).boxed(),
+            Plan::Filter { input, conditions } => self.filter(input, conditions, demand.through(plan, input)).boxed(),
+            Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, demand).boxed(),
+            Plan::Aggregate { .. } => self.aggregate(plan, demand).boxed(),
+            Plan::Window { input, window } => self.window(input, window, &demand.columns | &plan.reads()).boxed(),
+            Plan::Series { input, column, series } => {
+                self.series(input, *column, series, &demand.columns | &plan.reads()).boxed()
             }
-            Plan::Filter { input, conditions } => {
-                let mut rows = self.lower(input, with_reads(), None)?;
-                conditions.iter().for_each(|condition| rows.pending.filter(condition.clone(), &mut self.fresh));
-                Ok(rows)
+            Plan::Union { inputs, columns } => self.union(inputs, columns, demand).boxed(),
+            Plan::Sort { input, keys } => self.sort(input, keys, demand).boxed(),
+            Plan::Limit { input, offset, count } => self.limit(input, offset, count, demand).boxed(),
+            Plan::Vary { .. } => {
+                std::future::ready(Err(Error::internal("a plan was run before its scenario was filled in"))).boxed()
             }
-            Plan::Join { left, .. } if let Some(mut lookup) = Lookup::of(plan, self.inputs, &mut self.fresh) => {
-                let (mut rows, conditions) =
-                    (self.lower(left, with_reads(), None)?, std::mem::take(&mut lookup.conditions));
-                rows.pending.look_up(lookup, &mut self.fresh);
-                conditions.into_iter().for_each(|condition| rows.pending.filter(condition, &mut self.fresh));
-                Ok(rows)
-            }
-            Plan::Join { kind, left, right, on } if kind.is_existence_test() => {
-                let (right, on) = algebra::condense(left, right, on, &mut self.fresh)?;
-                self.join(*kind, left, &right, &on, &wanted)
-            }
-            Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, &wanted),
-            Plan::Aggregate { input, keys, aggregates, additive } => {
-                let rows = self.lower(input, plan.reads(), None)?;
-                self.aggregate(rows, plan.reads(), keys, aggregates, *additive)
-            }
-            Plan::Window { input, window } => self.window(input, window, with_reads()),
-            Plan::Series { input, column, series } => self.series(input, *column, series, with_reads()),
-            Plan::Union { inputs, columns } => {
-                let branches = inputs.iter().map(|input| self.root(input)).collect::<Result<Vec<_>>>()?;
-                if branches.is_empty() {
-                    return values(columns, &[]);
-                }
-                Ok(Rows::new(UnionExec::try_new(branches).map_err(ours)?, columns.clone()))
-            }
-            Plan::Sort { input, keys } => {
-                let rows = self.lower(input, with_reads(), None)?;
-                Ok(self.sort(rows, among(input, &wanted), keys, first_rows))
-            }
-            Plan::Limit { input, offset, count } => {
-                let offset = row_count(offset, "OFFSET", Code::new(b"2201X"))?.unwrap_or(0);
-                let count = row_count(count, "LIMIT", Code::new(b"2201W"))?;
-                let columns = among(input, &wanted);
-                if count == Some(0) {
-                    return values(&columns, &[]);
-                }
-                let first_rows = count.map(|count| count.saturating_add(offset));
-                let input = self.lower(input, wanted, first_rows)?.finish(&columns);
-                Ok(Rows::new(Arc::new(GlobalLimitExec::new(one_partition(input), offset, count)), columns))
-            }
-            Plan::Vary { .. } => Err(Error::internal("a plan was run before its scenario was filled in")),
         }
     }
 
@@ -145,97 +149,99 @@ impl<'a> Lowering<'a> {
         column
     }
 
-    fn scan(&self, source: &Source, columns: &[(usize, Column)], wanted: &Wanted) -> Result<Rows> {
+    pub fn estimate(&self, plan: &Plan) -> Estimate {
+        Estimate::of(plan, &self.options.statistics)
+    }
+
+    /// How many cores so many rows deserve.
+    pub fn partitions_for(&self, rows: f64) -> usize {
+        (rows as usize / self.options.thresholds.shrink(PARTITION_ROWS_MIN)).clamp(1, self.options.parallelism)
+    }
+
+    /// The operator's rows, of which there should be so many, dealt to as many cores as they deserve.
+    pub fn spread(&self, operator: Operator, rows: f64) -> Result<Operator> {
+        let wanted = self.partitions_for(rows);
+        if partitions(&operator) * 2 > wanted {
+            return Ok(operator);
+        }
+        repartition(operator, Partitioning::RoundRobinBatch(wanted))
+    }
+
+    async fn scan(&self, plan: &Plan, source: &Source, columns: &[(usize, Column)], demand: Demand) -> Result<Rows> {
         let input = self.inputs.get(source).ok_or_else(|| Error::internal(format!("no input for {source}")))?;
-        let mut columns: Vec<_> = columns.iter().filter(|(_, column)| wanted.contains(column)).copied().collect();
+        let is_wanted = |column: &Column| demand.columns.contains(column);
+        let mut columns: Vec<_> = columns.iter().filter(|(_, column)| is_wanted(column)).copied().collect();
         columns.sort();
         let mut pending = Links::default();
         columns.dedup_by(|(position, copy), (first_position, first)| {
             pending.links.extend((position == first_position).then(|| Link::Extend(*copy, Expr::Column(*first))));
             position == first_position
         });
-        let (positions, columns): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
-        let mut operator = read(input.clone(), positions, &columns);
-        if self.parallelism > 1 {
-            operator = repartition(operator, Partitioning::RoundRobinBatch(self.parallelism))?;
-        }
-        Ok(Rows { operator, columns, pending })
-    }
+        let (positions, own): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
 
-    fn aggregate(
-        &mut self,
-        mut rows: Rows,
-        reads: Wanted,
-        keys: &[Column],
-        aggregates: &[(Column, Aggregate)],
-        additive: bool,
-    ) -> Result<Rows> {
-        if partitions(&rows.operator) > 1 && !additive {
-            let columns: Vec<_> = reads.iter().copied().collect();
-            let spread = rows.finish(&columns);
-            let together = if keys.is_empty() || self.parallelism == 1 {
-                one_partition(spread)
-            } else {
-                let keys = keys.iter().map(|key| reference(&columns, *key)).collect();
-                repartition(spread, Partitioning::Hash(keys, self.parallelism))?
-            };
-            rows = Rows::new(together, columns);
-        }
-        let (mut keys, mut aggregates) = (keys.to_vec(), aggregates.to_vec());
-        aggregates.iter_mut().for_each(|(_, aggregate)| rows.pending.hoist(&mut aggregate.argument, &mut self.fresh));
-        let numbered = rows.pending.number(&mut keys, &mut self.fresh);
-        let arguments: Vec<&Expr> = aggregates.iter().map(|(_, aggregate)| &aggregate.argument).collect();
-        let guards = rows.pending.guards(&arguments, &mut self.fresh);
-        let reads = arguments.into_iter().flat_map(Expr::columns).chain(guards.iter().flatten().chain(&keys).copied());
-        let chain = Chain::new(rows.columns, rows.pending.links, reads);
-        let group = Group::new(chain, &keys, &aggregates, additive).guarded(guards);
-        let (columns, schema) = (group.outputs.clone(), group.schema.clone());
-        let mut groups = Rows::new(StepExec::operator(Arc::new(group), vec![rows.operator], schema), columns);
-        numbered.into_iter().for_each(|lookup| groups.pending.look_up(lookup, &mut self.fresh));
-        Ok(groups)
-    }
-
-    fn sort(&mut self, mut rows: Rows, mut columns: Vec<Column>, keys: &[SortKey], first_rows: Option<usize>) -> Rows {
-        let Some(ordering) = self.ordering(&mut rows, &mut columns, keys) else { return rows };
-        let sort = SortExec::new(ordering, one_partition(rows.finish(&columns)));
-        Rows::new(Arc::new(sort.with_fetch(first_rows.filter(|rows| *rows <= TOP_ROWS_MAX))), columns)
-    }
-
-    /// An operator with these columns, each of whose streams is sorted. Rows that agree on `together` are in one stream.
-    pub fn sort_within(
-        &mut self,
-        mut rows: Rows,
-        columns: &[Column],
-        together: &[Column],
-        keys: &[SortKey],
-    ) -> Result<Operator> {
-        let mut with_keys = columns.to_vec();
-        let ordering = self.ordering(&mut rows, &mut with_keys, keys);
-        let mut operator = rows.finish(&with_keys);
-        operator = if together.is_empty() || self.parallelism == 1 {
-            one_partition(operator)
-        } else {
-            let keys = together.iter().map(|key| reference(&with_keys, *key)).collect();
-            repartition(operator, Partitioning::Hash(keys, self.parallelism))?
-        };
-        if let Some(ordering) = ordering {
-            operator = Arc::new(SortExec::new(ordering, operator).with_preserve_partitioning(true));
-        }
-        Ok(Rows::new(operator, with_keys).finish(columns))
-    }
-
-    /// Adds the keys to `columns`, in a form whose bytes sort as their values do. None, if there are no keys.
-    fn ordering(&mut self, rows: &mut Rows, columns: &mut Vec<Column>, keys: &[SortKey]) -> Option<LexOrdering> {
-        let mut ordering = vec![];
-        for key in keys {
-            let column = self.computed(rows, canonical(key.column.into()));
-            if !columns.contains(&column) {
-                columns.push(column);
+        let estimate = self.estimate(plan);
+        let rows_read = demand.first_rows.map_or(estimate.rows, |first| estimate.rows.min(first as f64));
+        let operator = match input {
+            Input::Parquet(files) => {
+                let tests = demand.tests.over(&own);
+                let row_filter = tests.worth_filtering(&estimate);
+                let partitions = self.partitions_for(rows_read);
+                let scan = TableScan { files, columns: &columns, tests: &tests, row_filter, partitions };
+                match scan.operator(&self.context).await? {
+                    Some(operator) => Pause::after(operator),
+                    None => Rows::none(own.clone()).operator,
+                }
             }
-            let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-            ordering.push(PhysicalSortExpr::new(reference(columns, column), options));
+            _ => self.spread(read(input.clone(), positions, &own), rows_read)?,
+        };
+        Ok(Rows { operator, columns: own, pending })
+    }
+
+    async fn extend(
+        &mut self,
+        plan: &Plan,
+        input: &Plan,
+        column: Column,
+        value: &Expr,
+        mut demand: Demand,
+    ) -> Result<Rows> {
+        if let Expr::Column(original) = value {
+            demand.tests = demand.tests.renamed(&HashMap::from([(column, *original)]));
         }
-        LexOrdering::new(ordering)
+        let mut rows = self.lower(input, demand.through(plan, input)).await?;
+        rows.pending.extend(column, value.clone(), &mut self.fresh);
+        Ok(rows)
+    }
+
+    async fn filter(&mut self, input: &Plan, conditions: &[Expr], mut demand: Demand) -> Result<Rows> {
+        conditions.iter().for_each(|condition| demand.tests.push(RowTest::is_true(condition.clone())));
+        let mut rows = self.lower(input, Demand { first_rows: None, ..demand }).await?;
+        conditions.iter().for_each(|condition| rows.pending.filter(condition.clone(), &mut self.fresh));
+        Ok(rows)
+    }
+
+    async fn union(&mut self, inputs: &[Plan], columns: &[Column], demand: Demand) -> Result<Rows> {
+        let mut branches = vec![];
+        for input in inputs {
+            let names = columns.iter().copied().zip(input.columns()).collect();
+            branches.push(self.root(input, demand.tests.renamed(&names)).await?);
+        }
+        if branches.is_empty() {
+            return Ok(Rows::none(columns.to_vec()));
+        }
+        Ok(Rows::new(UnionExec::try_new(branches).map_err(ours)?, columns.to_vec()))
+    }
+
+    async fn limit(&mut self, input: &Plan, offset: &Expr, count: &Expr, demand: Demand) -> Result<Rows> {
+        let offset = row_count(offset, "OFFSET", Code::new(b"2201X"))?.unwrap_or(0);
+        let count = row_count(count, "LIMIT", Code::new(b"2201W"))?;
+        let columns = among(input, &demand.columns);
+        if count == Some(0) {
+            return Ok(Rows::none(columns));
+        }
+        let first_rows = count.map(|count| count.saturating_add(offset));
+        let input = self.lower(input, Demand { first_rows, ..Demand::of(demand.columns) }).await?.finish(&columns);
+        Ok(Rows::new(Arc::new(GlobalLimitExec::new(one_partition(input), offset, count)), columns))
     }
 }
 
@@ -262,7 +268,7 @@ pub(crate) fn one_partition(operator: Operator) -> Operator {
     if partitions(&operator) == 1 { operator } else { Arc::new(CoalescePartitionsExec::new(operator)) }
 }
 
-fn repartition(operator: Operator, partitioning: Partitioning) -> Result<Operator> {
+pub(crate) fn repartition(operator: Operator, partitioning: Partitioning) -> Result<Operator> {
     Ok(Arc::new(RepartitionExec::try_new(operator, partitioning).map_err(ours)?))
 }
 
@@ -278,7 +284,7 @@ fn values(columns: &[Column], rows: &[Vec<Expr>]) -> Result<Rows> {
     };
     let arrays = columns.iter().enumerate().map(array).collect::<Result<_>>()?;
     let batch = batch(&schema(columns.iter().map(|column| column.ty)), arrays, rows.len())?;
-    Ok(Rows::new(read(Input::Batches(vec![batch]), (0..columns.len()).collect(), columns), columns.to_vec()))
+    Ok(Rows::read(Input::Batches(vec![batch]), columns.to_vec()))
 }
 
 fn constant(expr: &Expr) -> Result<Value> {

@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::failure::ours;
 use crate::frame::Frame;
 use crate::input::slices;
-use crate::lower::{Lowering, Rows, Wanted, among};
+use crate::lower::{Demand, Lowering, Rows, Wanted, among};
 use crate::step::{Step, StepExec};
 use crate::{BATCH_ROWS, Batches, batch, schema};
 
@@ -26,10 +26,9 @@ const WORKING_BYTES_PER_ROW: usize = 64;
 
 impl Lowering<'_> {
     /// The window over `input`, of whose columns it reads or hands on those that are `wanted`.
-    pub(crate) fn window(&mut self, input: &Plan, window: &Window, wanted: Wanted) -> Result<Rows> {
+    pub(crate) async fn window(&mut self, input: &Plan, window: &Window, wanted: Wanted) -> Result<Rows> {
         let inputs = among(input, &wanted);
-        let rows = self.lower(input, wanted, None)?;
-        let sorted = self.sort_within(rows, &inputs, &window.partition, &window.sort_keys())?;
+        let sorted = self.sort_within(input, &inputs, &window.partition, &window.sort_keys()).await?;
         let outputs: Vec<_> = inputs.iter().copied().chain(window.calls.iter().map(|(column, _)| *column)).collect();
         let schema = schema(outputs.iter().map(|column| column.ty));
         let step = WindowStep { window: window.clone(), inputs, schema: schema.clone() };
@@ -37,9 +36,15 @@ impl Lowering<'_> {
     }
 
     /// As [`Lowering::window`].
-    pub(crate) fn series(&mut self, input: &Plan, column: Column, series: &Series, wanted: Wanted) -> Result<Rows> {
+    pub(crate) async fn series(
+        &mut self,
+        input: &Plan,
+        column: Column,
+        series: &Series,
+        wanted: Wanted,
+    ) -> Result<Rows> {
         let inputs = among(input, &wanted);
-        let rows = self.lower(input, wanted, None)?.finish(&inputs);
+        let rows = self.lower(input, Demand::of(wanted)).await?.finish(&inputs);
         let outputs = [&inputs[..], &[column]].concat();
         let schema = schema(outputs.iter().map(|column| column.ty));
         let step = SeriesStep { series: series.clone(), inputs, schema: schema.clone() };
@@ -101,7 +106,7 @@ impl Step for WindowStep {
         let partitions = Partitions { sorted: inputs.remove(0).fuse(), unfinished: Vec::new(), memory };
         let results = stream::try_unfold((self, partitions), |(step, mut partitions)| async move {
             let rows = step.next(&mut partitions).await?;
-            Result::<_>::Ok(rows.map(|rows| (stream::iter(slices(rows).map(Ok)), (step, partitions))))
+            Result::<_>::Ok(rows.map(|rows| (stream::iter(slices(rows, BATCH_ROWS).map(Ok)), (step, partitions))))
         });
         Ok(results.try_flatten().boxed())
     }

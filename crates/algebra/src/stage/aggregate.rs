@@ -3,8 +3,8 @@
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 use itertools::Itertools;
 
+use super::Planner;
 use super::part::{Part, heavy_and_light};
-use super::{FEW_ROWS, Planner};
 use crate::estimate::Estimate;
 use crate::{Plan, estimate_rows};
 
@@ -23,7 +23,7 @@ impl Planner<'_> {
             _ if input.is_replicated() || *additive => Ok(local(input)),
             Some(key) if key.split.is_empty() => Ok(local(input)),
             // Only the groups of heavy values lie in several shards, so only they are merged.
-            Some(key) if input.may_be_copied() && estimate_rows(original, self.sources) > FEW_ROWS => {
+            Some(key) if input.may_be_copied() && estimate_rows(original, self.sources) > self.few_rows => {
                 let (heavy, light) = heavy_and_light(key.column, &key.split)?;
                 let merged = self.phases(input.clone().filter(heavy), keys, aggregates)?.gathered(self);
                 let parts = vec![local(input.filter(light)), merged.in_first_shard(vec![key])];

@@ -9,7 +9,7 @@ use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::aggregate::grouped;
 use super::part::{Key, Part, heavy_and_light, merged, same_value_as};
-use super::{FEW_ROWS, Planner, Wanted, reads_a_stage};
+use super::{Planner, Wanted, reads_a_stage};
 use crate::estimate::Estimate;
 use crate::{JoinKey, JoinKind, Plan, estimate_rows, join_keys};
 
@@ -186,7 +186,7 @@ impl Planner<'_> {
     fn apart(&mut self, join: Join, mut left: Part, mut right: Part) -> Part {
         // Rows that were gathered are not sent out again to meet fewer.
         let outweighs = |part: &Part, own, other| {
-            part.is_replicated() && reads_a_stage(&part.plan) && self.rows(own) > self.rows(other).max(FEW_ROWS)
+            part.is_replicated() && reads_a_stage(&part.plan) && self.rows(own) > self.rows(other).max(self.few_rows)
         };
         if outweighs(&left, join.left, join.right) || outweighs(&right, join.right, join.left) {
             (left, right) = (self.gather(left, &join.needs()), self.gather(right, &join.needs()));
@@ -195,7 +195,7 @@ impl Planner<'_> {
             return join.local(left, right);
         }
         if right.is_replicated()
-            || (!left.is_replicated() && self.rows(join.right) <= self.rows(join.left).max(FEW_ROWS))
+            || (!left.is_replicated() && self.rows(join.right) <= self.rows(join.left).max(self.few_rows))
         {
             right = self.broadcast(join, right);
             if join.kind != JoinKind::Full {
@@ -228,7 +228,7 @@ impl Planner<'_> {
     /// A join other than an inner one of a replicated left side with a sharded right side. No shard can tell alone that a
     /// left row has no match, so the values that do match are gathered.
     fn replicated_left(&mut self, join: Join, left: Part, right: Part) -> Part {
-        if self.rows(join.right) <= FEW_ROWS || !left.may_be_copied() || !right.may_be_copied() {
+        if self.rows(join.right) <= self.few_rows || !left.may_be_copied() || !right.may_be_copied() {
             let right = self.broadcast(join, right);
             return join.local(left, right);
         }

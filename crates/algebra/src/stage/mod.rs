@@ -16,11 +16,12 @@ use std::collections::BTreeSet;
 use exact::{Column, Expr, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::part::same_value_as;
 use self::part::{Key, Part};
-use crate::{Distribution, Fresh, Plan, Source, Sources};
+use crate::{Distribution, Fresh, Plan, Source, Sources, Thresholds};
 
 /// So few rows that gathering them is cheaper than any way around it.
-const FEW_ROWS: f64 = 20_000.0;
+const FEW_ROWS: u64 = 20_000;
 
 /// What is to become of a plan's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +67,13 @@ pub struct Staged {
 
 /// Cuts an optimised plan, without parameters or `Vary`, into stages. An input that is thought to have more than
 /// `gather_rows_max` rows is shuffled, if that spares gathering it.
-pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64) -> Result<Staged> {
+pub fn stage(
+    mut plan: Plan,
+    sources: &Sources,
+    goal: Goal,
+    gather_rows_max: u64,
+    thresholds: Thresholds,
+) -> Result<Staged> {
     if goal != Goal::Store {
         merge_topmost(&mut plan);
     }
@@ -76,8 +83,14 @@ pub fn stage(mut plan: Plan, sources: &Sources, goal: Goal, gather_rows_max: u64
     }
     let columns = plan.columns();
     let wanted = columns.iter().copied().collect();
-    let (gather_rows_max, few_groups) = (gather_rows_max as f64, goal == Goal::Merge);
-    let mut planner = Planner { sources, gather_rows_max, few_groups, fresh: Fresh::after([&plan]), stages: vec![] };
+    let mut planner = Planner {
+        sources,
+        gather_rows_max: gather_rows_max as f64,
+        few_rows: thresholds.shrink(FEW_ROWS) as f64,
+        few_groups: goal == Goal::Merge,
+        fresh: Fresh::after([&plan]),
+        stages: vec![],
+    };
     let mut part = planner.part(&plan, &wanted, None)?;
     if goal != Goal::Store {
         part = planner.gather(part, &wanted);
@@ -112,6 +125,7 @@ type Wanted = BTreeSet<Column>;
 struct Planner<'a> {
     sources: &'a Sources,
     gather_rows_max: f64,
+    few_rows: f64,
     /// Whether that is known of the next aggregate down.
     few_groups: bool,
     fresh: Fresh,

@@ -21,6 +21,7 @@ const SETTINGS: &[(u32, &[&str])] = &[
     (15, &["SET fast_paths = off"]),
     (65, &[REFUSING]),
     (15, &["SET gather_limit_rows = 0", "SET gather_limit_rows = 5"]),
+    (50, &["SET shrink_thresholds = 10000", "SET shrink_thresholds = 1000000", "SET shrink_thresholds = 100000000"]),
 ];
 
 #[derive(Clone, Debug)]

@@ -29,9 +29,8 @@ impl Vector {
             Type::Timestamp | Type::Timestamptz => {
                 Vector::narrow(values::<TimestampMicrosecondType>(array).clone(), ty, nulls)
             }
-            // What lies under a NULL may not fit, and is cut to something that does.
             Type::Decimal { precision: Some(..=18), .. } => {
-                Vector::narrow(lanes::map(values::<Decimal128Type>(array), |digits| digits as i64), ty, nulls)
+                Vector::narrow(values::<Decimal64Type>(array).clone(), ty, nulls)
             }
             Type::Decimal { precision: Some(_), scale } => {
                 Number::fixed(Digits::from_wide(values::<Decimal128Type>(array).clone()), scale)
@@ -73,6 +72,9 @@ impl Vector {
             Type::Int8 => Arc::new(Int64Array::new(self.longs(), nulls)),
             Type::Date => Arc::new(Date32Array::new(self.converted(|digits| digits as i32), nulls)),
             Type::Timestamp | Type::Timestamptz => Arc::new(TimestampMicrosecondArray::new(self.longs(), nulls)),
+            Type::Decimal { precision: Some(..=18), .. } => {
+                Arc::new(Decimal64Array::new(self.longs(), nulls).with_data_type(self.ty.arrow()))
+            }
             Type::Decimal { precision: Some(_), .. } => {
                 Arc::new(Decimal128Array::new(self.converted(|digits| digits), nulls).with_data_type(self.ty.arrow()))
             }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProvider, MemTable, MemorySchemaProvider, SchemaProvider};
 use datafusion::common::Result;
 use datafusion::config::Dialect;
@@ -145,7 +145,7 @@ impl Context {
         self.shown = None;
         let [public, pg_catalog, information] = [(); 3].map(|()| Arc::new(MemorySchemaProvider::new()));
         for Listed { table, .. } in listing {
-            let fields = table.columns.iter().map(|c| Field::new(&c.name, c.ty.arrow(), !c.not_null));
+            let fields = table.columns.iter().map(|c| Field::new(&c.name, shown_type(c.ty), !c.not_null));
             let empty = MemTable::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), vec![vec![]])?;
             public.register_table(table.name.clone(), Arc::new(empty))?;
         }
@@ -266,5 +266,13 @@ fn oid_and_modifier(column: &TableColumn) -> (i32, i32) {
             (oid, (i32::from(digits) << 16 | i32::from(scale)) + 4)
         }
         _ => (oid, -1),
+    }
+}
+
+/// The type under which the library is shown a column. It knows only the widest of Arrow's decimals.
+fn shown_type(ty: exact::Type) -> DataType {
+    match ty.arrow() {
+        DataType::Decimal64(precision, scale) => DataType::Decimal128(precision, scale),
+        other => other,
     }
 }

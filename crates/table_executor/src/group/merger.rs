@@ -1,6 +1,6 @@
 //! Adding up the parts of groups that several runs have made.
 
-use algebra::Plan;
+use algebra::{Plan, Thresholds};
 use exact::{Column, Result, Vector};
 
 use super::{Group, Single};
@@ -19,7 +19,7 @@ impl Merger {
     pub fn new(plan: &Plan) -> Option<Merger> {
         let Plan::Aggregate { input, keys, aggregates, .. } = plan else { return None };
         let Plan::Scan { columns, .. } = &**input else { return None };
-        let group = Group::new(Chain::new(vec![], vec![], []), keys, aggregates, true);
+        let group = Group::new(Chain::new(vec![], vec![], []), keys, aggregates, true, Thresholds::FULL);
         let is_whole_row = columns.iter().enumerate().all(|(place, (position, _))| place == *position);
         (is_whole_row && !keys.is_empty()).then(|| Merger {
             inputs: input.columns(),

@@ -3,7 +3,7 @@
 //! Rows are folded into a table of groups for as long as the pool grants it memory. Then the table is emptied: an
 //! additive aggregate hands its groups on, since whoever reads them merges them anyway, and any other writes them to
 //! one of several files by their hash. At the end each file holds all the parts of some groups, and is merged by
-//! this same step, which may split it again. `DISTINCT` aggregates have no parts, and fail if memory runs out.
+//! this same step, which may split it again. `DISTINCT` has been rewritten away by then ([`algebra::without_distinct`]).
 //!
 //! A table is a single one until it outgrows the processor's cache, and is then [`parted`].
 
@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use algebra::Thresholds;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -25,20 +26,21 @@ use exact::{Accumulator, Aggregate, Column, Result, Type, Vector, lanes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::merger::Merger;
-pub(crate) use self::numbering::{Numbering, hash};
+pub(crate) use self::numbering::Numbering;
 use self::parted::Parted;
 use self::spill::Spill;
 use crate::compute::Chain;
-use crate::failure::ours;
 use crate::frame::Frame;
-use crate::lower::canonical;
 use crate::step::Step;
 use crate::{BATCH_ROWS, Batches, batch, schema};
 
 /// The size at which an additive aggregate hands its groups on, even if the pool has more to give.
 const ADDITIVE_BYTES_MAX: usize = 128 << 20;
 
-/// A table that is smaller is never emptied, so that every round of spilling makes headway.
+/// The size at which any other spills for the first time.
+const TABLE_BYTES_MAX: usize = 4 << 30;
+
+/// A table that is smaller is not emptied for want of memory, so that every round of spilling makes headway.
 const SPILL_BYTES_MIN: usize = 1 << 20;
 
 /// A table with more groups has outgrown the cache.
@@ -60,25 +62,29 @@ pub(crate) struct Group {
     additive: bool,
     /// How many times these rows have been through a file.
     spills: u64,
+    thresholds: Thresholds,
     pub outputs: Vec<Column>,
     pub schema: SchemaRef,
 }
 
 impl Group {
-    pub fn new(chain: Chain, keys: &[Column], aggregates: &[(Column, Aggregate)], additive: bool) -> Group {
+    pub fn new(
+        chain: Chain,
+        keys: &[Column],
+        aggregates: &[(Column, Aggregate)],
+        additive: bool,
+        thresholds: Thresholds,
+    ) -> Group {
+        assert!(!aggregates.iter().any(|(_, aggregate)| aggregate.distinct), "DISTINCT is rewritten first");
         let (results, aggregates): (Vec<_>, Vec<_>) = aggregates.iter().cloned().unzip();
         let outputs = [keys, &results].concat();
         let schema = schema(outputs.iter().map(|column| column.ty));
         let guards = vec![None; aggregates.len()];
-        Group { chain, keys: keys.to_vec(), aggregates, guards, additive, spills: 0, outputs, schema }
+        Group { chain, keys: keys.to_vec(), aggregates, guards, additive, spills: 0, thresholds, outputs, schema }
     }
 
     pub fn guarded(self, guards: Vec<Option<Column>>) -> Group {
         Group { guards, ..self }
-    }
-
-    fn has_parts(&self) -> bool {
-        !self.aggregates.iter().any(|aggregate| aggregate.distinct)
     }
 
     fn keys(&self, frame: &Frame) -> Vec<Vector> {
@@ -88,7 +94,7 @@ impl Group {
     /// Whether rows can wait, packed, to be folded later.
     fn packs(&self) -> bool {
         let packs = |ty: Type| ty == Type::Bool || ty.is_moment() || (ty.is_number() && ty != Type::Numeric);
-        self.has_parts() && self.aggregates.iter().all(|aggregate| packs(aggregate.argument.ty()))
+        self.aggregates.iter().all(|aggregate| packs(aggregate.argument.ty()))
     }
 
     /// The step that merges this one's spilled rows.
@@ -96,13 +102,13 @@ impl Group {
         let results = self.outputs[self.keys.len()..].iter().zip(&self.aggregates);
         let merges: Vec<_> = results.map(|(&result, aggregate)| (result, aggregate.merge(result.into()))).collect();
         let chain = Chain::new(self.outputs.clone(), vec![], []);
-        Group { spills: self.spills + 1, ..Group::new(chain, &self.keys, &merges, false) }
+        Group { spills: self.spills + 1, ..Group::new(chain, &self.keys, &merges, false, self.thresholds) }
     }
 }
 
 impl Step for Group {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
-        let memory = MemoryConsumer::new("groups").with_can_spill(self.has_parts()).register(context.memory_pool());
+        let memory = MemoryConsumer::new("groups").with_can_spill(true).register(context.memory_pool());
         let run = Run { group: self, input: Some(inputs.remove(0)), memory, spill: None, context };
         let rounds = stream::try_unfold(run, |mut run| async { Ok(run.round().await?.map(|rows| (rows, run))) });
         Ok(rounds.try_flatten().boxed())
@@ -153,11 +159,13 @@ impl Run {
             }
             let bytes = table.size_bytes();
             let granted = self.memory.try_resize(bytes);
-            if bytes < SPILL_BYTES_MIN {
-                continue;
-            } else if !self.group.has_parts() {
-                granted.map_err(ours)?;
-            } else if granted.is_err() || (self.group.additive && bytes > ADDITIVE_BYTES_MAX) {
+            let bytes_max = match self.group.additive {
+                true => self.group.thresholds.shrink(ADDITIVE_BYTES_MAX),
+                false if self.group.spills == 0 => self.group.thresholds.shrink(TABLE_BYTES_MAX),
+                false => usize::MAX,
+            };
+            let is_full = bytes > bytes_max || (granted.is_err() && bytes >= SPILL_BYTES_MIN);
+            if is_full && !self.group.keys.is_empty() {
                 return Ok(table);
             }
         }
@@ -183,11 +191,13 @@ impl Table {
                 let numbers = single.fold(group, frame)?;
                 // Rows that come in the order of their groups need little of the table, and that order is worth keeping.
                 let of_old_groups = || numbers.iter().filter(|number| (**number as usize) < known / 2).count();
-                if known < CACHED_GROUPS_MAX || !group.packs() || of_old_groups() * SCATTERED_ONE_IN < frame.rows {
+                if known < group.thresholds.shrink(CACHED_GROUPS_MAX)
+                    || !group.packs()
+                    || of_old_groups() * SCATTERED_ONE_IN < frame.rows
+                {
                     return Ok(Table::Single(single));
                 }
-                let accumulators = Vec::from_iter(single.accumulators.into_iter().map(|(accumulator, _)| accumulator));
-                Ok(Table::Parted(Parted::new(group, single.groups, accumulators)))
+                Ok(Table::Parted(Parted::new(group, single.groups, single.accumulators)))
             }
             Table::Parted(ref mut parted) => {
                 let arguments = group.aggregates.iter().map(|aggregate| frame.evaluate(&aggregate.argument));
@@ -214,14 +224,12 @@ impl Table {
 
 struct Single {
     groups: Numbering,
-    /// Each with the pairs of group and value that it has met, if it is `DISTINCT`.
-    accumulators: Vec<(Accumulator, Option<Numbering>)>,
+    accumulators: Vec<Accumulator>,
 }
 
 impl Single {
     fn new(group: &Group) -> Single {
-        let met = |aggregate: &Aggregate| Numbering::new([Type::Int8, aggregate.argument.ty()]);
-        let accumulators = group.aggregates.iter().map(|a| (Accumulator::new(a), a.distinct.then(|| met(a))));
+        let accumulators = group.aggregates.iter().map(Accumulator::new);
         Single { groups: Numbering::new(group.keys.iter().map(|key| key.ty)), accumulators: accumulators.collect() }
     }
 
@@ -230,8 +238,7 @@ impl Single {
         let numbers = self.groups.number(&group.keys(frame), frame.rows);
         let count = self.groups.len();
         let mut picked = BTreeMap::new();
-        for ((aggregate, guard), (accumulator, met)) in
-            group.aggregates.iter().zip(&group.guards).zip(&mut self.accumulators)
+        for ((aggregate, guard), accumulator) in group.aggregates.iter().zip(&group.guards).zip(&mut self.accumulators)
         {
             let (frame, numbers) = match guard {
                 None => (frame, &numbers[..]),
@@ -246,29 +253,18 @@ impl Single {
             if frame.rows == 0 {
                 continue;
             }
-            let values = frame.evaluate(&aggregate.argument)?;
-            let Some(met) = met else {
-                accumulator.update(&values, numbers, count)?;
-                continue;
-            };
-            let rows = first_meetings(met, numbers, &values)?;
-            let numbers: Vec<_> = rows.iter().map(|row| numbers[*row as usize]).collect();
-            accumulator.update(&values.take(&rows), &numbers, count)?;
+            accumulator.update(&frame.evaluate(&aggregate.argument)?, numbers, count)?;
         }
         Ok(numbers)
     }
 
     fn size_bytes(&self) -> usize {
-        let each = |(accumulator, met): &(Accumulator, Option<Numbering>)| {
-            accumulator.size_bytes() + met.as_ref().map_or(0, Numbering::size_bytes)
-        };
-        self.groups.size_bytes() + self.accumulators.iter().map(each).sum::<usize>()
+        self.groups.size_bytes() + self.accumulators.iter().map(Accumulator::size_bytes).sum::<usize>()
     }
 
     fn into_sheets(self) -> Result<impl Iterator<Item = Sheet>> {
         let Single { mut groups, accumulators } = self;
         groups.distinct.close();
-        let accumulators = accumulators.into_iter().map(|(accumulator, _)| accumulator).collect();
         sheets(groups.len(), move |numbers| groups.keys(numbers), accumulators)
     }
 }
@@ -286,20 +282,4 @@ fn sheets(
         let results = results.iter().map(|result| result.slice(start, rows));
         (rows, keys(start..start + rows).into_iter().chain(results).collect())
     }))
-}
-
-/// The rows whose value is new to their group.
-fn first_meetings(met: &mut Numbering, groups: &[u32], values: &Vector) -> Result<Vec<u32>> {
-    let column = Column { id: 0, ty: values.ty };
-    let values = canonical(column.into()).evaluate(values.len, &|_| values.clone())?;
-    let groups = Vector::narrow(groups.iter().map(|group| i64::from(*group)).collect(), Type::Int8, None);
-    let mut next = met.len() as u32;
-    let mut rows = vec![];
-    for (row, pair) in met.number(&[groups, values.clone()], values.len).into_iter().enumerate() {
-        if pair == next {
-            rows.push(row as u32);
-            next += 1;
-        }
-    }
-    Ok(rows)
 }

@@ -217,7 +217,7 @@ fn differ(a: &[u64], b: &[u64]) -> bool {
 
 /// Folded multiplication. The last round spreads the high bits of a packed word, which one round alone does badly.
 #[inline(always)]
-pub(crate) fn hash(seed: u64, words: &[u64]) -> usize {
+pub(super) fn hash(seed: u64, words: &[u64]) -> usize {
     let mix = |value: u64| {
         let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
         product as u64 ^ (product >> 64) as u64

@@ -45,6 +45,7 @@ pub(super) struct Parted {
     key_packing: Packing,
     parts: Vec<Part>,
     waiting: Vec<Waiting>,
+    waiting_bytes_min: usize,
 }
 
 struct Part {
@@ -89,6 +90,7 @@ impl Parted {
             parts: members.into_iter().map(part).collect(),
             key_packing: packing,
             waiting: vec![],
+            waiting_bytes_min: group.thresholds.shrink(WAITING_BYTES_MIN),
         }
     }
 
@@ -107,7 +109,7 @@ impl Parted {
         };
         self.waiting.push(Waiting { packing: self.packing.clone(), packed, starts });
 
-        if self.waiting_bytes() > self.groups_bytes().max(WAITING_BYTES_MIN) {
+        if self.waiting_bytes() > self.groups_bytes().max(self.waiting_bytes_min) {
             let mut parts = self.take_parts();
             parts.iter_mut().enumerate().try_for_each(|(place, part)| self.fold(place, part))?;
             (self.parts, self.waiting) = (parts, vec![]);

@@ -2,13 +2,15 @@
 
 use std::collections::HashSet;
 
-use algebra::{Distribution, Goal, Plan, Runs, Source, Staged, optimize, stage};
+use algebra::{Distribution, Goal, Plan, Runs, Source, Staged, Thresholds, optimize, stage};
 use exact::{Result, Value};
 use proptest::prelude::*;
 
 use crate::naive::{Tables, interpret};
 use crate::random::{Case, TYPES, case, fill_in};
-use crate::{Rows, bag, executor, input, run};
+use crate::scanning::files;
+use crate::{Rows, bag, executor, input, run_with};
+use table_executor::Options;
 
 const SHARDS: usize = 3;
 
@@ -16,13 +18,19 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
 
     #[test]
-    fn the_executor_agrees_with_the_interpreter(seed: u64, parallelism in 1..=2_usize, at_hand: bool) {
+    fn the_executor_agrees_with_the_interpreter(
+        seed: u64,
+        parallelism in 1..=3_usize,
+        divisor in prop::sample::select(vec![1, 10_000, 10_000_000, u64::MAX]),
+        from_files: bool,
+    ) {
         let Case { plan, tables, sources } = case(seed);
         let expected = bag(interpret(&fill_in(plan.clone()), &tables)?);
         let plan = fill_in(if seed.is_multiple_of(3) { plan } else { optimize(plan, &sources)? });
-        let batch_rows = if at_hand { usize::MAX } else { 4 };
-        let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows, &TYPES, batch_rows))).collect();
-        let rows = run(&executor(1 << 30).0, &plan, &inputs, parallelism);
+        let input = |rows| if from_files { files(rows, &TYPES, 5, 2).0 } else { input(rows, &TYPES, 4) };
+        let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows))).collect();
+        let options = Options { parallelism, statistics: sources, thresholds: Thresholds::shrunk_by(divisor) };
+        let rows = run_with(&executor(1 << 30).0, &plan, &inputs, options);
         prop_assert_eq!(rows.map(bag), Ok(expected), "\n{}", plan);
     }
 
@@ -37,7 +45,7 @@ proptest! {
         let plan = fill_in(case.plan.take());
         let plan = if seed.is_multiple_of(3) { plan } else { optimize(plan, &case.sources)? };
         let goal = if store { Goal::Store } else { Goal::Answer };
-        let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX })?;
+        let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX }, Thresholds::FULL)?;
         staged.stages.iter().for_each(|stage| is_well_formed(&stage.plan));
         prop_assert!(store || staged.distribution == Distribution::Replicated);
 

@@ -146,16 +146,31 @@ fn a_sort_that_outgrows_memory_spills() {
 }
 
 #[test]
-fn what_cannot_spill_is_refused() {
-    let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(SMALL_MEMORY_BYTES));
+fn joins_that_outgrow_memory_spill() {
+    let (executor, _dir) = executor(8 * SMALL_MEMORY_BYTES);
+    let mut fresh = Fresh::default();
     let (scan, inputs) = large_table(&mut fresh);
     let other = scan.renumbered(&mut fresh);
     let on = call(Function::Equal, [scan.columns()[1].into(), other.columns()[1].into()]);
-    let distinct = Aggregate::new(Fold::Count, scan.columns()[1].into(), true).unwrap();
-    let counts = vec![(fresh.column(Type::Int8), distinct)];
-    for plan in [scan.clone().join(JoinKind::Inner, other, vec![on]), scan.aggregate(vec![], counts)] {
-        assert_eq!(run(&executor, &plan, &inputs, 1).unwrap_err().code, Code::OUT_OF_MEMORY);
+    let kinds =
+        [(JoinKind::Inner, 4), (JoinKind::Left, 4), (JoinKind::Full, 4), (JoinKind::Semi, 2), (JoinKind::Anti, 0)];
+    for (kind, rows_a_key) in kinds {
+        let count = vec![(fresh.column(Type::Int8), Aggregate::count_rows())];
+        let plan = scan.clone().join(kind, other.clone(), vec![on.clone()]).aggregate(vec![], count);
+        assert_eq!(run(&executor, &plan, &inputs, 1), Ok(vec![vec![Value::Int(rows_a_key * MANY)]]), "{kind:?}");
+        assert_eq!(executor.reserved_bytes(), 0);
     }
+}
+
+#[test]
+fn distinct_values_that_outgrow_memory_spill() {
+    let (executor, _dir) = executor(SMALL_MEMORY_BYTES);
+    let mut fresh = Fresh::default();
+    let (scan, inputs) = large_table(&mut fresh);
+    let distinct = scan.columns().into_iter().map(|column| Aggregate::new(Fold::Count, column.into(), true).unwrap());
+    let counts = distinct.chain([Aggregate::count_rows()]).map(|count| (fresh.column(Type::Int8), count)).collect();
+    let rows = run(&executor, &scan.aggregate(vec![], counts), &inputs, 1);
+    assert_eq!(rows, Ok(vec![[MANY, MANY, 2 * MANY].map(Value::Int).into()]));
 }
 
 #[test]
@@ -173,7 +188,7 @@ fn an_error_keeps_its_code_through_a_join_and_other_tasks() {
 fn dropping_the_stream_frees_its_memory() {
     let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(1 << 30));
     let (scan, inputs) = large_table(&mut fresh);
-    let mut batches = executor.run(&counted(scan, false, &mut fresh), &inputs, 1).unwrap();
+    let mut batches = executor.run(counted(scan, false, &mut fresh).into(), inputs, Default::default());
     RUNTIME.block_on(batches.next()).unwrap().unwrap();
     assert!(executor.reserved_bytes() > 0);
     drop(batches);
@@ -183,9 +198,9 @@ fn dropping_the_stream_frees_its_memory() {
 proptest! {
     /// Keys far apart are hashed, and those close together are places in an array.
     #[test]
-    fn looking_up_gives_the_rows_of_a_hash_join(
-        keys in prop::collection::hash_set(prop::option::of(integer()), 1..200),
-        wanted in prop::collection::vec(prop::option::of(integer()), 0..200),
+    fn looking_up_finds_keys_however_far_apart(
+        keys in prop::collection::hash_set(prop::option::of(integer()), 1..40),
+        wanted in prop::collection::vec(prop::option::of(integer()), 0..40),
         span in prop::sample::select(vec![50, i64::MAX]),
         kind in prop::sample::select(vec![JoinKind::Inner, JoinKind::Left]),
     ) {
@@ -199,10 +214,9 @@ proptest! {
         let on = Expr::call(Function::Equal, vec![left.columns()[0].into(), columns[0].into()])?;
         let right = Plan::Scan { source: source.clone(), columns: columns.into_iter().enumerate().collect() };
         let plan = left.join(kind, right, vec![on]);
-        let joined = |batch_rows| {
-            let side = (source.clone(), input(&side, &[Type::Int8; 2], batch_rows));
-            run(&executor(1 << 30).0, &plan, &inputs.clone().into_iter().chain([side]).collect(), 1).map(bag)
-        };
-        prop_assert_eq!(joined(usize::MAX)?, joined(1)?);
+        let mut inputs = inputs;
+        inputs.insert(source.clone(), input(&side, &[Type::Int8; 2], 64));
+        let tables = [(Source::Named("t".into()), rows), (source, side)].into();
+        prop_assert_eq!(bag(run(&executor(1 << 30).0, &plan, &inputs, 1)?), bag(crate::naive::interpret(&plan, &tables)?));
     }
 }

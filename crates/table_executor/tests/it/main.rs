@@ -4,15 +4,16 @@ mod equivalence;
 mod grouping;
 mod naive;
 mod random;
+mod scanning;
 mod shuffling;
 
 use std::sync::LazyLock;
 
-use algebra::Plan;
+use algebra::{Plan, Thresholds};
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use exact::{Result, Type, Value, Vector};
 use futures::TryStreamExt;
-use table_executor::{Executor, Input, Inputs};
+use table_executor::{Executor, Input, Inputs, Options};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -50,7 +51,12 @@ fn decode(batches: &[RecordBatch], types: &[Type]) -> Rows {
 }
 
 fn run(executor: &Executor, plan: &Plan, inputs: &Inputs, parallelism: usize) -> Result<Rows> {
-    let batches: Vec<_> = RUNTIME.block_on(executor.run(plan, inputs, parallelism)?.try_collect())?;
+    let thresholds = if parallelism == 1 { Thresholds::FULL } else { Thresholds::shrunk_by(10_000) };
+    run_with(executor, plan, inputs, Options { parallelism, thresholds, ..Options::default() })
+}
+
+fn run_with(executor: &Executor, plan: &Plan, inputs: &Inputs, options: Options) -> Result<Rows> {
+    let batches: Vec<_> = RUNTIME.block_on(executor.run(plan.clone().into(), inputs.clone(), options).try_collect())?;
     Ok(decode(&batches, &types(plan)))
 }
 

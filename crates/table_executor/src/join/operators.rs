@@ -1,58 +1,75 @@
-//! Joins. Ours build on the right and DataFusion's on the left, so the sides and the kinds are mirrored here.
+//! DataFusion's joins. Ours build on the right and DataFusion's on the left, so the sides and the kinds are mirrored.
 
 use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
 
-use algebra::{JoinKind, Plan, join_keys};
+use algebra::JoinKind;
 use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::{JoinSide, JoinType, NullEquality};
 use datafusion::error::DataFusionError;
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_plan::ColumnarValue;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
-use datafusion::physical_plan::joins::{HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode};
+use datafusion::physical_plan::joins::{HashJoinExecBuilder, NestedLoopJoinExec, PartitionMode, SortMergeJoinExec};
+use datafusion::physical_plan::sorts::sort::SortExec;
 use exact::{Column, Expr, Function, Result, Type};
 
+use super::Join;
 use crate::bounds::Pause;
 use crate::failure::{ours, theirs};
 use crate::frame::Frame;
 use crate::lower::{Lowering, Rows, Wanted, among, one_partition, position, reference};
 use crate::schema;
-use crate::step::{Operator, StepExec};
+use crate::step::Operator;
+
+/// Which of DataFusion's joins.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Method {
+    Hash,
+    NestedLoop,
+    SortMerge,
+}
 
 impl Lowering<'_> {
-    pub(crate) fn join(
+    /// `build` has the right side's values of the keys in the columns `right_keys`.
+    pub(super) fn join_by(
         &mut self,
-        kind: JoinKind,
-        left: &Plan,
-        right: &Plan,
-        on: &[Expr],
-        wanted: &Wanted,
+        method: Method,
+        join: &Join,
+        mut probe: Rows,
+        mut build: Rows,
+        right_keys: &[Column],
     ) -> Result<Rows> {
-        let reads: Wanted = on.iter().flat_map(Expr::columns).chain(wanted.iter().copied()).collect();
-        let mut probe = self.lower(left, reads.clone(), None)?;
-        let mut build = self.lower(right, reads, None)?;
-
-        let (keys, mut rest) = join_keys(on, &left.columns());
-        let nulls_equal = keys.iter().any(|key| key.nulls_equal);
+        let mut rest = join.rest.clone();
+        let nulls_equal = join.keys.iter().any(|key| key.nulls_equal);
         let mut pairs = vec![];
-        for key in keys {
-            let pair = (self.computed(&mut build, key.right), self.computed(&mut probe, key.left));
+        for (key, right) in join.keys.iter().zip(right_keys) {
             // DataFusion treats the NULLs of all keys alike, so those that must not match are taken out by hand.
             if nulls_equal && !key.nulls_equal {
-                let present = Expr::call(Function::Not, vec![Expr::call(Function::IsNull, vec![pair.0.into()])?])?;
-                if kind == JoinKind::Full { rest.insert(0, present) } else { build.filter(present) }
+                let present = Expr::call(Function::Not, vec![Expr::call(Function::IsNull, vec![(*right).into()])?])?;
+                match join.kind {
+                    JoinKind::Full => rest.insert(0, present),
+                    _ => build.pending.filter(present, &mut self.fresh),
+                }
             }
-            pairs.push(pair);
+            let comparable = |key: Expr| if method == Method::SortMerge { mergeable(key) } else { Ok(key) };
+            let right = self.computed(&mut build, comparable((*right).into())?);
+            pairs.push((right, self.computed(&mut probe, comparable(key.left.clone())?)));
+        }
+        // The sort-merge join needs a key, and it tests even rows without a partner, on which nothing may fail.
+        if method == Method::SortMerge && (pairs.is_empty() || rest.iter().any(Expr::can_fail)) {
+            let present = (self.computed(&mut build, true.into()), self.computed(&mut probe, true.into()));
+            pairs.push(present);
+            rest.splice(..0, [present.0.into(), present.1.into()]);
         }
 
-        let kept: Wanted = rest.iter().flat_map(Expr::columns).chain(wanted.iter().copied()).collect();
-        let (build, built) = self.side(build, among(right, &kept), pairs.iter().map(|pair| pair.0));
-        let (probe, probed) = self.side(probe, among(left, &kept), pairs.iter().map(|pair| pair.1));
+        let kept = rest.iter().flat_map(Expr::columns).chain(join.wanted.iter().copied()).collect();
+        let (build, built) = self.input(build, among(join.right, &kept), pairs.iter().map(|pair| pair.0));
+        let (probe, probed) = self.input(probe, among(join.left, &kept), pairs.iter().map(|pair| pair.1));
         let filter = (!rest.is_empty()).then(|| filter(rest, &built, &probed));
-
-        let (join_type, all) = match kind {
+        let (join_type, all) = match join.kind {
             JoinKind::Inner => (JoinType::Inner, [&built[..], &probed].concat()),
             JoinKind::Left => (JoinType::Right, [&built[..], &probed].concat()),
             JoinKind::Full => (JoinType::Full, [&built[..], &probed].concat()),
@@ -60,32 +77,38 @@ impl Lowering<'_> {
             JoinKind::Anti => (JoinType::RightAnti, probed.clone()),
             JoinKind::Mark(mark) => (JoinType::RightMark, [&probed[..], &[mark]].concat()),
         };
-        let mut columns: Vec<_> = all.iter().filter(|column| wanted.contains(column)).copied().collect();
+        let mut columns = all.clone();
+        columns.retain(|column| method == Method::SortMerge || join.wanted.contains(column));
         if columns.is_empty() {
             columns.push(probed[0]);
         }
         let projection = Some(columns.iter().map(|column| position(&all, *column)).collect());
 
-        let build = one_partition(build);
-        let operator: Operator = if pairs.is_empty() {
-            Arc::new(NestedLoopJoinExec::try_new(build, probe, filter, &join_type, projection).map_err(ours)?)
-        } else {
-            let on = pairs.iter().map(|pair| (reference(&built, pair.0), reference(&probed, pair.1))).collect();
-            let nulls = if nulls_equal { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing };
-            HashJoinExecBuilder::new(build, probe, on, join_type)
+        let on: Vec<_> = pairs.iter().map(|pair| (reference(&built, pair.0), reference(&probed, pair.1))).collect();
+        let nulls = if nulls_equal { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing };
+        let operator: Operator = match method {
+            Method::NestedLoop => {
+                Arc::new(NestedLoopJoinExec::try_new(build, probe, filter, &join_type, projection).map_err(ours)?)
+            }
+            Method::Hash => HashJoinExecBuilder::new(build, probe, on, join_type)
                 .with_filter(filter)
                 .with_projection(projection)
                 .with_partition_mode(PartitionMode::CollectLeft)
                 .with_null_equality(nulls)
                 .build_exec()
-                .map_err(ours)?
+                .map_err(ours)?,
+            Method::SortMerge => {
+                let build = sorted(build, on.iter().map(|pair| pair.0.clone()));
+                let probe = sorted(probe, on.iter().map(|pair| pair.1.clone()));
+                let order = vec![SortOptions::default(); on.len()];
+                Arc::new(SortMergeJoinExec::try_new(build, probe, on, filter, join_type, order, nulls).map_err(ours)?)
+            }
         };
-        let paused = StepExec::operator(Arc::new(Pause), vec![operator.clone()], operator.schema());
-        Ok(Rows::new(paused, columns))
+        Ok(Rows::new(Pause::after(operator), columns))
     }
 
     /// One input of a join. It has a column even if none is wanted, as DataFusion's joins count rows by their columns.
-    fn side(
+    fn input(
         &mut self,
         mut rows: Rows,
         mut columns: Vec<Column>,
@@ -101,22 +124,39 @@ impl Lowering<'_> {
     }
 }
 
+/// The key in a type that the sort-merge join can compare.
+fn mergeable(key: Expr) -> Result<Expr> {
+    match key.ty() {
+        Type::Decimal { precision: Some(_), scale } => key.cast(Type::Decimal { precision: Some(38), scale }),
+        Type::Interval => key.cast(Type::Text),
+        _ => Ok(key),
+    }
+}
+
+fn sorted(operator: Operator, keys: impl Iterator<Item = Arc<dyn PhysicalExpr>>) -> Operator {
+    let ordering = LexOrdering::new(keys.map(PhysicalSortExpr::new_default)).expect("there is a key");
+    Arc::new(SortExec::new(ordering, one_partition(operator)))
+}
+
 fn filter(conditions: Vec<Expr>, built: &[Column], probed: &[Column]) -> JoinFilter {
     let mut columns: Wanted = conditions.iter().flat_map(Expr::columns).collect();
     if columns.is_empty() {
         columns.insert(probed[0]);
     }
-    let columns: Vec<_> = columns.into_iter().collect();
+    // The sort-merge join hands over the left side's columns first, whatever order it is told.
+    let mut columns: Vec<_> = columns.into_iter().collect();
+    columns.sort_by_key(|column| !built.contains(column));
     let index = |column: &Column| match built.iter().position(|other| other == column) {
         Some(index) => ColumnIndex { index, side: JoinSide::Left },
         None => ColumnIndex { index: position(probed, *column), side: JoinSide::Right },
     };
-    let (indices, schema) = (columns.iter().map(index).collect(), schema(columns.iter().map(|column| column.ty)));
+    let indices = columns.iter().map(index).collect();
+    let schema = schema(columns.iter().map(|column| column.ty));
     JoinFilter::new(Arc::new(Condition { columns, expr: in_turn(conditions) }), indices, schema)
 }
 
 /// A conjunction in which a condition raises no error unless all before it are true. `AND` alone goes on after NULL.
-fn in_turn(conditions: Vec<Expr>) -> Expr {
+pub(super) fn in_turn(conditions: Vec<Expr>) -> Expr {
     let guarding = conditions.iter().rposition(Expr::can_fail).unwrap_or(0);
     Expr::all(conditions.into_iter().enumerate().map(|(place, condition)| {
         if place < guarding {

@@ -1,0 +1,41 @@
+//! Leaving out the shards and files in which a stage can find no row.
+
+use algebra::{Distribution, Selection, Source};
+use cluster::Shard;
+use exact::Value;
+use tables::{Format, Relation, shard_of};
+
+use crate::step::Step;
+
+impl Step {
+    /// The shards for which the stage must run. There is at least one, since a total has a row even for no rows.
+    pub fn shards_needed(&self) -> Vec<Shard> {
+        let all = self.dataflow.shards();
+        let mut needed = vec![];
+        for (source, input) in self.inputs.iter() {
+            let Some(relation) = input.relation().filter(|relation| !relation.is_replicated()) else { continue };
+            match selected_shards(relation, &Selection::of(&self.plan, source), all.len() as u32) {
+                Some(shards) => needed.extend(shards),
+                None => return all,
+            }
+        }
+        if needed.is_empty() || self.plan.sources().contains(&Source::FirstShard) {
+            needed.push(0);
+        }
+        needed.sort_unstable();
+        needed.dedup();
+        needed
+    }
+}
+
+/// The shards of a table that may have a selected row. None stands for all.
+fn selected_shards(relation: &Relation, selection: &Selection, shard_count: u32) -> Option<Vec<Shard>> {
+    let Distribution::Sharded { key, split } = &relation.statistics.distribution else { return None };
+    if relation.format != Format::Parquet {
+        return None;
+    }
+    let values = selection.values_at((*key)?)?;
+    let is_split = |value: &Value| split.iter().any(|heavy| heavy.compare(value).is_eq());
+    (!values.iter().any(is_split))
+        .then(|| values.iter().map(|value| shard_of(value.stable_hash(), shard_count)).collect())
+}

@@ -1,0 +1,68 @@
+//! Sorts, which are DataFusion's and spill.
+
+use std::sync::Arc;
+
+use algebra::{Plan, SortKey};
+use arrow::compute::SortOptions;
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use exact::{Column, Result};
+
+use crate::lower::{Demand, Lowering, Rows, among, canonical, one_partition, reference};
+use crate::step::Operator;
+
+/// The most rows that a sort under a limit keeps in a heap, which cannot spill.
+const TOP_ROWS_MAX: usize = 100_000;
+
+impl Lowering<'_> {
+    /// Each core sorts its own rows, and those runs are merged.
+    pub(crate) async fn sort(&mut self, input: &Plan, keys: &[SortKey], demand: Demand) -> Result<Rows> {
+        let mut columns = among(input, &demand.columns);
+        let below = Demand::of(columns.iter().copied().chain(keys.iter().map(|key| key.column)));
+        let mut rows = self.lower(input, below).await?;
+        let Some(ordering) = self.ordering(&mut rows, &mut columns, keys) else { return Ok(rows) };
+        let top_rows = demand.first_rows.filter(|rows| *rows <= self.options.thresholds.shrink(TOP_ROWS_MAX));
+        let unsorted = rows.finish(&columns);
+        if self.partitions_for(self.estimate(input).rows) == 1 {
+            let sorted = SortExec::new(ordering, one_partition(unsorted)).with_fetch(top_rows);
+            return Ok(Rows::new(Arc::new(sorted), columns));
+        }
+        let runs = SortExec::new(ordering.clone(), unsorted).with_preserve_partitioning(true).with_fetch(top_rows);
+        let sorted = SortPreservingMergeExec::new(ordering, Arc::new(runs)).with_fetch(top_rows);
+        Ok(Rows::new(Arc::new(sorted), columns))
+    }
+
+    /// An operator with these columns of the input, each of whose streams is sorted. Rows that agree on `together` are in
+    /// one stream.
+    pub(crate) async fn sort_within(
+        &mut self,
+        input: &Plan,
+        columns: &[Column],
+        together: &[Column],
+        keys: &[SortKey],
+    ) -> Result<Operator> {
+        let mut rows = self.lower(input, Demand::of(columns.iter().copied())).await?;
+        let mut with_keys = columns.to_vec();
+        let ordering = self.ordering(&mut rows, &mut with_keys, keys);
+        let mut rows = self.bring_together(rows, with_keys, together, self.estimate(input).rows)?;
+        if let Some(ordering) = ordering {
+            rows.operator = Arc::new(SortExec::new(ordering, rows.operator).with_preserve_partitioning(true));
+        }
+        Ok(rows.finish(columns))
+    }
+
+    /// Adds the keys to `columns`, in a form whose bytes sort as their values do. None, if there are no keys.
+    fn ordering(&mut self, rows: &mut Rows, columns: &mut Vec<Column>, keys: &[SortKey]) -> Option<LexOrdering> {
+        let mut ordering = vec![];
+        for key in keys {
+            let column = self.computed(rows, canonical(key.column.into()));
+            if !columns.contains(&column) {
+                columns.push(column);
+            }
+            let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
+            ordering.push(PhysicalSortExpr::new(reference(columns, column), options));
+        }
+        LexOrdering::new(ordering)
+    }
+}
