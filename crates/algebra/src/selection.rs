@@ -35,11 +35,6 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Whether it has no conditions that could leave a row out.
-    pub fn is_everything(&self) -> bool {
-        self.scans.iter().any(|scan| scan.conditions.is_empty())
-    }
-
     /// Whether it may hold one of some rows, given the bounds of their column at each position.
     pub fn may_overlap(&self, bounds: &dyn Fn(usize) -> Bounds) -> bool {
         self.scans.iter().any(|scan| {

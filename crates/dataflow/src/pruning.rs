@@ -1,4 +1,4 @@
-//! Leaving out the shards and files in which a stage can find no row.
+//! Leaving out the shards in which a stage can find no row. Files are left out as a run opens them.
 
 use algebra::{Distribution, Selection, Source};
 use cluster::Shard;

@@ -52,9 +52,15 @@ impl Dataflow {
     pub fn explain(&self, plan: Plan, inputs: &Inputs) -> Result<Vec<String>> {
         let cluster = &self.cluster;
         let mut lines = vec![];
-        for (number, stage) in self.stage(plan, inputs, Goal::Answer)?.stages.iter().enumerate() {
+        let staged = self.stage(plan, inputs, Goal::Answer)?;
+        let moves_rows = staged.stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }));
+        for (number, stage) in staged.stages.iter().enumerate() {
+            let needed = Step::new(self.clone(), stage.plan.clone(), inputs, Executor::Tables).shards_needed().len();
             lines.push(match (&stage.runs, cluster.shard_count(), cluster.node_count()) {
                 (Runs::Once, ..) => format!("Stage {number}, once"),
+                (_, shards, _) if needed < shards as usize && !moves_rows => {
+                    format!("Stage {number}, for {needed} of {shards} shards")
+                }
                 (_, shards, 1) => format!("Stage {number}, for each of {shards} shards on 1 node"),
                 (_, shards, nodes) => format!("Stage {number}, for each of {shards} shards on {nodes} nodes"),
             });
@@ -105,13 +111,12 @@ impl Dataflow {
                     (Input::Rows(Arc::new(task.gather().await?)), None)
                 }
                 Runs::PerShard { combine } => {
-                    let shards = step.shards_needed();
                     let task = Arc::new(ShardTask::new(step, combine, source.clone()));
                     if executor == Executor::Tables && is_read_in_one_pass(&source, &stages) && task.is_large() {
                         route.nodes = self.cluster.node_count();
                         (Input::Waves(task), None)
                     } else {
-                        let (output, nodes) = task.gather(&shards).await?;
+                        let (output, nodes) = task.clone().gather(&task.shards()).await?;
                         route.nodes = route.nodes.max(nodes);
                         (Input::Rows(Arc::new(output.rows)), output.trace)
                     }

@@ -51,6 +51,11 @@ impl ShardTask {
         self.step.types()
     }
 
+    /// Those that may have rows.
+    pub fn shards(&self) -> Vec<Shard> {
+        self.step.shards_needed()
+    }
+
     pub fn estimate_rows(&self) -> u64 {
         algebra::estimate_rows(&self.step.plan, &statistics(&self.step.inputs)) as u64
     }
@@ -76,7 +81,7 @@ impl ShardTask {
     /// Gathers each wave when the one before it has been read. The scan ends only once every wave has its receipts.
     pub fn scan(self: Arc<Self>) -> table_executor::Scan {
         Arc::new(move |positions| {
-            let shards = self.step.dataflow.shards();
+            let shards = self.shards();
             let waves: Vec<_> = shards.chunks((shards.len() / self.waves()).max(1)).map(<[_]>::to_vec).collect();
             let (task, positions) = (self.clone(), positions.to_vec());
             let outputs = stream::iter(waves).then(move |wave| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use algebra::{Distribution, Plan, Source, Sources, Thresholds};
+use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
 use exact::{Code, Error, Result, Type, Vector};
@@ -270,14 +270,14 @@ impl Step {
     async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
         let mut opened = AllOpened::new();
         for (source, input) in self.inputs.iter() {
-            opened.insert(source.clone(), self.open(input, shards).await?);
+            opened.insert(source.clone(), self.open(source, input, shards).await?);
         }
         let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
         opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
         Ok(opened)
     }
 
-    async fn open(&self, input: &Input, shards: &[Shard]) -> Result<Opened> {
+    async fn open(&self, source: &Source, input: &Input, shards: &[Shard]) -> Result<Opened> {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
@@ -285,14 +285,17 @@ impl Step {
         };
         let Dataflow { cluster, node, .. } = &self.dataflow;
         let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
-        let segments = stream::iter(relation.segments_for(shards));
+        let mut files = relation.files_for(shards);
         Ok(match relation.format {
             Format::Parquet => {
-                let files = segments.map(|segment| TableFile::open(cluster, segment));
-                Opened::Parquet(files.buffered(OPENING).try_collect().await?)
+                let selection = Selection::of(&self.plan, source);
+                files.retain(|file| selection.may_overlap(&|position| file.bounds(position)));
+                let opening: Vec<_> = files.into_iter().map(|file| TableFile::open(cluster, file)).collect();
+                Opened::Parquet(stream::iter(opening).buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
-                let parts = segments.map(|segment| async move {
+                let segments: Vec<_> = files.iter().map(|file| file.segment).collect();
+                let parts = stream::iter(segments).map(|segment| async move {
                     let terms = match input {
                         Input::Committed(..) => node.open_terms.get(cluster, segment).await,
                         // A running capture would otherwise hold all its levels at once.
@@ -377,10 +380,12 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflo
         });
     }
     let is_terms = |input: &Input| input.relation().is_some_and(|relation| relation.format == Format::Terms);
-    match () {
-        _ if rows <= interactive_rows => Priority::Interactive,
-        _ if inputs.values().any(is_terms) => Priority::Scan,
-        _ => Priority::Bulk,
+    if rows <= interactive_rows {
+        Priority::Interactive
+    } else if inputs.values().any(is_terms) {
+        Priority::Scan
+    } else {
+        Priority::Bulk
     }
 }
 

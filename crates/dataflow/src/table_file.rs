@@ -15,9 +15,13 @@ pub(crate) struct TableFile {
 }
 
 impl TableFile {
-    pub async fn open(cluster: &Cluster, segment: Segment) -> Result<table_executor::TableFile> {
+    pub async fn open(cluster: &Cluster, described: &tables::File) -> Result<table_executor::TableFile> {
+        let segment = described.segment;
         let file = cluster.open_segment(&segment).await.map_err(from_cluster)?;
-        Ok(table_executor::TableFile { file: Arc::new(TableFile { segment, file }), constants: vec![] })
+        Ok(table_executor::TableFile {
+            file: Arc::new(TableFile { segment, file }),
+            constants: described.constants.clone(),
+        })
     }
 }
 

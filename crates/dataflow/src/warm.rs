@@ -88,7 +88,7 @@ impl Warmer {
 fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
     let entry = Entry::of(capture)?;
     let wanted = entry.relations.iter().filter(|relation| relation.is_replicated() || !shards.is_empty());
-    Ok(wanted.flat_map(|relation| relation.segments_for(shards)).collect())
+    Ok(wanted.flat_map(|relation| relation.files_for(shards)).map(|file| file.segment).collect())
 }
 
 async fn open(dataflow: &Dataflow, segments: Vec<Segment>) -> Result<()> {

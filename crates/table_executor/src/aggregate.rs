@@ -12,6 +12,7 @@ use exact::{Aggregate, Column, Expr, Result};
 use crate::compute::{Chain, Link};
 use crate::group::Group;
 use crate::lower::{Demand, Lowering, Rows, one_partition, reference, repartition};
+use crate::scan::RowTests;
 use crate::step::{StepExec, partitions};
 
 /// Each core aggregates for itself first if that should leave it one group for this many rows, or fewer.
@@ -33,7 +34,7 @@ impl Lowering<'_> {
         }
         let Plan::Aggregate { input, keys, aggregates, additive } = plan else { unreachable!("it is an aggregate") };
         let grouping = Grouping { keys: keys.clone(), aggregates: aggregates.clone(), additive: *additive };
-        let tests = demand.tests.over(keys);
+        let tests = if self.reads_files(input) { demand.tests.over(keys) } else { RowTests::default() };
         let mut rows = self.lower(input, Demand { tests: tests.clone(), ..Demand::of(plan.reads()) }).await?;
         // The scan may leave out just some of a group's rows, and a wrong total could then cause an error above.
         rows.pending.links.extend(tests.into_iter().map(Link::Test));

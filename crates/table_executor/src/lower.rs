@@ -153,6 +153,11 @@ impl<'a> Lowering<'a> {
         Estimate::of(plan, &self.options.statistics)
     }
 
+    /// Whether the plan has a scan that can make use of [`RowTests`].
+    pub fn reads_files(&self, plan: &Plan) -> bool {
+        plan.sources().iter().any(|source| matches!(self.inputs.get(source), Some(Input::Parquet(_))))
+    }
+
     /// How many cores so many rows deserve.
     pub fn partitions_for(&self, rows: f64) -> usize {
         (rows as usize / self.options.thresholds.shrink(PARTITION_ROWS_MIN)).clamp(1, self.options.parallelism)

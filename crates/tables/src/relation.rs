@@ -80,16 +80,16 @@ impl Relation {
     }
 
     /// What a run for these shards reads: of a whole relation, everything.
-    pub fn segments_for(&self, shards: &[Shard]) -> Vec<Segment> {
+    pub fn files_for(&self, shards: &[Shard]) -> Vec<&File> {
         if self.is_replicated() {
-            return self.files.iter().map(|file| file.segment).collect();
+            return self.files.iter().collect();
         }
-        assert!(!shards.is_empty(), "a stage that runs once reads only whole relations");
+        assert!(!shards.is_empty(), "a stage that runs once reads only replicated relations");
         let of_shard = |shard: &Shard| {
             let start = self.files.partition_point(|file| file.shard() < Some(*shard));
             &self.files[start..self.files.partition_point(|file| file.shard() <= Some(*shard))]
         };
-        shards.iter().flat_map(of_shard).map(|file| file.segment).collect()
+        shards.iter().flat_map(of_shard).collect()
     }
 
     /// Of one copy.

@@ -112,8 +112,8 @@ impl Lowering<'_> {
         if self.reads_left_first(&join) {
             probe = Some(self.read_left(&join, left_tests.clone(), &mut right_tests).await?);
         }
-        let (side, right_keys) = match self.read_right(&join, right_tests).await {
-            Ok((Read::Held(side), right_keys)) => (side, right_keys),
+        let (side, memory, right_keys) = match self.read_right(&join, right_tests).await {
+            Ok((Read::Held(side, memory), right_keys)) => (side, memory, right_keys),
             Ok((Read::TooLarge(build), right_keys)) => {
                 let probe = self.probe(&join, probe, left_tests).await?;
                 return self.join_by(Method::SortMerge, &join, probe, build, &right_keys);
@@ -136,10 +136,11 @@ impl Lowering<'_> {
         }
         let probe = self.probe(&join, probe, left_tests).await?;
         if join.can_look_up(&index) {
+            self.reservations.push(memory);
             return self.join_by_lookup(join, probe, side, index);
         }
         let method = if join.keys.is_empty() { Method::NestedLoop } else { Method::Hash };
-        self.join_by(method, &join, probe, side.into_rows()?, &right_keys)
+        self.join_by(method, &join, probe, side.handed_over(memory)?, &right_keys)
     }
 
     /// A smaller right side for a test of existence, and its conditions, where that pays.
@@ -154,7 +155,7 @@ impl Lowering<'_> {
     }
 
     fn reads_left_first(&self, join: &Join) -> bool {
-        if join.kind == JoinKind::Full || join.keys.is_empty() {
+        if join.kind == JoinKind::Full || join.keys.is_empty() || !self.reads_files(join.right) {
             return false;
         }
         let mut right_reads = 0.0_f64;
@@ -179,7 +180,10 @@ impl Lowering<'_> {
         let left_keys: Vec<Column> = join.keys.iter().map(|key| self.computed(&mut rows, key.left.clone())).collect();
         columns.extend(&left_keys);
         let side = match self.read(rows, Vec::from_iter(columns)).await? {
-            Read::Held(side) => side,
+            Read::Held(side, memory) => {
+                self.reservations.push(memory);
+                side
+            }
             Read::TooLarge(rows) => return Ok(rows),
         };
         let index = side.index(&join.keys, &left_keys);

@@ -46,16 +46,16 @@ impl Lowering<'_> {
         let nulls_equal = join.keys.iter().any(|key| key.nulls_equal);
         let mut pairs = vec![];
         for (key, right) in join.keys.iter().zip(right_keys) {
+            let comparable = |key: Expr| if method == Method::SortMerge { mergeable(key) } else { Ok(key) };
+            let right = self.computed(&mut build, comparable((*right).into())?);
             // DataFusion treats the NULLs of all keys alike, so those that must not match are taken out by hand.
             if nulls_equal && !key.nulls_equal {
-                let present = Expr::call(Function::Not, vec![Expr::call(Function::IsNull, vec![(*right).into()])?])?;
+                let present = Expr::call(Function::Not, vec![Expr::call(Function::IsNull, vec![right.into()])?])?;
                 match join.kind {
                     JoinKind::Full => rest.insert(0, present),
                     _ => build.pending.filter(present, &mut self.fresh),
                 }
             }
-            let comparable = |key: Expr| if method == Method::SortMerge { mergeable(key) } else { Ok(key) };
-            let right = self.computed(&mut build, comparable((*right).into())?);
             pairs.push((right, self.computed(&mut probe, comparable(key.left.clone())?)));
         }
         // The sort-merge join needs a key, and it tests even rows without a partner, on which nothing may fail.

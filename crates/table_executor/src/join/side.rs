@@ -29,14 +29,14 @@ pub(super) struct Side {
 
 /// What became of reading a side.
 pub(super) enum Read {
-    Held(Side),
+    Held(Side, MemoryReservation),
     /// All its rows all the same: those that were read, and then the others as they come.
     TooLarge(Rows),
 }
 
 impl Lowering<'_> {
     /// Runs the operator now, for these columns.
-    pub(super) async fn read(&mut self, rows: Rows, columns: Vec<Column>) -> Result<Read> {
+    pub(super) async fn read(&self, rows: Rows, columns: Vec<Column>) -> Result<Read> {
         let operator = rows.finish(&columns);
         let mut unread = execute_stream(operator, self.context.clone()).map_err(ours)?.map_err(ours).boxed();
         let memory = MemoryConsumer::new("a join's side").register(self.context.memory_pool());
@@ -50,7 +50,12 @@ impl Lowering<'_> {
             parts.push(part);
             // The parts and the whole are in memory together for a moment.
             if !self.grants(&memory, 2 * bytes + count * INDEX_BYTES_A_ROW) {
-                let all = stream::iter(parts).map(Side::into_batch).chain(unread).boxed();
+                memory.resize(bytes.min(memory.size()));
+                let hand_on = move |part: Side| {
+                    memory.shrink(part.size_bytes().min(memory.size()));
+                    part.into_batch()
+                };
+                let all = stream::iter(parts).map(hand_on).chain(unread).boxed();
                 return Ok(Read::TooLarge(Rows::read(once(all), columns)));
             }
         }
@@ -60,8 +65,7 @@ impl Lowering<'_> {
         };
         let side = Side { rows: count, columns: columns.into_iter().enumerate().map(whole).collect() };
         memory.resize(bytes + count * INDEX_BYTES_A_ROW);
-        self.reservations.push(memory);
-        Ok(Read::Held(side))
+        Ok(Read::Held(side, memory))
     }
 
     /// Runs the operator now, as far as its first row.
@@ -114,6 +118,17 @@ impl Side {
     pub fn into_rows(self) -> Result<Rows> {
         let columns = self.columns.iter().map(|(column, _)| *column).collect();
         Ok(Rows::read(Input::Batches(vec![self.into_batch()?]), columns))
+    }
+
+    /// For one of DataFusion's joins, which count what they read. Our `memory` keeps them the room until then.
+    pub fn handed_over(self, memory: MemoryReservation) -> Result<Rows> {
+        let columns = self.columns.iter().map(|(column, _)| *column).collect();
+        let rows = self.into_batch()?;
+        let scan = move |_: &[usize]| {
+            memory.free();
+            Ok(stream::iter([Ok(rows.clone())]).boxed())
+        };
+        Ok(Rows::read(Input::Scan(Arc::new(scan)), columns))
     }
 
     /// With a last row that is NULL throughout.

@@ -174,6 +174,16 @@ fn distinct_values_that_outgrow_memory_spill() {
 }
 
 #[test]
+fn what_cannot_spill_is_refused() {
+    let (executor, _dir) = executor(SMALL_MEMORY_BYTES);
+    let mut fresh = Fresh::default();
+    let (scan, inputs) = large_table(&mut fresh);
+    let window = algebra::Window { partition: vec![], order: vec![], tie_breakers: vec![], calls: vec![] };
+    let one_partition = Plan::Window { input: Box::new(scan), window };
+    assert_eq!(run(&executor, &one_partition, &inputs, 1).unwrap_err().code, Code::OUT_OF_MEMORY);
+}
+
+#[test]
 fn an_error_keeps_its_code_through_a_join_and_other_tasks() {
     let (mut fresh, (executor, _dir)) = (Fresh::default(), executor(1 << 30));
     let (scan, inputs) = table(&[Type::Int4], &vec![vec![Value::Int(0)]], 1, &mut fresh);
@@ -199,8 +209,8 @@ proptest! {
     /// Keys far apart are hashed, and those close together are places in an array.
     #[test]
     fn looking_up_finds_keys_however_far_apart(
-        keys in prop::collection::hash_set(prop::option::of(integer()), 1..40),
-        wanted in prop::collection::vec(prop::option::of(integer()), 0..40),
+        keys in prop::collection::hash_set(prop::option::of(integer()), 1..200),
+        wanted in prop::collection::vec(prop::option::of(integer()), 0..200),
         span in prop::sample::select(vec![50, i64::MAX]),
         kind in prop::sample::select(vec![JoinKind::Inner, JoinKind::Left]),
     ) {

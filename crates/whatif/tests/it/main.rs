@@ -18,6 +18,7 @@ mod load;
 mod operations;
 mod protocol;
 mod provisioning;
+mod pruning;
 mod raw;
 mod shuffle;
 mod tpch;
