@@ -51,6 +51,9 @@ impl Entry {
     pub fn begin(label: Label, statement: &Statement) -> Entry {
         let mut entry = Entry::new(label, kind(&statement.command), loggable(statement));
         entry.relations = statement.relations();
+        if let Some(Some(what_if)) = statement.command.what_if() {
+            entry.relations.extend(what_if.steps().iter().flat_map(|step| step.relations()));
+        }
         entry
     }
 

@@ -181,6 +181,9 @@ fn the_audit_line_names_what_was_read_however_the_text_is_padded() {
     let padded = format!("SELECT /* {} */ count(*) FROM revenue JOIN plans USING (name); SELECT 1", "x".repeat(5000));
     service.connect(0).unwrap().execute(&padded).unwrap();
     assert!(service.log().contains(r#""relations":"plans, revenue""#), "{}", service.log_tail());
+    let scenario = "WHAT IF (UPDATE plans SET rate = (SELECT count(*) FROM calls)) SELECT * FROM revenue; SELECT 1";
+    service.connect(0).unwrap().execute(scenario).unwrap();
+    assert!(service.log().contains(r#""relations":"calls, "#), "{}", service.log_tail());
 }
 
 #[test]
