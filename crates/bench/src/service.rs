@@ -49,10 +49,18 @@ pub struct Service {
 impl Service {
     /// Starts `whatif node` if `nodes` is 1, or else `whatif cluster up`, and waits until it serves.
     pub fn start(binary: impl AsRef<Path>, nodes: usize) -> Result<Service> {
+        Service::start_in(&std::env::temp_dir(), binary, nodes)
+    }
+
+    /// The same, with its folder under this one.
+    pub fn start_in(parent: &Path, binary: impl AsRef<Path>, nodes: usize) -> Result<Service> {
         let binary = std::path::absolute(binary)?;
         let (port, _ports) = reserve_ports(nodes * PORTS_A_NODE)?;
-        let mut service =
-            Service { nodes: Vec::new(), _ports, folder: tempfile::Builder::new().prefix("whatif-").tempdir()? };
+        let mut service = Service {
+            nodes: Vec::new(),
+            _ports,
+            folder: tempfile::Builder::new().prefix("whatif-").tempdir_in(parent)?,
+        };
         let data = service.folder().join("data");
         if nodes == 1 {
             let sql = format!("127.0.0.1:{port}");

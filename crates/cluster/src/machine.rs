@@ -19,6 +19,7 @@ use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
 use crate::disk::folder::{check_format, claim_folder, lock_folder, was_claimed};
+use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
 use crate::etcd::voter::Voter;
@@ -91,6 +92,7 @@ impl Machine {
             grpc::serve(&address, tls, responder, router, machine.mounted.clone(), machine.stop.clone()).await?;
             tracing::info!(address = peering.address, seeds = ?peering.seeds, "looking for the cluster");
         }
+        node.context.spawn(tend_space(machine.store.clone()));
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
         }

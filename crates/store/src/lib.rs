@@ -16,10 +16,12 @@
 mod checksums;
 mod id;
 mod reader;
+mod space;
 mod store;
 mod writer;
 
 pub use id::SegmentId;
 pub use reader::{Aligned, SegmentReader};
+pub use space::Space;
 pub use store::Store;
 pub use writer::SegmentWriter;

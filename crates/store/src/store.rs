@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 
 use crate::checksums::{BlockHasher, Checksums};
 use crate::reader::{Aligned, Content, read_or_damaged};
+use crate::space::{Ballast, Space};
 use crate::{SegmentId, SegmentReader, SegmentWriter};
 
 /// Shorter segments have no checksums for their blocks, and are always read whole.
@@ -31,6 +32,7 @@ struct Folders {
     unfinished: PathBuf,
     quarantine: PathBuf,
     checksums: PathBuf,
+    ballast: Ballast,
     /// The files that this process has written or read whole, and so counts as good copies. No read relies on this.
     verified: Mutex<HashMap<SegmentId, Stamp>>,
     /// The checksums for which the disk had no room.
@@ -83,6 +85,7 @@ impl Store {
             unfinished,
             quarantine,
             checksums,
+            ballast: Ballast(folder.join("ballast")),
             verified: Mutex::default(),
             unsaved_checksums: Mutex::default(),
             readers: Arc::default(),
@@ -90,7 +93,7 @@ impl Store {
         Ok(Store(Arc::new(folders)))
     }
 
-    /// Begins a new segment.
+    /// Begins a new segment. Writing to it fails with `StorageFull` where it would eat into the reserve.
     pub fn writer(&self) -> io::Result<SegmentWriter> {
         Ok(SegmentWriter::new(self.clone(), NamedTempFile::new_in(&self.0.unfinished)?))
     }
@@ -192,10 +195,20 @@ impl Store {
         removed.and(found(fs::remove_file(self.checksums_file(id)))).map(drop)
     }
 
-    /// What is left of the disk that holds the store.
-    pub fn free_bytes(&self) -> io::Result<u64> {
-        let disk = nix::sys::statvfs::statvfs(&self.0.segments)?;
-        Ok(disk.blocks_available() as u64 * disk.fragment_size() as u64)
+    /// How much room the disk has.
+    pub fn space(&self) -> io::Result<Space> {
+        Space::of(&self.0.segments)
+    }
+
+    /// Looks after the room that is kept for the catalog (see `space`). To be called a few times a second.
+    pub fn tend_space(&self) -> io::Result<Space> {
+        let space = self.space()?;
+        self.0.ballast.adjust(space).map(|()| space)
+    }
+
+    /// Fails unless so many more bytes would leave the reserve alone.
+    pub(crate) fn check_room(&self, bytes: u64) -> io::Result<()> {
+        if self.space()?.usable_bytes() >= bytes { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     /// Gives a synced file its name.

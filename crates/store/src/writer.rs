@@ -8,17 +8,26 @@ use crate::checksums::BlockHasher;
 use crate::{SegmentId, Store};
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// The room on the disk is looked at again after so much, at the latest.
+const ROOM_CHECK_BYTES: usize = 1 << 20;
 
 /// A segment that is being written. Dropping it leaves nothing behind.
 pub struct SegmentWriter {
     store: Store,
     file: BufWriter<NamedTempFile>,
     hasher: BlockHasher,
+    /// How much may be written before the room is looked at again.
+    allowed_bytes: usize,
 }
 
 impl SegmentWriter {
     pub(crate) fn new(store: Store, file: NamedTempFile) -> SegmentWriter {
-        SegmentWriter { store, file: BufWriter::with_capacity(BUFFER_BYTES, file), hasher: BlockHasher::default() }
+        SegmentWriter {
+            store,
+            file: BufWriter::with_capacity(BUFFER_BYTES, file),
+            hasher: BlockHasher::default(),
+            allowed_bytes: 0,
+        }
     }
 
     /// How long the segment is so far.
@@ -53,7 +62,12 @@ impl SegmentWriter {
 impl Write for SegmentWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         fail::fail_point!("store::write", |_| Err(io::ErrorKind::StorageFull.into()));
-        let written = self.file.write(bytes)?;
+        if self.allowed_bytes == 0 {
+            self.store.check_room(ROOM_CHECK_BYTES as u64)?;
+            self.allowed_bytes = ROOM_CHECK_BYTES;
+        }
+        let written = self.file.write(&bytes[..bytes.len().min(self.allowed_bytes)])?;
+        self.allowed_bytes -= written;
         self.hasher.update(&bytes[..written]);
         Ok(written)
     }

@@ -50,7 +50,7 @@ pub struct NodeStatus {
     pub shards: u64,
     /// The size of its segments.
     pub stored_bytes: u64,
-    /// What is left of its disk.
+    /// What segments may still take of its disk.
     pub free_bytes: u64,
     /// How many of the copies that it should hold are nowhere.
     pub missing_copies: u64,

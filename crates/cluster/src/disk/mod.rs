@@ -19,6 +19,7 @@ pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 /// While there are readers, verifying a segment that none has asked for is put off by so long, at most so many times.
 const READERS_GAP: Duration = Duration::from_millis(20);
 const READERS_GAPS_MAX: usize = 25;
+const SPACE_TENDED_EVERY: Duration = Duration::from_millis(500);
 
 /// A damaged segment counts as missing.
 #[async_trait]
@@ -32,6 +33,7 @@ pub(crate) trait Disk: Send + Sync {
     async fn receive(&self) -> Result<Box<dyn Receiver>>;
     async fn list(&self) -> Result<Vec<Segment>>;
     async fn remove(&self, segment: Segment) -> Result<()>;
+    /// What segments may still take, which leaves out the reserve.
     async fn free_bytes(&self) -> Result<u64>;
 }
 
@@ -86,7 +88,7 @@ impl Disk for Store {
     }
 
     async fn free_bytes(&self) -> Result<u64> {
-        Ok(Store::free_bytes(self)?)
+        Ok(self.space()?.usable_bytes())
     }
 }
 
@@ -98,6 +100,20 @@ impl Receiver for SegmentWriter {
 
     async fn finish(self: Box<Self>, segment: Segment) -> Result<()> {
         paced(segment.bytes(), move || Ok(self.finish_as(&segment.0)?)).await
+    }
+}
+
+/// Keeps room on the disk for the catalog, and tells the metrics how much there is.
+pub(crate) async fn tend_space(store: Store) {
+    loop {
+        match at_once(&store, Store::tend_space).await {
+            Ok(space) => {
+                metrics::gauge!("whatif_disk_free_bytes").set(space.free_bytes as f64);
+                metrics::gauge!("whatif_disk_usable_bytes").set(space.usable_bytes() as f64);
+            }
+            Err(error) => tracing::debug!(%error, "no room could be kept for the catalog"),
+        }
+        tokio::time::sleep(SPACE_TENDED_EVERY).await;
     }
 }
 

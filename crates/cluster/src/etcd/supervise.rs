@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use store::Space;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::leader::Leader;
@@ -109,7 +110,7 @@ impl Voter {
                 self.discard(&mut process).await?;
                 self.start(&mut process, Start::Found, None)?;
             }
-            VoterState::Stopped(id, _) if !is_led => {
+            VoterState::Stopped(id, _) if !is_led && self.has_room() => {
                 let states = reports.into_iter().map(|(address, report)| (address, report.state)).collect();
                 let waited = leaderless_since.map_or(Duration::ZERO, |since| since.elapsed());
                 if resume::may_resume(id, &membership, &states, waited) {
@@ -132,7 +133,8 @@ impl Voter {
             let folder = self.folder.clone();
             let state = blocking(move || Ok(stopped(&folder))).await?;
             let mut known = self.known.lock();
-            known.failed_starts += 1;
+            // A full disk stops etcd too, but says nothing against its log.
+            known.failed_starts = if self.has_room() { known.failed_starts + 1 } else { 0 };
             known.state = if known.failed_starts < FAILED_STARTS_MAX { state } else { VoterState::Idle };
             return Ok(false);
         }
@@ -156,6 +158,10 @@ impl Voter {
         Ok(own == Some(leader))
     }
 
+    fn has_room(&self) -> bool {
+        !Space::of(&self.folder).is_ok_and(|space| space.is_exhausted())
+    }
+
     fn would_found(&self) -> bool {
         self.is_new() && self.peering.seeds.first() == Some(&self.peering.address)
     }
@@ -176,6 +182,9 @@ impl Voter {
             |known: &Membership| known.as_of > membership.as_of && !member.is_some_and(|it| known.members.contains(it));
         if process.is_some() || is_later(&self.known.lock().membership) {
             return Err(Error::Invalid("it is a voter already, or the request is stale".into()));
+        }
+        if !self.has_room() {
+            return Err(Error::DiskFull("the disk is full".into()));
         }
         tracing::info!("this node joins the catalog as a learner");
         self.adopt(membership.clone()).await?;

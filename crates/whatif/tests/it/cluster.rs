@@ -18,7 +18,10 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
 
 /// A cluster with a table of the numbers up to `ROWS`, and a capture of their sum whose terms stay in their shards.
 pub fn start(program: &str, nodes: usize) -> Result<Service> {
-    let service = Service::start(program, nodes)?;
+    fill(Service::start(program, nodes)?)
+}
+
+pub fn fill(service: Service) -> Result<Service> {
     let mut client = service.connect(0)?;
     client.execute("CREATE TABLE numbers (id bigint, amount bigint) DISTRIBUTED BY (id)")?;
     let rows: String = (1..=ROWS).map(|number| format!("{number},{number}\n")).collect();

@@ -9,6 +9,7 @@ mod documents;
 mod existence;
 mod explore;
 mod formats;
+mod full_disks;
 mod fuzz;
 mod golden;
 mod governing;
