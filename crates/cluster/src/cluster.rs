@@ -15,6 +15,7 @@ use crate::commit::committer::WriteStatus;
 use crate::commit::write::Write;
 use crate::config::Config;
 use crate::context::UNREACHABLE_TIMEOUT;
+use crate::control::fitness;
 use crate::control::health::NodeStatus;
 use crate::disk::blocking;
 use crate::file::SegmentFile;
@@ -98,6 +99,13 @@ impl Cluster {
     /// Returns when a peer has stopped answering. It then comes last among the [`Cluster::holders`].
     pub async fn silence(&self, address: &str) {
         self.node.peers.silence(address, self.ping_timeout.duration()).await;
+    }
+
+    /// Tells the others that this node is about to close, so that no write waits for it. It takes a few seconds at most.
+    pub async fn leave(&self) {
+        if self.node_count() > 1 {
+            fitness::leave(&self.node.catalog).await;
+        }
     }
 
     /// Stops background work and lets go of the folder.

@@ -18,6 +18,7 @@ use crate::catalog::embedded::Embedded;
 use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
+use crate::control::fitness::watch_for_limping;
 use crate::disk::folder::{check_format, claim_folder, lock_folder, was_claimed};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
@@ -101,6 +102,9 @@ impl Machine {
         tokio::select! {
             joined = node.join(|cluster| claim_folder(data, cluster)) => joined?,
             refusal = refusal_by_seeds(&machine.connections, &others) => return Err(refusal),
+        }
+        if config.peering.is_some() {
+            node.context.spawn(watch_for_limping(node.catalog.clone()));
         }
         let _ = timeout(FIRST_PASS_WAIT, node.repair.begun.cancelled()).await;
         match node.catalog.view().map.node_count() {

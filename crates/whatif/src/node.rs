@@ -92,6 +92,9 @@ impl Node {
             is_clean = self.server.drain(self.drain) => tracing::info!(is_clean, "drained"),
             again = process::stop_signal() => again?,
         }
+        if !is_retired {
+            cluster.leave().await;
+        }
         cluster.close().await;
         if is_retired {
             tokio::select! {

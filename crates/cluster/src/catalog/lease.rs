@@ -7,7 +7,8 @@
 //! and acknowledges only when each of them
 //!
 //! - has confirmed the notice, or
-//! - has been marked down, which the controller does only after a whole lease without a heartbeat, or
+//! - has been marked down, which the controller does only after a whole lease without a heartbeat, or after
+//!   a heartbeat that waives the lease (`control::fitness`), or
 //! - has been waited for during a whole lease, after which any lease that it has began after the change.
 //!
 //! So a dead node delays the first write after its death, and no read. Clocks need not agree; they must
@@ -29,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::record::{Heartbeat, Revision};
+use super::record::{Fitness, Heartbeat, Revision};
 use super::snapshot::Pins;
 use super::view::{Binding, Bindings, KnownProposal, State, View};
 use super::{Catalog, FORGETS_AFTER, Outcome, Read, Stored, Transaction, record};
@@ -75,6 +76,10 @@ struct Cache {
     has_gap: bool,
     controller: Option<ControllerSeen>,
     has_joined: bool,
+    /// What the next heartbeat will say.
+    fitness: Fitness,
+    /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
+    is_waived: bool,
 }
 
 struct Noticed {
@@ -137,7 +142,7 @@ fn names_digest<'a>(keys: impl Iterator<Item = (&'a String, &'a Bytes)>) -> u64 
 impl Cache {
     fn is_valid(&self) -> bool {
         let lease = self.view.map.lease().mul_f64(LEASE_USED);
-        self.view.is_up() && self.renewed.is_some_and(|renewed| renewed.elapsed() < lease)
+        !self.is_waived && self.view.is_up() && self.renewed.is_some_and(|renewed| renewed.elapsed() < lease)
     }
 
     fn get(&self, key: &str) -> Option<Binding> {
@@ -209,6 +214,14 @@ impl CatalogClient {
     /// The latest view, which may be stale.
     pub fn view(&self) -> View {
         self.cache.lock().view.clone()
+    }
+
+    /// Has the heartbeats say this from now on. A node that is leaving stays so.
+    pub fn set_fitness(&self, fitness: Fitness) {
+        let mut cache = self.cache.lock();
+        if cache.fitness != Fitness::Leaving {
+            cache.fitness = fitness;
+        }
     }
 
     pub fn controller_seen(&self) -> Option<ControllerSeen> {
@@ -299,7 +312,9 @@ impl CatalogClient {
             let began = Instant::now();
             let renewed = self.refresh().await.inspect_err(|error| tracing::warn!(%error, "the lease was not renewed"));
             let pause = match renewed {
-                Ok(view) if view.is_up() => view.map.heartbeat().saturating_sub(began.elapsed()),
+                Ok(view) if view.is_up() || self.cache.lock().is_waived => {
+                    view.map.heartbeat().saturating_sub(began.elapsed())
+                }
                 // The controller has yet to let this node in, and many others may be waiting too.
                 _ => RETRY_AFTER.max(polling_interval(self.context.settings.founders)),
             };
@@ -326,10 +341,12 @@ impl CatalogClient {
         let began = Instant::now();
         let old = self.view();
         let superseded = old.state.superseded.iter().map(|(_, _, superseded)| superseded.manifest);
+        let fitness = self.cache.lock().fitness;
         let heartbeat = Heartbeat {
             label: self.context.settings.label.clone(),
             joining: !self.cache.lock().has_joined,
             votes: self.votes_here(),
+            fitness,
             busy_for: (self.context.settings.busy_for)(),
             seen: old.revision,
             pinned: superseded.filter(|manifest| self.pins.is_pinned(manifest)).collect(),
@@ -337,6 +354,12 @@ impl CatalogClient {
         };
         let key = format!("{}{}", record::HEARTBEATS, self.context.settings.address);
         let mut transaction = Transaction::default().put(&key, &heartbeat);
+        if fitness != Fitness::Fit {
+            self.cache.lock().is_waived = true;
+            // A late copy of the waiver must not have the node marked down when it has a lease again.
+            let before = self.backend.transact(&Transaction::default().read(Read::Stamp, &key)).await?;
+            transaction = transaction.expect(&key, before.stamp(&key));
+        }
         let (mut with_state, mut with_map) = (false, false);
         // Until one transaction has read all that differs from the old view. It takes three at most.
         let outcome = loop {
@@ -367,6 +390,7 @@ impl CatalogClient {
         }
         let has_proposals = !view.state.proposals.is_empty();
         self.adopt(view, began, &outcome)?;
+        self.cache.lock().is_waived = fitness != Fitness::Fit;
         if has_proposals {
             self.proposed.notify_one();
         }

@@ -56,6 +56,9 @@ pub(crate) trait Catalog: Send + Sync {
     /// Returns when more voters than a bare quorum have every transaction that ended before the call.
     async fn with_margin(&self) {}
 
+    /// Lets another voter lead, if this node's does.
+    async fn hand_over(&self) {}
+
     /// Tells the catalog which nodes could be voters.
     fn follow(&self, _map: &Arc<Map>) {}
 }

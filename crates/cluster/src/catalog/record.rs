@@ -49,6 +49,7 @@ pub struct Heartbeat {
     /// Whether it asks to be let in, which a process that has been a member never does again.
     pub joining: bool,
     pub votes: bool,
+    pub fitness: Fitness,
     /// See [`crate::context::Settings::busy_for`].
     pub busy_for: Duration,
     /// The revision that its cache had reached. The two lists are complete as of then.
@@ -57,6 +58,17 @@ pub struct Heartbeat {
     pub pinned: Vec<Segment>,
     /// The keys of the writes that it coordinates, with their progress.
     pub writes: Vec<(String, f32)>,
+}
+
+/// Whether others should wait for a node. A heartbeat that does not say `Fit` waives its lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Fitness {
+    #[default]
+    Fit,
+    /// Its machine hardly lets it run.
+    Limping,
+    /// It is about to exit.
+    Leaving,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

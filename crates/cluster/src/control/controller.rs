@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::lease::{CatalogClient, ControllerSeen};
-use crate::catalog::record::{Heartbeat, Revision, WriteRecord, WriteState};
+use crate::catalog::record::{Fitness, Heartbeat, Revision, WriteRecord, WriteState};
 use crate::catalog::view::View;
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
@@ -147,13 +147,19 @@ impl Controller<'_> {
         let lease = map.lease();
         let mut unknown: BTreeSet<_> = self.heartbeats.keys().collect();
         let mut moves_shards = false;
+        let mut can_put_one_aside = map.can_put_one_aside();
         for member in map.members.values_mut() {
             unknown.remove(&member.address);
             let Some(heard) = self.heartbeats.get(&member.address) else { continue };
+            let steps_aside = match heard.heartbeat.fitness {
+                Fitness::Fit => false,
+                Fitness::Limping => !member.is_up() || std::mem::take(&mut can_put_one_aside),
+                Fitness::Leaving => true,
+            };
             let liveness = match (member.liveness, heard.since.elapsed()) {
-                _ if heard.fresh => Liveness::Up,
-                (Liveness::Up, silent) if silent > lease && change.expected.len() < BATCH_MAX => {
-                    // Its lease has run out, unless it has renewed it in this very moment.
+                _ if heard.fresh && !steps_aside => Liveness::Up,
+                (Liveness::Up, silent) if (steps_aside || silent > lease) && change.expected.len() < BATCH_MAX => {
+                    // Its lease has run out or been waived, unless it has renewed it in this very moment.
                     change = change.expect(&format!("{}{}", record::HEARTBEATS, member.address), heard.stamp);
                     Liveness::Down
                 }
@@ -166,6 +172,7 @@ impl Controller<'_> {
                 moves_shards |= [liveness, member.liveness].contains(&Liveness::Lost) || retiring != member.retiring;
             }
             (member.liveness, member.retiring) = (liveness, retiring);
+            member.is_limping = liveness == Liveness::Down && heard.heartbeat.fitness == Fitness::Limping;
             member.label.clone_from(&heard.heartbeat.label);
         }
         // One heartbeat may be a late copy from a node that has since retired. Two show a living one.

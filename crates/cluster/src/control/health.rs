@@ -42,7 +42,7 @@ pub struct NodeStatus {
     pub label: String,
     /// The set of nodes with which it shares shards.
     pub placement_group: u32,
-    /// `up`, `down`, `lost` or `draining`.
+    /// `up`, `limping`, `down`, `lost` or `draining`.
     pub state: &'static str,
     /// Whether it runs one of the catalog's voters.
     pub voter: bool,
@@ -177,7 +177,11 @@ impl Monitor {
                 (Some(audit), _) => (audit, if member.retiring { "draining" } else { "up" }),
                 (None, liveness) => {
                     let missing_copies = owed.get(&id).copied().unwrap_or(live.is_err().into());
-                    let state = if liveness == Liveness::Lost { "lost" } else { "down" };
+                    let state = match liveness {
+                        Liveness::Lost => "lost",
+                        _ if member.is_limping => "limping",
+                        _ => "down",
+                    };
                     (Audit { missing_copies, ..Audit::default() }, state)
                 }
             };

@@ -1,5 +1,6 @@
 //! Which nodes there are, and how they are: the `controller` that admits them, notices their loss and places shards,
-//! and the `health` that operators see.
+//! and the `health` that operators see. A node itself reports its `fitness`.
 
 pub(crate) mod controller;
+pub(crate) mod fitness;
 pub(crate) mod health;

@@ -135,6 +135,14 @@ impl Catalog for Etcd {
         }
     }
 
+    async fn hand_over(&self) {
+        if let Endpoints::Voters(voter) = &self.endpoints
+            && let Err(error) = voter.hand_over().await
+        {
+            tracing::debug!(%error, "the catalog's lead was not handed over");
+        }
+    }
+
     fn follow(&self, map: &Arc<Map>) {
         if let Endpoints::Voters(voter) = &self.endpoints {
             voter.follow(map);

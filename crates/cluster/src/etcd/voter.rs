@@ -99,6 +99,25 @@ impl Voter {
         self.doubted.notify_one();
     }
 
+    /// Passes on the lead, if this voter has it.
+    pub async fn hand_over(&self) -> Result<()> {
+        let VoterState::Running { id: Some(own), .. } = self.known.lock().state else { return Ok(()) };
+        let heir = {
+            let known = self.known.lock();
+            let is_up =
+                |address| known.map.iter().any(|map| map.find(address).is_some_and(|id| map.members[&id].is_up()));
+            known.membership.voters().find(|member| member.id != own && is_up(&member.address)).map(|member| member.id)
+        };
+        let Some(heir) = heir else { return Ok(()) };
+        self.with_own_etcd(REPORT_WITHIN, async |mut etcd| {
+            if etcd.status().await?.leader() == own {
+                etcd.move_leader(heir).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     pub async fn stop(&self) {
         if let Some(process) = self.process.lock().await.take() {
             process.stop().await;

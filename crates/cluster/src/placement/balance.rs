@@ -24,7 +24,15 @@ impl Map {
         let group = smallest(&self.groups()).unwrap_or_default();
         self.members.insert(
             self.next_id,
-            Member { address, label, group, liveness: Liveness::Up, retiring: false, is_dedicated_voter: false },
+            Member {
+                address,
+                label,
+                group,
+                liveness: Liveness::Up,
+                retiring: false,
+                is_limping: false,
+                is_dedicated_voter: false,
+            },
         );
         self.next_id += 1;
     }

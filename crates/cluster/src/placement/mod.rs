@@ -19,6 +19,7 @@ pub(crate) const SHARDS_MAX: u32 = 1 << 16;
 const DEDICATED_VOTERS_FROM_NODES: usize = 100;
 /// How many nodes beyond a shard's group are tried as substitutes.
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
+const NODES_FOR_EACH_ASIDE: usize = 20;
 const HEARTBEAT_MIN: Duration = Duration::from_millis(1500);
 /// What the catalog is asked by all nodes together, in a calm second. A voter may have one core.
 const CATALOG_CALLS_A_SECOND: u32 = 100;
@@ -29,7 +30,7 @@ const LEASE_RESERVE: Duration = Duration::from_millis(5500);
 pub(crate) enum Liveness {
     /// May hold a read lease.
     Up,
-    /// Has been silent for so long that it holds none. It keeps its shards.
+    /// Has waived it, or been silent for so long that it holds none. It keeps its shards.
     Down,
     /// Has been down for so long that its shards go to others.
     Lost,
@@ -42,6 +43,8 @@ pub(crate) struct Member {
     pub group: GroupId,
     pub liveness: Liveness,
     pub retiring: bool,
+    /// Whether it is down only because it can barely run.
+    pub is_limping: bool,
     /// Whether it serves the catalog instead of holding shards. See [`dedicated_voters`].
     pub is_dedicated_voter: bool,
 }
@@ -93,6 +96,12 @@ impl Map {
     /// The nodes that are meant to stay, whether up or not.
     pub fn node_count(&self) -> usize {
         self.members.values().filter(|member| !member.retiring).count()
+    }
+
+    /// Whether the others can do without one more node. When many limp, the trouble is not theirs.
+    pub fn can_put_one_aside(&self) -> bool {
+        let down = self.members.values().filter(|member| member.liveness == Liveness::Down).count();
+        losses_survived(self.up().count()) == 2 && down <= self.members.len() / NODES_FOR_EACH_ASIDE
     }
 
     /// How many copies a commit needs. Nodes that are down do not lower it.

@@ -13,6 +13,7 @@ mod forgetting;
 mod gathering;
 mod history;
 mod machines;
+mod stepping_aside;
 mod transactions;
 mod world;
 

@@ -360,6 +360,34 @@ fn damage_to_a_wide_table_while_its_node_is_down_is_never_read() -> Result<()> {
 }
 
 #[test]
+fn a_node_that_hardly_runs_is_put_aside_until_it_is_well() -> Result<()> {
+    let service = start(WHATIF, 5)?;
+    let is_well = AtomicBool::new(false);
+    let state = format!("SELECT state FROM whatif.nodes WHERE sql = '{}'", service.addresses()[4]);
+    let answers = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_well.load(Ordering::Relaxed) {
+                service.pause(4).unwrap();
+                std::thread::sleep(Duration::from_millis(485));
+                service.resume(4).unwrap();
+                std::thread::sleep(Duration::from_millis(15));
+            }
+        });
+        let answers = await_answer(&service, 0, &state, "limping").and_then(|()| {
+            await_answer(&service, 0, "SELECT nodes_up FROM whatif.health", "4")?;
+            service.connect(0)?.execute(&capture("total", 2))?;
+            factors(&service, 0..4, "total")
+        });
+        is_well.store(true, Ordering::Relaxed);
+        answers
+    })?;
+    assert_eq!(answers, [Some(2)]);
+    assert_eq!(factors(&service, [4], "total")?, [Some(2)]);
+    await_answer(&service, 0, &state, "up")?;
+    await_health(&service, 0)
+}
+
+#[test]
 fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
     let mut service = start(WHATIF, 5)?;
     service.restart_with(4, &[("FAILPOINTS", "store::write=return")])?;
