@@ -248,3 +248,22 @@ neither them nor the code under test.
 - The planted commit on two copies was at first noticed only because `whatif.health` never returned to 0,
   which is the system's own word. The two disks to destroy had been drawn before the blackout. Now they
   are chosen after it, as the pair that holds the most files that no other disk has, and a read fails.
+
+## Every disk full
+
+An outside review kept every disk full for a minute: the catalog stopped, `DROP` could not make room, and room did not help until each node was
+restarted. A voter whose etcd exits three times without finding a leader takes its log for damaged, and a full disk does that to all five.
+
+| Option | |
+|---|---|
+| A reserve that segments may not touch | Built. It costs one `statvfs` for each MiB written, and is enough when we are the ones who fill the disk. |
+| A ballast file on every node | 192 MiB for each of 200 nodes on one test machine. Built only for disks with under 8 GiB free. |
+| Look for `ENOSPC` in etcd's messages | They go to the same full disk. |
+| Count no exit while the disk is full, and doubt the verdict after a minute without a leader | Built. The second is what a restart did, so it is as safe. |
+
+## Leaving and limping
+
+A write waits for every node that holds a lease, so a clean restart stalled writes for a lease, and a node that hardly ran slowed them all. Both
+now *waive* the lease in their heartbeats, and the controller marks them down (`cluster/src/control/fitness.rs`). The node could change the map
+itself, and save a second, but a thousand nodes that stop together would each send it whole. A waiver is a compare-and-swap on the node's last
+heartbeat: transactions may arrive late, and a late waiver would mark down a node that has a lease again.

@@ -34,6 +34,10 @@ impl Space {
     /// Of the disk that holds this folder.
     pub fn of(folder: &Path) -> io::Result<Space> {
         let disk = nix::sys::statvfs::statvfs(folder)?;
+        if disk.blocks() == 0 {
+            // Some file systems do not tell.
+            return Ok(Space { free_bytes: 1 << 40, total_bytes: 1 << 40 });
+        }
         let block_bytes = disk.fragment_size() as u64;
         Ok(Space {
             free_bytes: disk.blocks_available() as u64 * block_bytes,
@@ -47,7 +51,7 @@ impl Space {
     }
 
     /// Whether not even the catalog can count on room.
-    pub fn is_exhausted(&self) -> bool {
+    fn is_exhausted(&self) -> bool {
         self.free_bytes < self.scaled(EXHAUSTED_BYTES)
     }
 
@@ -62,14 +66,23 @@ impl Ballast {
     /// Takes the ballast or gives it up, as the room demands.
     pub fn adjust(&self, space: Space) -> io::Result<()> {
         let bytes = space.scaled(BALLAST_BYTES);
-        let is_held = self.0.exists();
+        let is_held = fs::metadata(&self.0).is_ok_and(|file| file.len() > 0);
         if is_held && space.is_exhausted() {
             tracing::error!(space.free_bytes, "the disk is full, so the ballast is given up to keep the catalog alive");
             fs::remove_file(&self.0)?;
         } else if !is_held && space.free_bytes < AMPLE_BYTES && space.usable_bytes() > bytes {
-            let allocated = nix::fcntl::posix_fallocate(File::create(&self.0)?, 0, bytes as i64);
-            allocated.or_else(|error| fs::remove_file(&self.0).and(Err(error.into())))?;
+            allocate(&File::create(&self.0)?, bytes).or_else(|error| fs::remove_file(&self.0).and(Err(error)))?;
         }
         Ok(())
     }
+}
+
+#[cfg(target_os = "linux")]
+fn allocate(file: &File, bytes: u64) -> io::Result<()> {
+    Ok(nix::fcntl::posix_fallocate(file, 0, bytes as i64)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allocate(mut file: &File, bytes: u64) -> io::Result<()> {
+    io::copy(&mut io::Read::take(io::repeat(0), bytes), &mut file).map(drop)
 }

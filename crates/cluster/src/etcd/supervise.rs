@@ -11,6 +11,7 @@ use super::membership::{Membership, Question, Report, VoterState};
 use super::process::Start;
 use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter, stopped};
 use super::{process, resume};
+use crate::catalog::FORGETS_AFTER;
 use crate::disk::blocking;
 use crate::placement::polling_interval;
 use crate::transport::grpc::method;
@@ -21,6 +22,10 @@ const CALM_ROUND_EVERY: Duration = Duration::from_secs(1);
 const MEMBERSHIP_CHECK_EVERY: Duration = Duration::from_secs(60);
 /// An etcd that exits so many times without ever finding a leader has a damaged folder.
 const FAILED_STARTS_MAX: u32 = 3;
+/// Or else something passing stopped it. So it is tried again if the others have found no leader in this time.
+const DAMAGE_DOUBTED_AFTER: Duration = FORGETS_AFTER.saturating_mul(3);
+/// etcd allocates two files of 64 MiB for its log.
+const ROOM_BYTES: u64 = 128 << 20;
 
 impl Voter {
     /// The method by which voters call each other.
@@ -110,6 +115,18 @@ impl Voter {
                 self.discard(&mut process).await?;
                 self.start(&mut process, Start::Found, None)?;
             }
+            VoterState::Idle
+                if self.known.lock().failed_starts >= FAILED_STARTS_MAX
+                    && leaderless_since.is_some_and(|since| since.elapsed() > DAMAGE_DOUBTED_AFTER) =>
+            {
+                // Just what a restart of the node would do.
+                let folder = self.folder.clone();
+                let state = blocking(move || Ok(stopped(&folder))).await?;
+                *leaderless_since = None;
+                let mut known = self.known.lock();
+                known.failed_starts = 0;
+                known.state = state;
+            }
             VoterState::Stopped(id, _) if !is_led && self.has_room() => {
                 let states = reports.into_iter().map(|(address, report)| (address, report.state)).collect();
                 let waited = leaderless_since.map_or(Duration::ZERO, |since| since.elapsed());
@@ -159,7 +176,7 @@ impl Voter {
     }
 
     fn has_room(&self) -> bool {
-        !Space::of(&self.folder).is_ok_and(|space| space.is_exhausted())
+        !Space::of(&self.folder).is_ok_and(|space| space.free_bytes < ROOM_BYTES)
     }
 
     fn would_found(&self) -> bool {

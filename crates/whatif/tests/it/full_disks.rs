@@ -1,4 +1,5 @@
 //! Every node's disk is full at once: all share one small file system. Mounting it takes root, or `sudo`.
+//! Without either these tests are skipped, but not in CI.
 
 use std::path::Path;
 use std::process::Command;
@@ -14,15 +15,27 @@ use crate::cluster::{await_answer, await_health, capture, factors, fill};
 
 const MIB: u64 = 1 << 20;
 /// Only what is used of it takes memory.
-const AMPLE_BYTES: u64 = 6 << 30;
+const AMPLE_BYTES: u64 = 9 << 30;
+/// Little enough that nodes take ballast.
+const SHORT_BYTES: u64 = 6 << 30;
 
 struct Disk(TempDir);
 
 impl Disk {
-    fn mount() -> Result<Disk> {
+    fn mount(bytes: u64) -> Result<Option<Disk>> {
         let folder = tempfile::tempdir()?;
-        as_root(&["mount", "-t", "tmpfs", "-o", &format!("size={AMPLE_BYTES}"), "tmpfs"], folder.path())?;
-        Ok(Disk(folder))
+        match as_root(&["mount", "-t", "tmpfs", "-o", &format!("size={bytes}"), "tmpfs"], folder.path()) {
+            Err(error) if std::env::var_os("CI").is_none() => {
+                eprintln!("skipped: {error}");
+                Ok(None)
+            }
+            mounted => mounted.map(|()| Some(Disk(folder))),
+        }
+    }
+
+    fn used_bytes(&self) -> Result<u64> {
+        let disk = statvfs(self.0.path())?;
+        Ok((disk.blocks() - disk.blocks_free()) * disk.fragment_size())
     }
 
     /// Fails if more is used.
@@ -30,9 +43,9 @@ impl Disk {
         as_root(&["mount", "-o", &format!("remount,size={bytes}")], self.0.path())
     }
 
-    fn leave_free(&self, bytes: u64) -> Result<()> {
-        let disk = statvfs(self.0.path())?;
-        self.resize((disk.blocks() - disk.blocks_free()) * disk.fragment_size() + bytes)
+    /// Fails if a node writes at this moment.
+    fn fill(&self) -> Result<()> {
+        self.resize(self.used_bytes()?)
     }
 }
 
@@ -51,13 +64,13 @@ fn as_root(words: &[&str], folder: &Path) -> Result<()> {
 }
 
 fn loads_stop_at_the_reserve_and_a_drop_makes_room(nodes: usize) -> Result<()> {
-    let disk = Disk::mount()?;
+    let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
     let service = fill(Service::start_in(disk.0.path(), WHATIF, nodes)?)?;
     let mut client = service.connect(0)?;
     client.execute("CREATE TABLE noise (id bigint, content text) DISTRIBUTED BY (id)")?;
-    // As large as a disk must be to have the whole reserve, and with little more than that free.
-    nix::fcntl::posix_fallocate(std::fs::File::create(disk.0.path().join("filler"))?, 0, 1200 << 20)?;
-    disk.leave_free(420 * MIB)?;
+    // A quarter of so small a disk is the reserve, which leaves 64 MiB.
+    let disk_bytes = (disk.used_bytes()? + 64 * MIB) * 4 / 3;
+    disk.resize(disk_bytes)?;
 
     let noise = || String::from_iter((0..64).map(|_| format!("{:x}", rand::random::<u64>())));
     let rows = String::from_iter((0..4000).map(|id| format!("{id},{}\n", noise())));
@@ -69,7 +82,7 @@ fn loads_stop_at_the_reserve_and_a_drop_makes_room(nodes: usize) -> Result<()> {
         }
     };
     assert_eq!(refusal.code, "53100");
-    assert!(statvfs(disk.0.path())?.blocks_available() * 4096 > 200 * MIB, "nothing was kept for the catalog");
+    assert!(disk.used_bytes()? < disk_bytes / 5 * 4, "nothing was kept for the catalog");
     assert_eq!(client.execute("SELECT count(*) / 4000 FROM noise")?.scalar(), Some(&*loads.to_string()));
     assert_eq!(factors(&service, 0..nodes, "total")?, [Some(1)]);
 
@@ -90,19 +103,19 @@ fn a_cluster_keeps_a_reserve() -> Result<()> {
 
 #[test]
 fn a_cluster_whose_disks_are_filled_by_others_can_drop_and_later_recovers_by_itself() -> Result<()> {
-    let disk = Disk::mount()?;
+    let Some(disk) = Disk::mount(SHORT_BYTES)? else { return Ok(()) };
     let service = fill(Service::start_in(disk.0.path(), WHATIF, 5)?)?;
     let mut client = service.connect(0)?;
     client.execute("SET unreachable_timeout = '60s'")?;
     client.execute(&capture("doomed", 2))?;
-    while disk.leave_free(0).is_err() {}
+    ensure!((0..100).any(|_| disk.fill().is_ok()));
     client.execute("DROP CAPTURE doomed")?;
 
     // Whatever room appears is taken again, while failed writes keep the catalog's files growing.
     client.execute("SET unreachable_timeout = '1s'")?;
     let began = Instant::now();
     while began.elapsed() < Duration::from_secs(60) {
-        _ = disk.leave_free(0);
+        _ = disk.fill();
         _ = client.run(&capture("refused", 3))?;
     }
     disk.resize(AMPLE_BYTES)?;
