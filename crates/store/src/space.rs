@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 const BALLAST_BYTES: u64 = 192 << 20;
 /// More than the ballast, so that giving that up makes no room for segments.
 const RESERVE_BYTES: u64 = 2 * BALLAST_BYTES;
-/// With less than this free, the ballast is given up.
-const EXHAUSTED_BYTES: u64 = BALLAST_BYTES / 2;
+/// With less than this free, the ballast is given up. A voter needs so much to start.
+const EXHAUSTED_BYTES: u64 = 128 << 20;
 /// With more than this free, no ballast is taken. A disk with so much is seldom full a moment later.
 const AMPLE_BYTES: u64 = 8 << 30;
 /// On a smaller disk the three sizes shrink in proportion.

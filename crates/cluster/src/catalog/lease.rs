@@ -224,6 +224,12 @@ impl CatalogClient {
         }
     }
 
+    /// Whether this node has waived its lease, and been marked down.
+    pub fn has_stepped_aside(&self) -> bool {
+        let cache = self.cache.lock();
+        cache.is_waived && !cache.view.is_up()
+    }
+
     pub fn controller_seen(&self) -> Option<ControllerSeen> {
         self.cache.lock().controller.clone()
     }

@@ -64,7 +64,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
         let vacant = catalog.controller_seen().filter(|seen| {
             seen.address.as_ref().is_none_or(mine) || seen.last.duration_since(seen.first) > ABSENT_AFTER
         });
-        if let Some(ControllerSeen { stamp, .. }) = vacant {
+        if let Some(ControllerSeen { stamp, .. }) = vacant.filter(|_| !catalog.has_stepped_aside()) {
             Controller { settings, catalog: &catalog, stamp, last_round: Instant::now(), heartbeats: BTreeMap::new() }
                 .serve()
                 .await;
@@ -80,6 +80,10 @@ impl Controller<'_> {
                 Ok(true) => {}
                 Ok(false) => return drop(self.catalog.refresh().await),
                 Err(error) => tracing::warn!(%error, "the controller's round failed"),
+            }
+            if self.catalog.has_stepped_aside() {
+                let resignation = Transaction::default().expect(record::CONTROLLER, self.stamp);
+                return drop(self.catalog.transact(&resignation.set(record::CONTROLLER, None)).await);
             }
             sleep(if self.catalog.view().is_up() { ROUND_EVERY } else { RETRY_AFTER }).await;
         }
@@ -147,13 +151,17 @@ impl Controller<'_> {
         let lease = map.lease();
         let mut unknown: BTreeSet<_> = self.heartbeats.keys().collect();
         let mut moves_shards = false;
-        let mut can_put_one_aside = map.can_put_one_aside();
+        let mut is_first_to_limp = true;
         for member in map.members.values_mut() {
             unknown.remove(&member.address);
             let Some(heard) = self.heartbeats.get(&member.address) else { continue };
             let steps_aside = match heard.heartbeat.fitness {
                 Fitness::Fit => false,
-                Fitness::Limping => !member.is_up() || std::mem::take(&mut can_put_one_aside),
+                // One at a time, since each was judged as if the others stayed.
+                Fitness::Limping => {
+                    view.map.can_do_without(&member.address)
+                        && (!member.is_up() || std::mem::take(&mut is_first_to_limp))
+                }
                 Fitness::Leaving => true,
             };
             let liveness = match (member.liveness, heard.since.elapsed()) {

@@ -55,9 +55,9 @@ pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>) {
     let mut is_aside = false;
     let mut contrary_windows = 0;
     loop {
-        let view = catalog.view();
-        let should_be_aside = limps_for_a_window(&*catalog.context.settings.busy_for).await
-            && (!view.is_up() || view.map.can_put_one_aside());
+        let settings = &catalog.context.settings;
+        let should_be_aside =
+            limps_for_a_window(&*settings.busy_for).await && catalog.view().map.can_do_without(&settings.address);
         contrary_windows = if should_be_aside == is_aside { 0 } else { contrary_windows + 1 };
         if contrary_windows == if is_aside { WINDOWS_TO_RETURN } else { WINDOWS_TO_STEP_ASIDE } {
             is_aside = should_be_aside;

@@ -61,10 +61,11 @@ impl Leader {
         }
         let map = voter.known.lock().map.clone();
         let wanted = voters_wanted(map.as_ref().map_or(voter.peering.founders, |map| map.node_count()));
-        let retires = |member: &EtcdMember| {
-            map.as_ref().is_some_and(|map| map.find(&member.address).is_some_and(|id| map.members[&id].retiring))
-        };
-        let broken = membership.members.iter().find(|member| has_stopped(member));
+        let node = |member: &EtcdMember| map.as_ref().and_then(|map| map.members.get(&map.find(&member.address)?));
+        let retires = |member: &EtcdMember| node(member).is_some_and(|node| node.retiring || node.is_limping);
+        // Writes wait for a full set of voters, so one whose node has said that it leaves is not waited for.
+        let has_left = |member: &EtcdMember| state(member).is_none() && node(member).is_some_and(|node| !node.is_up());
+        let broken = membership.members.iter().find(|member| has_stopped(member) || has_left(member));
         let broken = broken.or_else(|| membership.members.iter().find(|member| troubled_for(member) > ABSENT_FOR_MAX));
         // Taking a working voter away is safe only while all the others work.
         let leaving =

@@ -98,10 +98,12 @@ impl Map {
         self.members.values().filter(|member| !member.retiring).count()
     }
 
-    /// Whether the others can do without one more node. When many limp, the trouble is not theirs.
-    pub fn can_put_one_aside(&self) -> bool {
-        let down = self.members.values().filter(|member| member.liveness == Liveness::Down).count();
-        losses_survived(self.up().count()) == 2 && down <= self.members.len() / NODES_FOR_EACH_ASIDE
+    /// Whether the others can do without this node. When many limp, the trouble is not theirs.
+    pub fn can_do_without(&self, address: &str) -> bool {
+        let others = || self.members.values().filter(|member| member.address != address);
+        let up = others().filter(|member| member.is_up()).count();
+        let down = others().filter(|member| member.liveness == Liveness::Down).count();
+        losses_survived(up + 1) == 2 && down <= self.members.len() / NODES_FOR_EACH_ASIDE
     }
 
     /// How many copies a commit needs. Nodes that are down do not lower it.

@@ -25,6 +25,21 @@ async fn no_write_waits_for_a_node_that_has_left() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_leaves_is_soon_replaced() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 7, false).await;
+    for _ in 0..2 {
+        sleep(Duration::from_secs(3)).await;
+        let witness = world.nodes().into_iter().find_map(|node| world.serving(node)).unwrap();
+        witness.catalog.refresh().await.unwrap();
+        let controller = witness.catalog.controller_seen().unwrap().address.unwrap().parse().unwrap();
+        let node = world.serving(controller).expect("the controller is alive");
+        leave(&node.catalog).await;
+        assert!(!node.catalog.view().is_up());
+        world.kill(controller);
+    }
+}
+
 /// In a wild run transactions come twice and late, so a waiver can arrive when its node has a lease again.
 #[test]
 fn no_read_is_stale_while_nodes_waive_their_leases_and_take_them_again() {
