@@ -267,3 +267,16 @@ A write waits for every node that holds a lease, so a clean restart stalled writ
 now *waive* the lease in their heartbeats, and the controller marks them down (`cluster/src/control/fitness.rs`). The node could change the map
 itself, and save a second, but a thousand nodes that stop together would each send it whole. A waiver is a compare-and-swap on the node's last
 heartbeat: transactions may arrive late, and a late waiver would mark down a node that has a lease again.
+
+Single inserts through another node, in seconds, on a machine with a load of 60 to 150 and in builds with little optimisation. Three nodes were stopped and
+started in turn, and a fourth then ran for 15 ms in every 500.
+
+| | Longest while a node stops | Longest while it starts | Median and longest, once it has limped for 12 s |
+|---|---|---|---|
+| Five nodes, before | 8.1, 12.8, 8.0 | 4.2, 1.5, 1.8 | 0.96, 2.03 |
+| Five nodes, with the waiver | 0.8, 0.3, 0.4 | 1.1, 1.0, 2.1 | 0.11, 0.25 |
+| Seven nodes, with the waiver | 8.8, 7.2, 7.3 | 0.3, 0.4, 0.2 | 0.46, 1.02 |
+| Seven nodes, and its voter replaced at once | 1.8, 1.3, 1.5 | 0.2, 0.1, 0.1 | 0.06, 0.19 |
+
+We had guessed that the lease was all. But a write also waits until the catalog has as many voters as it could have, and the leader gave a silent one five
+seconds. What remains, of one or two seconds, is a learner catching up, and only when the node was a voter. In the last run one insert took 6.1 s while the limping node was being put aside.
