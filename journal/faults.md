@@ -280,3 +280,6 @@ started in turn, and a fourth then ran for 15 ms in every 500.
 
 We had guessed that the lease was all. But a write also waits until the catalog has as many voters as it could have, and the leader gave a silent one five
 seconds. What remains, of one or two seconds, is a learner catching up, and only when the node was a voter. In the last run one insert took 6.1 s while the limping node was being put aside.
+
+The first version of that ranked a voter that had left with one that had stopped. On five nodes the former has no successor, so it stood in the way of the
+latter for ever, and `five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired` failed.

@@ -65,8 +65,10 @@ impl Leader {
         let retires = |member: &EtcdMember| node(member).is_some_and(|node| node.retiring || node.is_limping);
         // Writes wait for a full set of voters, so one whose node has said that it leaves is not waited for.
         let has_left = |member: &EtcdMember| state(member).is_none() && node(member).is_some_and(|node| !node.is_up());
-        let broken = membership.members.iter().find(|member| has_stopped(member) || has_left(member));
-        let broken = broken.or_else(|| membership.members.iter().find(|member| troubled_for(member) > ABSENT_FOR_MAX));
+        let is_absent = |member: &EtcdMember| has_left(member) || troubled_for(member) > ABSENT_FOR_MAX;
+        // A stopped one comes first: its own node can replace it, while an absent one may have no successor.
+        let broken = membership.members.iter().find(|member| has_stopped(member));
+        let broken = broken.or_else(|| membership.members.iter().find(|member| is_absent(member)));
         // Taking a working voter away is safe only while all the others work.
         let leaving =
             broken.or_else(|| membership.members.iter().find(|member| self.troubled.is_empty() && retires(member)));
@@ -74,9 +76,7 @@ impl Leader {
             return Ok(false);
         }
         // A new etcd calls on every member in turn and waits long for a silent one, so those all go before it starts.
-        let is_gone = |member: &&EtcdMember| {
-            state(member).is_none() && troubled_for(member) > ABSENT_FOR_MAX && Some(*member) != leaving
-        };
+        let is_gone = |member: &&EtcdMember| state(member).is_none() && is_absent(member) && Some(*member) != leaving;
         let also_gone: Vec<_> = membership.members.iter().filter(is_gone).collect();
         let returned = leaving.filter(|member| has_stopped(member) && !retires(member));
         let candidate = match returned {
