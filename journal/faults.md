@@ -283,3 +283,13 @@ seconds. What remains, of one or two seconds, is a learner catching up, and only
 
 The first version of that ranked a voter that had left with one that had stopped. On five nodes the former has no successor, so it stood in the way of the
 latter for ever, and `five_nodes_with_two_lost_only_answer_until_one_returns_or_is_retired` failed.
+
+## Replaced voters resumed an old catalog
+
+**Found** by the promise check: seed 1 on seven nodes, `forgetful_voter` with the longer absence. An acknowledged load was lost.
+
+**Cause.** Two voters lost power and were replaced by two nodes that were no seeds. After the commit, two more voters were killed and the fifth came
+back on an old disk, together with the two that had been replaced. Those three were a quorum of the *old* membership. They asked the seeds and each other,
+heard of nothing newer, and resumed after twenty seconds. The two new voters were alive and asked them for reports all the while, but a question did not carry what the asker knew.
+
+**Fix.** It does now, and a stopped voter takes a newer membership from whoever asks it. If every node that knows of the new membership is away too, the old one can still resume.

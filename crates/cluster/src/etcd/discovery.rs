@@ -103,7 +103,9 @@ impl Voter {
     pub(super) async fn reports(&self, addresses: Vec<String>) -> BTreeMap<String, Report> {
         let is_new = self.is_new();
         let reports = addresses.into_iter().map(async |address| {
-            let report = self.ask(&address, Question::Report { from: self.peering.address.clone(), is_new }).await?;
+            let from = self.peering.address.clone();
+            let membership = self.known.lock().membership.clone();
+            let report = self.ask(&address, Question::Report { from, is_new, membership }).await?;
             Some((address, report))
         });
         join_all(reports).await.into_iter().flatten().collect()

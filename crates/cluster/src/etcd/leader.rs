@@ -63,7 +63,7 @@ impl Leader {
         let wanted = voters_wanted(map.as_ref().map_or(voter.peering.founders, |map| map.node_count()));
         let node = |member: &EtcdMember| map.as_ref().and_then(|map| map.members.get(&map.find(&member.address)?));
         let retires = |member: &EtcdMember| node(member).is_some_and(|node| node.retiring || node.is_limping);
-        // Writes wait for a full set of voters, so one whose node has said that it leaves is not waited for.
+        // Writes wait for a full set of voters, so a silent one whose node is down already is not waited for.
         let has_left = |member: &EtcdMember| state(member).is_none() && node(member).is_some_and(|node| !node.is_up());
         let is_absent = |member: &EtcdMember| has_left(member) || troubled_for(member) > ABSENT_FOR_MAX;
         // A stopped one comes first: its own node can replace it, while an absent one may have no successor.
@@ -78,7 +78,7 @@ impl Leader {
         // A new etcd calls on every member in turn and waits long for a silent one, so those all go before it starts.
         let is_gone = |member: &&EtcdMember| state(member).is_none() && is_absent(member) && Some(*member) != leaving;
         let also_gone: Vec<_> = membership.members.iter().filter(is_gone).collect();
-        let returned = leaving.filter(|member| has_stopped(member) && !retires(member));
+        let returned = leaving.filter(|member| has_stopped(member) && !node(member).is_some_and(|node| node.retiring));
         let candidate = match returned {
             Some(member) => Some(member.address.clone()),
             None => self.candidate(voter, &membership).await,

@@ -55,8 +55,8 @@ pub(super) enum VoterState {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// `is_new` if the node that asks has never heard of a cluster.
-    Report { from: String, is_new: bool },
+    /// `is_new` if the node that asks has never heard of a cluster. `membership` is the newest that it knows.
+    Report { from: String, is_new: bool, membership: Membership },
     /// Start as the learner that this membership has at your address.
     JoinAsLearner(Membership),
 }

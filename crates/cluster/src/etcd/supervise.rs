@@ -39,7 +39,13 @@ impl Voter {
 
     async fn answer(&self, question: Question) -> Report {
         match question {
-            Question::Report { from, is_new } => {
+            Question::Report { from, is_new, membership } => {
+                // Voters that were replaced while they were away could make a quorum of the old membership, and resume
+                // without all that came after. They would never ask their successors, whom they have not heard of.
+                let is_stopped = matches!(self.known.lock().state, VoterState::Stopped(..));
+                if is_stopped && let Err(error) = self.adopt(membership).await {
+                    tracing::warn!(%error, "the voters' membership could not be saved");
+                }
                 let would_found = self.would_found();
                 let mut known = self.known.lock();
                 let is_news = known.map.is_none() && known.callers.insert(from.clone(), is_new) != Some(is_new);

@@ -249,6 +249,32 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
     Ok(())
 }
 
+/// Nodes 0 to 4 are the seeds and the first voters. Three of them come back, and none knows of the voters on 5 and 6.
+#[test]
+fn replaced_voters_and_an_old_disk_do_not_bring_back_an_old_catalog() -> Result<()> {
+    let mut service = start(WHATIF, 7)?;
+    await_health(&service, 5)?;
+    ensure!(voters(&service, 5)? == [0, 1, 2, 3, 4]);
+    let backup = service.folder().join("backup");
+    service.pause(1)?;
+    ensure!(Command::new("cp").arg("-a").arg(service.data(1)).arg(&backup).status()?.success());
+    service.resume(1)?;
+    [2, 4].into_iter().try_for_each(|node| service.kill(node))?;
+    await_answer(&service, 5, "SELECT count(*) FROM whatif.nodes WHERE voter", "5")?;
+    service.connect(5)?.execute(&capture("total", 2))?;
+
+    [0, 3].into_iter().try_for_each(|node| service.kill(node))?;
+    service.wipe(1)?;
+    fs::rename(backup, service.data(1))?;
+    [1, 2, 4].into_iter().try_for_each(|node| service.restart(node))?;
+    // Longer than silent voters are waited for.
+    std::thread::sleep(Duration::from_secs(25));
+    [0, 3].into_iter().try_for_each(|node| service.restart(node))?;
+    await_health(&service, 2)?;
+    assert_eq!(factors(&service, 0..7, "total")?, [Some(2)]);
+    Ok(())
+}
+
 #[test]
 fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
     let service = start(WHATIF, 5)?;
