@@ -78,6 +78,7 @@ impl Leader {
         // A new etcd calls on every member in turn and waits long for a silent one, so those all go before it starts.
         let is_gone = |member: &&EtcdMember| state(member).is_none() && is_absent(member) && Some(*member) != leaving;
         let also_gone: Vec<_> = membership.members.iter().filter(is_gone).collect();
+        // A node that only limps may take its place again, since there may be no other to take it.
         let returned = leaving.filter(|member| has_stopped(member) && !node(member).is_some_and(|node| node.retiring));
         let candidate = match returned {
             Some(member) => Some(member.address.clone()),

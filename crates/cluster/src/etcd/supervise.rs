@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::leader::Leader;
 use super::membership::{Membership, Question, Report, VoterState};
 use super::process::Start;
-use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter, stopped};
+use super::voter::{Known, REPORT_WITHIN, VOTER_METHOD, Voter, stopped};
 use super::{process, resume};
 use crate::catalog::FORGETS_AFTER;
 use crate::disk::blocking;
@@ -106,7 +106,8 @@ impl Voter {
         *leaderless_since = leaderless_since.or(Some(Instant::now())).filter(|_| !is_led);
 
         let mut process = self.process.lock().await;
-        if self.known.lock().state != state {
+        let is_outdated = |known: &Known| known.state != state || known.membership.members != membership.members;
+        if is_outdated(&self.known.lock()) {
             return Ok(true);
         }
         match state {

@@ -269,6 +269,8 @@ fn replaced_voters_and_an_old_disk_do_not_bring_back_an_old_catalog() -> Result<
     [1, 2, 4].into_iter().try_for_each(|node| service.restart(node))?;
     // Longer than silent voters are waited for.
     std::thread::sleep(Duration::from_secs(25));
+    // Were all three to resume, it would be a race whether they or the new voters elect a leader first.
+    assert!(service.log().matches("resumes from its disk").count() <= 1, "{}", service.log_tail());
     [0, 3].into_iter().try_for_each(|node| service.restart(node))?;
     await_health(&service, 2)?;
     assert_eq!(factors(&service, 0..7, "total")?, [Some(2)]);
