@@ -13,6 +13,7 @@ mod plan;
 mod selection;
 mod source;
 mod stage;
+mod subsume;
 mod thresholds;
 mod traverse;
 
@@ -26,4 +27,5 @@ pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;
 pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
 pub use stage::{Goal, Runs, Stage, Staged, stage};
+pub use subsume::{Subsumption, subsume};
 pub use thresholds::Thresholds;

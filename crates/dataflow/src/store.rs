@@ -1,5 +1,6 @@
 //! A last stage whose rows become segments of terms, on the nodes that made them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
@@ -11,14 +12,15 @@ use cluster::{AnyTask, Place, Shard, Staged, WriteId};
 use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tables::{Format, Relation};
-use term_executor::{Batch, Dictionary, Encoder, Layout, Summary, Terms};
+use term_executor::{Batch, Encoder, Layout, Summary, Terms};
 
-use crate::input::Inputs;
+use crate::input::{Input, Inputs};
 use crate::node::{Batches, Dataflow};
-use crate::pass::start_together;
 use crate::release::Release;
+use crate::shared_scan::start_together;
 use crate::staging::{Staging, Written};
 use crate::step::{Executor, Step, StepRequest};
 use crate::tasks::{Job, JobTask, Request};
@@ -26,20 +28,29 @@ use crate::tasks::{Job, JobTask, Request};
 /// Takes the share of the work that is done, from 0 to 1.
 pub type Progress = Arc<dyn Fn(f32) + Send + Sync>;
 
+/// What all outputs of a plan have in common.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Storing {
+    /// The write under which segments are staged.
     pub write: WriteId,
-    pub layout: Layout,
-    /// With this, the last column is a choice. The rows for which it is false get segments of their own, laid out so.
-    pub rest: Option<Layout>,
-    /// Whether to merge all shards' rows into a replicated relation. If not, they stay where the plan leaves them.
-    pub whole: bool,
     /// Past this many bytes, of one copy, it stops with `WI003`.
     pub budget_bytes: u64,
+    /// Told as shards are done.
     #[serde(skip)]
     pub progress: Option<Progress>,
 }
 
+/// What becomes of one plan's rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sink {
+    pub layout: Layout,
+    /// With this, the last column is a choice. The rows for which it is false get segments of their own, laid out so.
+    pub rest: Option<Layout>,
+    /// Past this many rows it stops with `Code::DECLINED`.
+    pub rows_max: u64,
+}
+
+/// Rows that have been stored.
 #[derive(Clone)]
 pub struct Stored {
     /// Readable as `Input::Staged` while the write runs.
@@ -49,20 +60,14 @@ pub struct Stored {
 }
 
 /// A plan's rows, in segments.
-pub struct Materialized {
+pub(crate) struct Materialized {
     types: Vec<Type>,
     distribution: Distribution,
     chosen: Written,
     rest: Written,
-    /// Those of the riders that could share its pass, with their rows.
-    pub riders: Vec<(Plan, Stored)>,
 }
 
 impl Materialized {
-    fn new(step: &Step, distribution: Distribution, [chosen, rest]: [Written; 2]) -> Materialized {
-        Materialized { types: step.types(), distribution, chosen, rest, riders: vec![] }
-    }
-
     pub fn chosen(&self) -> Stored {
         self.stored(&self.chosen)
     }
@@ -74,8 +79,14 @@ impl Materialized {
     }
 
     fn stored(&self, written: &Written) -> Stored {
-        let (types, distribution) = (self.types.clone(), self.distribution.clone());
-        let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
+        let Materialized { types, distribution, .. } = self;
+        let relation = Relation::new(
+            types.clone(),
+            Format::Terms,
+            distribution.clone(),
+            written.files().collect(),
+            &written.summary,
+        );
         Stored { relation: Arc::new(relation), staged: written.staged() }
     }
 }
@@ -88,51 +99,49 @@ impl Stored {
 }
 
 impl Dataflow {
-    /// Stores the rows of an optimised plan without `Vary` or parameters, in bounded memory. Those of the `riders` that
-    /// mostly read the same table are stored on the same pass, and stay in their shards.
-    pub async fn materialize(
+    /// Stores the rows of each plan. If there are several, their last stages stream the same sharded table.
+    pub(crate) async fn materialize(
         &self,
-        plan: Plan,
-        riders: &[(Plan, Layout)],
-        inputs: Inputs,
-        executor: Executor,
-        storing: Storing,
-    ) -> Result<Materialized> {
-        let goal = if storing.whole { Goal::Merge } else { Goal::Store };
-        let staged = self.stage(plan, &inputs, goal)?;
-        let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
-        let table = step.largest_table().filter(|_| staged.distribution != Distribution::Replicated);
-        let (mut boarded, mut rider_steps) = (vec![], vec![]);
-        for (plan, layout) in riders.iter().filter(|_| table.is_some()) {
-            let algebra::Staged { stages, distribution } = self.stage(plan.clone(), &inputs, Goal::Store)?;
-            let Ok([only]) = <[_; 1]>::try_from(stages) else { continue };
-            let rider = Step::new(self.clone(), only.plan, &inputs, executor).in_background();
-            if distribution != Distribution::Replicated && rider.largest_table() == table {
-                rider_steps.push((rider.clone(), layout.clone()));
-                boarded.push((plan, rider, distribution));
-            }
+        plans: &[(&Plan, &Sink)],
+        goal: Goal,
+        inputs: &Inputs,
+        storing: &Storing,
+    ) -> Result<Vec<Materialized>> {
+        let mut last_steps = vec![];
+        let mut distributions = vec![];
+        for (plan, sink) in plans {
+            let is_terms =
+                |source| inputs.get(source).and_then(Input::relation).is_none_or(|it| it.format == Format::Terms);
+            let executor = if plan.sources().iter().all(is_terms) { Executor::Terms } else { Executor::Tables };
+            let staged = self.stage((*plan).clone(), inputs, goal)?;
+            let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
+            last_steps.push((step, (*sink).clone()));
+            distributions.push(staged.distribution);
         }
-
-        let budget_bytes = storing.budget_bytes;
-        let job = Store::new(step.clone(), rider_steps, storing);
-        let mut written = match staged.distribution {
+        let job = Store::new(last_steps.clone(), storing.clone());
+        let written = match distributions[0] {
             Distribution::Replicated => job.write(None).await?,
             Distribution::Sharded { .. } => {
-                Store::merge(JobTask::new(self.clone(), job).spread(&self.cluster, &self.shards()).await?)
-                    .remove(0)
-                    .written
+                let reports = JobTask::new(self.clone(), job).spread(&self.cluster, &self.shards()).await?;
+                Store::merge(reports).remove(0).written
             }
         };
         let files = written.iter().flatten().flat_map(Written::files);
-        check_budget(files.map(|file| file.segment.bytes()).sum(), budget_bytes)?;
-        let own = Materialized::new(&step, staged.distribution, written.remove(0));
-        let riders = boarded.into_iter().zip(written).map(|((plan, rider, distribution), written)| {
-            (plan.clone(), Materialized::new(&rider, distribution, written).all())
-        });
-        Ok(Materialized { riders: riders.collect(), ..own })
+        check_budget(files.map(|file| file.segment.bytes()).sum(), storing.budget_bytes)?;
+        let mut materialized = vec![];
+        for (((step, sink), distribution), [chosen, rest]) in last_steps.into_iter().zip(distributions).zip(written) {
+            check_rows(chosen.summary.rows + rest.summary.rows, sink.rows_max)?;
+            materialized.push(Materialized { types: step.types(), distribution, chosen, rest });
+        }
+        Ok(materialized)
     }
 }
 
+fn check_rows(rows: u64, rows_max: u64) -> Result<()> {
+    if rows <= rows_max { Ok(()) } else { Err(Error::new(Code::DECLINED, format!("more than {rows_max} terms"))) }
+}
+
+/// Fails with `WI003` if the bytes are more than the budget.
 pub fn check_budget(bytes: u64, budget_bytes: u64) -> Result<()> {
     if bytes <= budget_bytes {
         return Ok(());
@@ -140,46 +149,61 @@ pub fn check_budget(bytes: u64, budget_bytes: u64) -> Result<()> {
     Err(Error::new(Code::OVER_BUDGET, format!("the terms take more than the {budget_bytes} bytes left in the budget")))
 }
 
+/// The rows that this node has written so far. A shard that is run twice counts once.
+type RowsByShard = Arc<Mutex<HashMap<Place, u64>>>;
+
+/// Stores what the last steps of some plans give for each shard.
 pub struct Store {
-    step: Step,
-    riders: Vec<(Step, Layout)>,
+    steps: Vec<(Step, Sink)>,
     storing: Storing,
     /// By all of this node's shards, which lets it give up early.
     written_bytes: Arc<AtomicU64>,
+    /// For each step.
+    written_rows: Vec<RowsByShard>,
     shards_done: AtomicU32,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {
-    /// For the step and then each rider: the chosen rows, and the rest.
+    /// For each step: the chosen rows, and the rest.
     written: Vec<[Written; 2]>,
     shards: u32,
 }
 
 impl Store {
-    fn new(step: Step, riders: Vec<(Step, Layout)>, storing: Storing) -> Store {
-        Store { step, riders, storing, written_bytes: Arc::default(), shards_done: AtomicU32::new(0) }
+    fn new(steps: Vec<(Step, Sink)>, storing: Storing) -> Store {
+        let written_rows = steps.iter().map(|_| Arc::default()).collect();
+        Store { steps, storing, written_bytes: Arc::default(), written_rows, shards_done: AtomicU32::new(0) }
     }
 
     async fn write(&self, shard: Option<Shard>) -> Result<Vec<[Written; 2]>> {
-        let Store { step, riders, storing, .. } = self;
+        let step = &self.steps[0].0;
         // The permit comes first, so that shards that wait for theirs hold no rows.
-        let permit = step.pool().permit(step.waits_for_others()).await?;
-        let riders = riders.iter().map(|(rider, layout)| (rider, layout, None));
-        let (mut narrow_steps, mut sinks) = (vec![], vec![]);
-        for (step, layout, rest) in [(step, &storing.layout, storing.rest.as_ref())].into_iter().chain(riders) {
+        let permit = step.pool().permit(self.steps.iter().any(|(step, _)| step.waits_for_others())).await?;
+        let mut narrow_steps = vec![];
+        let mut writers = vec![];
+        for ((step, sink), written_rows) in self.steps.iter().zip(&self.written_rows) {
             let mut deferrable = step.plan.columns();
-            deferrable.truncate(deferrable.len() - rest.iter().len());
+            deferrable.truncate(deferrable.len() - sink.rest.iter().len());
             let (narrow, dictionaries) = step.deferred(&deferrable, shard.as_slice(), &permit).await?;
-            let choice = rest.map(|_| narrow.types().len() - dictionaries.len() - 1);
-            sinks.push(self.sink(step, shard, [layout, rest.unwrap_or(layout)], choice, &dictionaries));
+            let layouts = [&sink.layout, sink.rest.as_ref().unwrap_or(&sink.layout)];
+            writers.push(Writer {
+                choice: sink.rest.as_ref().map(|_| narrow.types().len() - dictionaries.len() - 1),
+                encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.clone())),
+                stagings: [(); 2].map(|()| Staging::new(step.dataflow.clone(), self.storing.write)),
+                place: shard.map_or(Place::Replicated, Place::Shard),
+                written_bytes: self.written_bytes.clone(),
+                budget_bytes: self.storing.budget_bytes,
+                written_rows: written_rows.clone(),
+                rows_max: sink.rows_max,
+            });
             narrow_steps.push(narrow);
         }
-        let (pass, rows) = start_together(&narrow_steps, shard.as_slice(), &permit).await?;
+        let (scan, rows) = start_together(&narrow_steps, shard.as_slice(), &permit).await?;
         let release = Release::around(&step.inputs);
         let writing = async move {
-            let draining = sinks.into_iter().zip(rows).map(|(sink, batches)| sink.drain(batches));
-            let ((), drained) = try_join(pass, try_join_all(draining)).await?;
+            let draining = writers.into_iter().zip(rows).map(|(writer, batches)| writer.drain(batches));
+            let ((), drained) = try_join(scan, try_join_all(draining)).await?;
             release.now();
             Ok(drained)
         };
@@ -188,45 +212,34 @@ impl Store {
         drop(permit);
         try_join_all(drained.into_iter().map(Drained::finish)).await
     }
-
-    fn sink(
-        &self,
-        step: &Step,
-        shard: Option<Shard>,
-        layouts: [&Layout; 2],
-        choice: Option<usize>,
-        dictionaries: &[Dictionary],
-    ) -> Sink {
-        Sink {
-            choice,
-            encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.to_vec())),
-            stagings: [(); 2].map(|()| Staging::new(step.dataflow.clone(), self.storing.write)),
-            place: shard.map_or(Place::Replicated, Place::Shard),
-            written_bytes: self.written_bytes.clone(),
-            budget_bytes: self.storing.budget_bytes,
-        }
-    }
 }
 
 /// Where one plan's rows go: the chosen ones, and the rest.
-struct Sink {
+struct Writer {
     choice: Option<usize>,
     encoders: [Encoder; 2],
     stagings: [Staging; 2],
     place: Place,
     written_bytes: Arc<AtomicU64>,
     budget_bytes: u64,
+    written_rows: RowsByShard,
+    rows_max: u64,
 }
 
-impl Sink {
+impl Writer {
     async fn drain(self, mut batches: Batches) -> Result<Drained> {
-        let Sink { choice, mut encoders, mut stagings, place, written_bytes, budget_bytes } = self;
+        let Writer { choice, mut encoders, mut stagings, place, written_bytes, budget_bytes, written_rows, rows_max } =
+            self;
         let count = move |segment: &Bytes| {
             let bytes = segment.len() as u64;
             check_budget(written_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes, budget_bytes)?;
             Terms::open(segment.clone()).map(|terms| terms.rows() as u64)
         };
+        let mut own_rows = 0;
         while let Some(batch) = batches.try_next().await? {
+            own_rows += batch.rows as u64;
+            written_rows.lock().insert(place, own_rows);
+            check_rows(written_rows.lock().values().sum(), rows_max)?;
             for (part, batch) in parted(batch, choice).iter().enumerate() {
                 for segment in encoders[part].push(batch) {
                     stagings[part].push(place, &segment, count(&segment)?).await?;
@@ -276,9 +289,8 @@ impl Job for Store {
     type Report = Report;
 
     fn request(&self) -> Result<StoreRequest> {
-        let riders = self.riders.iter().map(|(rider, layout)| Ok((rider.request()?, layout.clone())));
-        let (step, riders) = (self.step.request()?, riders.collect::<Result<_>>()?);
-        Ok(StoreRequest { step, riders, storing: self.storing.clone() })
+        let steps = self.steps.iter().map(|(step, sink)| Ok((step.request()?, sink.clone())));
+        Ok(StoreRequest { steps: steps.collect::<Result<_>>()?, storing: self.storing.clone() })
     }
 
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Report> {
@@ -299,15 +311,14 @@ impl Job for Store {
     fn observe(&self, report: &Report) {
         let done = self.shards_done.fetch_add(report.shards, Ordering::Relaxed) + report.shards;
         if let Some(progress) = &self.storing.progress {
-            progress((done as f32 / self.step.dataflow.cluster.shard_count() as f32).min(1.0));
+            progress((done as f32 / self.steps[0].0.dataflow.cluster.shard_count() as f32).min(1.0));
         }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct StoreRequest {
-    step: StepRequest,
-    riders: Vec<(StepRequest, Layout)>,
+    steps: Vec<(StepRequest, Sink)>,
     storing: Storing,
 }
 
@@ -317,11 +328,10 @@ impl Request for StoreRequest {
     type Worker = Dataflow;
 
     async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
-        let mut riders = vec![];
-        for (rider, layout) in self.riders {
-            riders.push((rider.resolve(&dataflow).await?, layout));
+        let mut steps = vec![];
+        for (step, sink) in self.steps {
+            steps.push((step.resolve(&dataflow).await?, sink));
         }
-        let job = Store::new(self.step.resolve(&dataflow).await?, riders, self.storing);
-        Ok(JobTask::new(dataflow, job))
+        Ok(JobTask::new(dataflow, Store::new(steps, self.storing)))
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
 use itertools::iproduct;
-use tables::{Entry, Kind, from_cluster};
+use tables::{Entry, Format, Kind, from_cluster};
 
 use crate::node::Dataflow;
 use crate::pools::Priority;
@@ -87,7 +87,8 @@ impl Warmer {
 /// Those of the replicated relations, and those of these shards.
 fn segments(capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
     let entry = Entry::of(capture)?;
-    let wanted = entry.relations.iter().filter(|relation| relation.is_replicated() || !shards.is_empty());
+    let terms = entry.relations.iter().filter(|relation| relation.format == Format::Terms);
+    let wanted = terms.filter(|relation| relation.is_replicated() || !shards.is_empty());
     Ok(wanted.flat_map(|relation| relation.files_for(shards)).map(|file| file.segment).collect())
 }
 

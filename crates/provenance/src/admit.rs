@@ -133,8 +133,12 @@ impl<'a> Admission<'a> {
             own.partition(|index| matches!(self.changes[*index].edit, Edit::Insert { .. }));
         let mut fresh = Fresh::default();
         if !edits.is_empty() {
-            let scanned =
-                variables.scan(table, &edits.iter().flat_map(|index| self.needs(*index)).collect(), &mut fresh);
+            let scanned = variables.scan(
+                table,
+                &edits.iter().flat_map(|index| self.needs(*index)).collect(),
+                self.presumed.declaration,
+                &mut fresh,
+            );
             let (statistics, places) = scanned.statistics;
             let bounds = places.into_iter().map(|(column, place)| (column, bounds_of(&statistics.columns[place])));
             let rows = Edited { plan: scanned.plan, row: scanned.row };

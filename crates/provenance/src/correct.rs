@@ -36,9 +36,9 @@ struct Corrector<'a> {
 impl Polynomials {
     /// A plan that avoids reading all of the level `start`, if there is one.
     pub(crate) fn corrected(&self, start: usize, valuation: &Valuation) -> Result<Result<Plan, Declined>> {
-        let touched = valuation.touched();
+        let touched = valuation.footprint();
         let Some(mut coarse) = self.next_in_chain(start, &touched) else { return Ok(Err(Declined::NoCoarserLevel)) };
-        let few: Classes = &(&touched & &self.levels[start].live) - &self.levels[coarse].live;
+        let few: Classes = &(&touched.classes & &self.levels[start].live.classes) - &self.levels[coarse].live.classes;
         if few.iter().any(|line| matches!(line, Line::Parameter(_))) {
             return Ok(Err(Declined::ParameterChanges));
         }
@@ -52,7 +52,7 @@ impl Polynomials {
             return Ok(Err(Declined::ManyTermsChange));
         }
         while let Some(next) = self.next_in_chain(coarse, &touched)
-            && (&self.levels[coarse].live - &self.levels[next].live).is_disjoint(&touched)
+            && (&self.levels[coarse].live.classes - &self.levels[next].live.classes).is_disjoint(&touched.classes)
         {
             coarse = next;
         }
@@ -73,7 +73,7 @@ impl Corrector<'_> {
             return Ok(corrected);
         }
         match plan {
-            Plan::Scan { .. } => self.polynomials.registry.expand(plan, &self.now.touched(), &mut self.fresh),
+            Plan::Scan { .. } => self.polynomials.registry.expand(plan, &self.now.footprint().classes, &mut self.fresh),
             _ => plan.map_inputs(|input| self.expand(input)),
         }
     }
@@ -84,12 +84,12 @@ impl Corrector<'_> {
             return Ok(None);
         }
         let registry = &self.polynomials.registry;
-        let mut changed = registry.expand(plan.clone(), &self.now.touched(), &mut self.fresh)?;
+        let mut changed = registry.expand(plan.clone(), &self.now.footprint().classes, &mut self.fresh)?;
         let is_now = self.fresh.column(Type::Bool);
         if !self.narrow_groups(&mut changed, is_now) {
             return Ok(None);
         }
-        let unchanged = registry.expand(plan.clone(), &self.before.touched(), &mut self.fresh)?;
+        let unchanged = registry.expand(plan.clone(), &self.before.footprint().classes, &mut self.fresh)?;
         let unchanged = self.before.apply(unchanged)?.renumbered(&mut self.fresh);
         let mut changed = self.now.apply(changed)?;
         for condition in self.picked.iter().filter(|condition| !condition.columns().is_empty()) {

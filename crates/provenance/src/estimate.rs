@@ -15,6 +15,10 @@ use crate::registry::Registry;
 /// What is assumed of a source about which nothing is known.
 const UNKNOWN_ROWS: u64 = 10;
 const MICROS_A_DAY: f64 = 86_400e6;
+/// For sizes: what a sum takes, what a text takes, and what a column takes even if it has no rows.
+const COEFFICIENT_BITS: f64 = 16.0;
+const TEXT_BYTES: f64 = 32.0;
+const COLUMN_BYTES: u64 = 1500;
 
 /// One scan of a table in the captured query. Larger tables sort later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +33,8 @@ pub struct ColumnEstimate {
     pub distinct: f64,
     /// A likely span of the values, in days, for dates and timestamps.
     span_days: Option<f64>,
+    /// Whether its values are of any length.
+    is_text: bool,
     /// False only if no scenario can make it NULL.
     pub nullable: bool,
     /// The largest table that it is computed from. Aggregates have none.
@@ -38,8 +44,14 @@ pub struct ColumnEstimate {
 }
 
 impl ColumnEstimate {
-    const NOTHING: ColumnEstimate =
-        ColumnEstimate { distinct: f64::INFINITY, span_days: None, nullable: true, origin: None, end: None };
+    const NOTHING: ColumnEstimate = ColumnEstimate {
+        distinct: f64::INFINITY,
+        span_days: None,
+        is_text: false,
+        nullable: true,
+        origin: None,
+        end: None,
+    };
 
     fn scanned(statistics: &ColumnStatistics, origin: Origin) -> ColumnEstimate {
         let span_days = match statistics.range {
@@ -48,7 +60,13 @@ impl ColumnEstimate {
             _ => None,
         };
         let distinct = statistics.distinct.max(1) as f64;
-        ColumnEstimate { distinct, span_days, nullable: statistics.nullable, origin: Some(origin), end: None }
+        ColumnEstimate {
+            distinct,
+            span_days,
+            nullable: statistics.nullable,
+            origin: Some(origin),
+            ..ColumnEstimate::NOTHING
+        }
     }
 }
 
@@ -70,9 +88,10 @@ impl Estimates {
     fn learn(&mut self, plan: &Plan, registry: &Registry) {
         plan.inputs().into_iter().for_each(|input| self.learn(input, registry));
         let learned: Vec<(Column, ColumnEstimate)> = match plan {
-            Plan::Scan { source: Source::Terms(id), columns } => {
-                columns.iter().map(|(position, column)| (*column, registry.get(*id).known[*position].clone())).collect()
-            }
+            Plan::Scan { source: Source::Terms(id), columns } => columns
+                .iter()
+                .map(|(position, column)| (*column, registry.get(*id).columns[*position].clone()))
+                .collect(),
             Plan::Scan { source, columns } => {
                 let statistics = registry.sources.get(source);
                 let scan = columns.first().map_or(0, |(_, column)| column.id);
@@ -112,7 +131,9 @@ impl Estimates {
             }
             _ => vec![],
         };
-        self.0.extend(learned);
+        for (column, estimate) in learned {
+            self.0.insert(column, ColumnEstimate { is_text: column.ty == Type::Text, ..estimate });
+        }
     }
 
     fn padded(&self, plan: &Plan) -> Vec<(Column, ColumnEstimate)> {
@@ -129,7 +150,7 @@ impl Estimates {
                 span_days: all.span_days.or(branch.span_days),
                 nullable: all.nullable || branch.nullable,
                 origin: all.origin.max(branch.origin),
-                end: None,
+                ..ColumnEstimate::NOTHING
             }
         })
     }
@@ -168,14 +189,43 @@ impl Estimates {
 
     /// How many combinations of values the columns might take.
     pub fn combinations(&self, columns: impl IntoIterator<Item = Column>) -> f64 {
-        let mut tables = BTreeMap::new();
-        for known in columns.into_iter().map(|column| self.column(column)) {
-            *tables.entry(known.origin).or_insert(1.0) *= known.distinct;
-        }
-        let capped =
-            |(origin, product): (Option<Origin>, f64)| origin.map_or(product, |o| product.min(o.rows.max(1) as f64));
-        tables.into_iter().map(capped).product()
+        combinations(columns.into_iter().map(|column| self.column(column)))
     }
+}
+
+/// How many combinations of values the columns might take.
+pub fn combinations<'a>(columns: impl IntoIterator<Item = &'a ColumnEstimate>) -> f64 {
+    by_origin(columns).into_values().product()
+}
+
+/// The combinations of each table's columns.
+fn by_origin<'a>(columns: impl IntoIterator<Item = &'a ColumnEstimate>) -> BTreeMap<Option<Origin>, f64> {
+    let mut tables = BTreeMap::new();
+    for column in columns {
+        let product = tables.entry(column.origin).or_insert(1.0);
+        *product *= column.distinct;
+        *product = column.origin.map_or(*product, |origin| product.min(origin.rows.max(1) as f64));
+    }
+    tables
+}
+
+/// An estimate of the bytes that so many terms with these columns take.
+///
+/// Columns from one table are stored once for each combination of their values if those repeat, and each term then has
+/// a code. Otherwise each term has each column.
+pub fn expected_bytes(terms: u64, columns: &[ColumnEstimate]) -> u64 {
+    let terms = terms as f64;
+    let bits = |column: &ColumnEstimate| match column.distinct.is_finite() {
+        true => column.distinct.min(terms).max(1.0).log2(),
+        false => COEFFICIENT_BITS,
+    };
+    let mut total_bits = 0.0;
+    for (origin, combinations) in by_origin(columns) {
+        let row_bits: f64 = columns.iter().filter(|column| column.origin == origin).map(bits).sum();
+        total_bits += (terms * row_bits).min(terms * combinations.max(1.0).log2() + combinations * row_bits);
+    }
+    let texts = columns.iter().filter(|column| column.is_text).map(|column| column.distinct.min(terms));
+    (total_bits / 8.0 + texts.sum::<f64>() * TEXT_BYTES) as u64 + COLUMN_BYTES * columns.len() as u64
 }
 
 fn days_in(field: &str) -> Option<f64> {

@@ -7,49 +7,27 @@ use exact::{Column, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
 
-use crate::classes::{Classes, acting_in, parameters_in};
-use crate::estimate::{ColumnEstimate, Estimates};
+use crate::classes::{Classes, acting_in};
+use crate::clustering::{CACHED_GROUPS_MAX, Clustering};
+use crate::estimate::{ColumnEstimate, Estimates, expected_bytes};
+use crate::sink::{CostContext, TermQuery, TermSink};
 use crate::valuation::Valuation;
 
 /// A key with this share of its rows as distinct values folds too little to be worth grouping by.
 const NEAR_UNIQUE: f64 = 0.9;
 
-/// Runs term queries and keeps their rows: all that the idea needs from the machines in order to capture.
-pub trait TermSink {
-    /// Stores the rows as `Source::Terms(order.id)`, in place of any that were there, and tells what they are like.
-    fn store(&mut self, order: TermQuery) -> impl Future<Output = Result<Statistics>> + Send;
-
-    /// The most terms that are worth merging across shards, so that one node can read them all.
-    fn merge_limit_terms(&self) -> u64;
-}
-
-pub struct TermQuery {
-    pub id: u32,
-    /// Reads tables, and terms that have been kept.
-    pub plan: Plan,
-    pub grouping: Grouping,
-    /// Whether to merge all shards' rows.
-    pub whole: bool,
-}
-
-/// Which columns of a table of terms vary together, by position.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Grouping {
-    /// The columns that coarser levels keep, table by table.
-    pub outer: Vec<Vec<usize>>,
-    /// The variables of the largest table, which the next level sums over.
-    pub inner: Vec<usize>,
-}
-
+/// One table of terms.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermTable {
     /// What is stored is this plan's result at the baseline.
     pub definition: Plan,
     /// The classes under which the definition gives other rows than those stored.
     pub depends: Classes,
-    pub known: Vec<ColumnEstimate>,
+    /// By position.
+    pub columns: Vec<ColumnEstimate>,
 }
 
+/// Tables of terms, numbered in the order in which they can be computed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Registry {
     stored: Vec<TermTable>,
@@ -79,6 +57,43 @@ impl Registry {
     pub fn truncate(&mut self, len: u32) {
         self.stored.truncate(len as usize);
         self.sources.retain(|source, _| !matches!(source, Source::Terms(id) if *id >= len));
+    }
+
+    /// Forgets what was known of the tables, which no residual reads.
+    pub fn forget_tables(&mut self) {
+        self.sources.retain(|source, _| matches!(source, Source::Terms(_)));
+    }
+
+    /// How many rows the plan's scans give.
+    pub fn rows_scanned(&self, plan: &Plan) -> u64 {
+        match plan.inputs() {
+            inputs if inputs.is_empty() => estimate_rows(plan, &self.sources) as u64,
+            inputs => inputs.into_iter().map(|input| self.rows_scanned(input)).fold(0, u64::saturating_add),
+        }
+    }
+
+    /// An estimate of how many of a table's rows the plan keeps after the conditions on that table alone.
+    pub fn rows_kept(&self, plan: &Plan, table: &Source) -> u64 {
+        let reads_table_alone = plan.sources().iter().eq([table])
+            && !plan.contains(&|node| matches!(node, Plan::Aggregate { .. } | Plan::Join { .. }));
+        match reads_table_alone {
+            true => estimate_rows(plan, &self.sources) as u64,
+            false => plan.inputs().into_iter().map(|input| self.rows_kept(input, table)).max().unwrap_or(0),
+        }
+    }
+
+    /// Whether any of the plan's sources lies in several partitions.
+    pub fn reads_partitions(&self, plan: &Plan) -> bool {
+        let sources = plan.sources();
+        sources
+            .iter()
+            .filter_map(|source| self.sources.get(source))
+            .any(|statistics| statistics.distribution != Distribution::Replicated)
+    }
+
+    /// An estimate of the bytes of a table of terms.
+    pub fn expected_bytes(&self, id: u32) -> u64 {
+        expected_bytes(self.statistics(id).rows, &self.get(id).columns)
     }
 
     /// How many terms the plan reads.
@@ -128,7 +143,7 @@ impl Registry {
         let mut depends = acting_in(&definition, declaration);
         depends.extend(terms_in(&definition).flat_map(|id| self.get(id).depends.clone()));
         self.sources.insert(Source::Terms(id), statistics);
-        Ok(TermTable { definition, depends, known })
+        Ok(TermTable { definition, depends, columns: known })
     }
 
     fn expected_rows(&self, plan: &Plan, estimates: &Estimates) -> f64 {
@@ -141,51 +156,78 @@ impl Registry {
         }
     }
 
-    /// Has the sink store the tables of terms from `first` on, laid out to suit the plan that will read them.
+    /// Has the sink store the tables of terms from `first` on, laid out to suit the residual that will read them.
     pub async fn store(
         &mut self,
         first: u32,
-        reader: Option<&Plan>,
+        residual: Option<&Plan>,
+        terms_max: u64,
         declaration: &Declaration,
+        context: CostContext,
         sink: &mut impl TermSink,
     ) -> Result<()> {
         for id in first..self.len() {
-            let order = self.order(id, reader, declaration, sink.merge_limit_terms())?;
-            let (grouping, whole) = (order.grouping.clone(), order.whole);
-            self.record(id, sink.store(order).await?);
-
-            // The estimate is much better now that the keys' distinct values have been counted.
-            let plan = self.merging(id);
-            let is_small = self.expected_rows(&plan, &Estimates::of(&plan, self)) <= sink.merge_limit_terms() as f64;
-            // Terms that were made along with a larger table's are still in their shards.
-            if (whole || is_small) && self.statistics(id).distribution != Distribution::Replicated {
-                self.record(id, sink.store(TermQuery { id, plan, grouping, whole: true }).await?);
-            }
+            let query = self.query(id, residual, declaration, context)?;
+            // Until they are merged, the terms of a small table may be in every partition.
+            let unmerged_max = terms_max.min(context.merge_limit_terms).saturating_mul(context.partitions);
+            let unmerged_max = unmerged_max.min(self.terms_read(&query.plan) / 2);
+            let query = TermQuery { terms_max: terms_max.max(unmerged_max), ..query };
+            let statistics = sink.store(query.clone()).await?;
+            self.record(query, statistics, context, sink).await?;
         }
         Ok(())
     }
 
-    pub fn order(
+    /// The query for a table of terms.
+    pub fn query(
         &self,
         id: u32,
-        reader: Option<&Plan>,
+        residual: Option<&Plan>,
         declaration: &Declaration,
-        merge_limit_terms: u64,
+        context: CostContext,
     ) -> Result<TermQuery> {
-        let plan = optimize(Valuation::baseline(declaration).apply(self.get(id).definition.clone())?, &self.sources)?;
-        let all_together = || Grouping { outer: vec![], inner: (0..self.get(id).known.len()).collect() };
-        let grouping = reader.map_or_else(all_together, |reader| self.grouping(id, reader));
-        Ok(TermQuery { id, plan, grouping, whole: self.statistics(id).rows <= merge_limit_terms })
+        let TermTable { definition, columns, .. } = self.get(id);
+        let plan = optimize(Valuation::baseline(declaration).apply(definition.clone())?, &self.sources)?;
+        let clustering = match residual {
+            Some(residual) => Clustering::of(id, columns, residual, context.thresholds.shrink(CACHED_GROUPS_MAX)),
+            None => Clustering::all_together(columns.len()),
+        };
+        let replicated = self.statistics(id).rows <= context.merge_limit_terms;
+        Ok(TermQuery { id, plan, clustering, replicated, terms_max: u64::MAX })
     }
 
-    fn record(&mut self, id: u32, mut statistics: Statistics) {
+    /// Takes note of what a query gave, and has the terms replicated if they have turned out to be few.
+    pub async fn record(
+        &mut self,
+        query: TermQuery,
+        statistics: Statistics,
+        context: CostContext,
+        sink: &mut impl TermSink,
+    ) -> Result<()> {
+        let id = query.id;
+        self.set_statistics(id, statistics);
+        // The estimate is much better now that the keys' distinct values have been counted.
+        let plan = self.merging(id);
+        let is_small = self.expected_rows(&plan, &Estimates::of(&plan, self)) <= context.merge_limit_terms as f64;
+        if is_small && self.statistics(id).distribution != Distribution::Replicated {
+            self.set_statistics(
+                id,
+                sink.store(TermQuery { plan, replicated: true, terms_max: u64::MAX, ..query }).await?,
+            );
+        }
+        Ok(())
+    }
+
+    /// Replaces the estimates of a table of terms by what has been counted.
+    pub fn set_statistics(&mut self, id: u32, mut statistics: Statistics) {
         let stored = &mut self.stored[id as usize];
-        for (known, column) in stored.known.iter_mut().zip(&mut statistics.columns) {
-            known.distinct = column.distinct.max(1) as f64;
+        for (estimate, column) in stored.columns.iter_mut().zip(&mut statistics.columns) {
+            estimate.distinct = column.distinct.max(1) as f64;
             if stored.depends.is_empty() {
-                known.nullable = column.nullable;
+                estimate.nullable = column.nullable;
             } else {
-                (column.nullable, column.range) = (known.nullable, None);
+                column.nullable = estimate.nullable;
+                column.range = None;
             }
         }
         self.sources.insert(Source::Terms(id), statistics);
@@ -207,36 +249,6 @@ impl Registry {
         let sums = stored.map(|(column, aggregate)| (merged[column], aggregate.merge((*column).into()))).collect();
         let columns = columns.iter().map(|column| *merged.get(column).unwrap_or(column)).collect();
         scan.aggregate(keys.clone(), sums).keep(columns)
-    }
-
-    fn grouping(&self, id: u32, reader: &Plan) -> Grouping {
-        let (mut scanned, mut varying, mut keys) = (vec![], BTreeSet::new(), BTreeSet::new());
-        reader.walk(&mut |node| match node {
-            Plan::Scan { source: Source::Terms(read), columns } if *read == id => scanned.clone_from(columns),
-            Plan::Vary { vary, .. } => varying.extend(vary.reads()),
-            Plan::Aggregate { keys: own, .. } => keys.extend(own),
-            Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => {
-                for condition in conditions {
-                    let set = if parameters_in(condition).is_empty() { &mut keys } else { &mut varying };
-                    set.extend(condition.columns());
-                }
-            }
-            _ => {}
-        });
-        let known = &self.get(id).known;
-        let largest = known.iter().map(|known| known.origin).max().flatten();
-        let (mut outer, mut inner) = (BTreeMap::<_, Vec<usize>>::new(), vec![]);
-        for (position, column) in scanned {
-            match known[position].origin {
-                None => {}
-                origin if origin == largest && varying.contains(&column) => inner.push(position),
-                origin if origin != largest || keys.contains(&column) => {
-                    outer.entry(origin).or_default().push(position)
-                }
-                _ => {}
-            }
-        }
-        Grouping { outer: outer.into_values().collect(), inner }
     }
 
     /// How many terms the plan reads once it is [expanded](Registry::expand). Those that it scans twice count twice.

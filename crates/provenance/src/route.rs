@@ -8,12 +8,13 @@ use std::fmt;
 use algebra::{Distribution, Fresh, Plan};
 use exact::Result;
 
-use crate::classes::Classes;
+use crate::footprint::Footprint;
 use crate::levels::{Polynomials, is_aggregate};
 use crate::registry::terms_in;
+use crate::sink::CostContext;
 use crate::valuation::Valuation;
 
-/// By how much a shard's terms must shrink for a detour through the next level to pay.
+/// By how much a partition's terms must shrink for a detour through the next level to pay.
 const DESCENT_GAIN: u64 = 2;
 /// How many times as many terms the detour may read. A level that is reduced to some keys computes those twice.
 const DESCENT_READS_MAX: f64 = 1.25;
@@ -45,15 +46,6 @@ pub enum Declined {
     ManyTermsChange,
 }
 
-/// What a choice of route depends on, besides the scenario.
-#[derive(Clone, Copy, Debug)]
-pub struct CostContext {
-    /// Levels with fewer terms are simply read.
-    pub long_scan_terms: u64,
-    /// In how many parts a table lies that is not replicated.
-    pub shards: u64,
-}
-
 /// One way to answer a scenario.
 #[derive(Clone, Debug)]
 pub struct Route {
@@ -63,8 +55,8 @@ pub struct Route {
     pub strategy: Strategy,
     /// The level whose terms it starts from.
     pub level: usize,
-    /// The classes that are live in that level.
-    pub live: Classes,
+    /// What is live in that level.
+    pub live: Footprint,
     /// How many terms that level has.
     pub terms: u64,
 }
@@ -88,7 +80,7 @@ impl fmt::Display for Declined {
 impl Polynomials {
     /// The route that reads the smallest level which serves the scenario. There always is one.
     pub fn direct_route(&self, valuation: &Valuation) -> Result<Route> {
-        let level = self.smallest(&valuation.touched());
+        let level = self.smallest(&valuation.footprint());
         Ok(self.starting_at(level, Strategy::Direct, valuation.apply(self.levels[level].residual.clone())?))
     }
 
@@ -99,7 +91,7 @@ impl Polynomials {
         strategy: Strategy,
         context: CostContext,
     ) -> Result<Result<Route, Declined>> {
-        let level = self.smallest(&valuation.touched());
+        let level = self.smallest(&valuation.footprint());
         let plan = match strategy {
             Strategy::Direct => return self.direct_route(valuation).map(Ok),
             _ if self.terms(level) < context.long_scan_terms => Err(Declined::FewTerms),
@@ -115,13 +107,15 @@ impl Polynomials {
 
     /// The polynomial in Horner's form: the residual of a coarser level, over the definitions of its terms.
     fn factorised(&self, start: usize, valuation: &Valuation, context: CostContext) -> Result<Result<Plan, Declined>> {
-        let touched = valuation.touched();
-        let terms_expanded = |level: usize| self.registry.terms_expanded(&self.levels[level].residual, &touched) as f64;
+        let touched = valuation.footprint();
+        let terms_expanded =
+            |level: usize| self.registry.terms_expanded(&self.levels[level].residual, &touched.classes) as f64;
         let mut last = start;
         while self.terms(last) >= context.long_scan_terms
             && let Some(next) = self.next_in_chain(last, &touched)
-            && !self.levels[next].live.is_empty()
-            && self.terms_a_shard(last, context.shards) >= DESCENT_GAIN * self.terms_a_shard(next, context.shards)
+            && !self.levels[next].is_baseline()
+            && self.terms_a_partition(last, context.partitions)
+                >= DESCENT_GAIN * self.terms_a_partition(next, context.partitions)
             && terms_expanded(next) <= terms_expanded(last) * DESCENT_READS_MAX
         {
             last = next;
@@ -131,22 +125,22 @@ impl Polynomials {
         }
         let residual = self.levels[last].residual.clone();
         let mut fresh = Fresh::after([&residual]);
-        valuation.apply(self.registry.expand(residual, &touched, &mut fresh)?).map(Ok)
+        valuation.apply(self.registry.expand(residual, &touched.classes, &mut fresh)?).map(Ok)
     }
 
     /// The level that sums up this one, if it still has work to do and can be recomputed for these classes.
-    pub(crate) fn next_in_chain(&self, level: usize, touched: &Classes) -> Option<usize> {
+    pub(crate) fn next_in_chain(&self, level: usize, touched: &Footprint) -> Option<usize> {
         self.levels.iter().position(|next| {
-            let has_work = || !next.live.is_empty() || next.residual.contains(&is_aggregate);
-            next.in_chain && next.finer == Some(level) && has_work() && next.held.is_disjoint(touched)
+            let has_work = || !next.is_baseline() || next.residual.contains(&is_aggregate);
+            next.in_chain && next.finer == Some(level) && has_work() && next.bound.is_disjoint(touched)
         })
     }
 
-    /// The terms that one shard has of a level. Of a merged level, it may have every one.
-    fn terms_a_shard(&self, level: usize, shards: u64) -> u64 {
+    /// The terms that one partition has of a level. Of a replicated level, it may have every one.
+    fn terms_a_partition(&self, level: usize, partitions: u64) -> u64 {
         let share = |id| match self.registry.statistics(id) {
             statistics if statistics.distribution == Distribution::Replicated => statistics.rows,
-            statistics => statistics.rows / shards,
+            statistics => statistics.rows / partitions,
         };
         terms_in(&self.levels[level].residual).map(share).sum()
     }

@@ -7,9 +7,10 @@ use exact::{Column, Expr, Function, Result, Value};
 use language::{Declaration, Edit, Table};
 
 use crate::build::{choose, is_true, name, not, renamed};
-use crate::classes::{Classes, Line, parameters_in};
+use crate::classes::{Line, parameters_in};
+use crate::footprint::Footprint;
 use crate::lift::PRESENT;
-use crate::vary::{Row, fresh_row, over};
+use crate::vary::{Row, fresh_row, over, positions};
 
 /// An admitted scenario.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,15 +33,23 @@ impl<'a> Valuation<'a> {
         &self.parameters
     }
 
-    /// The classes that it does not leave at their baseline.
-    pub(crate) fn touched(&self) -> Classes {
-        let declared = self.declaration.parameters.iter().zip(&self.parameters).enumerate();
-        let set = declared.filter(|(_, (parameter, value))| parameter.default != **value);
-        self.edits
-            .iter()
-            .map(|(class, _)| Line::Edit(*class))
-            .chain(set.map(|(index, _)| Line::Parameter(index)))
-            .collect()
+    /// All that it does not leave at the baseline.
+    pub(crate) fn footprint(&self) -> Footprint {
+        let mut footprint = Footprint::default();
+        for (index, (parameter, value)) in self.declaration.parameters.iter().zip(&self.parameters).enumerate() {
+            footprint.classes.extend((parameter.default != *value).then_some(Line::Parameter(index)));
+        }
+        for (class, edit) in &self.edits {
+            match edit {
+                Edit::Update { set, condition } => {
+                    let reads = set.iter().map(|(_, value)| value).chain([condition]).flat_map(positions);
+                    footprint.add_edit(*class, set.iter().map(|(position, _)| *position).collect(), reads);
+                }
+                Edit::Delete { condition } => footprint.add_edit(*class, vec![], positions(condition)),
+                Edit::Insert { .. } => footprint.add_edit(*class, vec![], []),
+            }
+        }
+        footprint
     }
 
     /// The statements that act at a `Vary`, each with the condition that a row is in its scope.

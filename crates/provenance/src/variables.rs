@@ -1,24 +1,31 @@
 //! The tables of variables.
 //!
 //! Terms know only the rows that can reach the result. But a statement fails, or leaves its scope, by what it does to
-//! any row. So each table's variables are also kept by themselves, all of them, for `admit` to try statements on.
+//! any row. So `admit` needs all of a table's variables, to try the statements on that the columns' ranges cannot clear.
+//!
+//! Where they are few, they are stored like terms. Otherwise that would be a second copy of the table, which costs far
+//! more than a selective query does. The capture then *borrows* the table's own files, which are immutable.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{ColumnStatistics, Fresh, Plan, Source, Sources, Statistics};
-use exact::{Column, Result, Type};
-use language::{Action, Class, Declaration};
+use algebra::{ColumnStatistics, Fresh, Plan, Source, Statistics};
+use exact::{Column, Expr, Result, Type};
+use language::{Action, Class, Declaration, Domain, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::build::{is_true, name};
 use crate::classes::{on_table, readable};
-use crate::levels::is_aggregate;
-use crate::registry::{Registry, TermQuery, TermSink};
+use crate::levels::{Draft, Subject};
+use crate::registry::Registry;
+use crate::sink::{TermQuery, TermSink};
 use crate::vary::{Row, fresh_row, over, positions, scan};
-use crate::widen::Wider;
 
-/// By how much a single class's variables must be fewer than the table's to be kept as well.
-const NARROW_GAIN: u64 = 4;
+/// By how much variables must be fewer than the rows that they are found from, to be worth storing.
+const FOLDING_GAIN: u64 = 4;
+/// Variables with no more values than this are stored even if they do not fold.
+const FEW_VALUES: u64 = 400_000;
+/// A query that keeps less than one in so many of a table's rows may skip most of its files, and so must its capture.
+const KEPT_ONE_IN_MIN: u64 = 16;
 
 /// What a column of variables holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,11 +36,22 @@ pub(crate) enum Holds {
     Scope(usize),
 }
 
+/// All that scenarios' statements may read of the captured tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Variables {
     registry: Registry,
-    /// For each table of variables in the registry: the table that it stands for, and its columns.
+    /// For each table in the registry: the table that it stands for, and its columns.
     tables: Vec<(String, Vec<Holds>)>,
+}
+
+/// Variables that are yet to be stored.
+pub struct VariablesDraft<'a> {
+    subject: Subject<'a>,
+    variables: Variables,
+    /// The tables of variables that are borrowed, and so have no query.
+    borrowed: BTreeSet<u32>,
+    /// Those of them of which the query skips most rows.
+    skipped: BTreeSet<u32>,
 }
 
 /// A scan of some variables.
@@ -49,131 +67,198 @@ pub(crate) fn held_for(index: usize, class: &Class) -> BTreeSet<Holds> {
     readable(class).into_iter().map(Holds::Value).chain(class.scope.as_ref().map(|_| Holds::Scope(index))).collect()
 }
 
-/// All that a table's classes can read of its rows.
-struct Readable {
-    plan: Plan,
-    columns: BTreeMap<Holds, Column>,
-    /// What each class reads, if that is less.
-    narrower: BTreeSet<BTreeSet<Holds>>,
+/// The classes that change a table's captured rows.
+fn editing<'a>(declaration: &'a Declaration, table: &'a str) -> impl Iterator<Item = (usize, &'a Class)> {
+    on_table(declaration, table).filter(|(_, class)| class.action != Action::Insert)
 }
 
-impl Readable {
-    fn of(table: &language::Table, declaration: &Declaration) -> Option<Readable> {
-        let classes: Vec<_> =
-            on_table(declaration, &table.name).filter(|(_, class)| class.action != Action::Insert).collect();
-        if classes.is_empty() {
-            return None;
+/// Whether a statement can break the class by what it does, and not only by what it says.
+fn is_limited(class: &Class) -> bool {
+    let has_domain =
+        matches!(&class.action, Action::Update(set) if set.iter().any(|(_, domain)| *domain != Domain::Any));
+    class.scope.is_some() || has_domain
+}
+
+/// A source's rows with columns that hold what is `needed`, each found where the source `has` it or else computed.
+fn holding(
+    source: Source,
+    has: &[Holds],
+    needed: &BTreeSet<Holds>,
+    (table, declaration): (&Table, &Declaration),
+    fresh: &mut Fresh,
+) -> (Plan, BTreeMap<Holds, Column>) {
+    let scope = |holds: &Holds| match holds {
+        Holds::Scope(class) if !has.contains(holds) => declaration.classes[*class].scope.as_ref(),
+        _ => None,
+    };
+    let read_by_scopes = needed.iter().filter_map(scope).flat_map(positions).map(Holds::Value);
+    let read: BTreeSet<Holds> = needed.iter().copied().chain(read_by_scopes).collect();
+    let mut columns = BTreeMap::new();
+    let mut scanned = vec![];
+    for (place, holds) in has.iter().enumerate().filter(|(_, holds)| read.contains(holds)) {
+        let ty = if let Holds::Value(position) = holds { table.columns[*position].ty } else { Type::Bool };
+        scanned.push((place, *columns.entry(*holds).or_insert(fresh.column(ty))));
+    }
+    let row = row_of(&columns);
+    let mut plan = Plan::Scan { source, columns: scanned };
+    for holds in needed {
+        if let Some(scope) = scope(holds) {
+            columns.insert(*holds, name(&mut plan, is_true(over(scope, &row)), fresh));
         }
-        let mut narrower: BTreeSet<_> = classes.iter().map(|(index, class)| held_for(*index, class)).collect();
-        let all: BTreeSet<Holds> = narrower.iter().flatten().copied().collect();
-        narrower.remove(&all);
-        let read = classes
-            .iter()
-            .flat_map(|(_, class)| readable(class).into_iter().chain(class.scope.iter().flat_map(positions)));
-        let mut fresh = Fresh::default();
-        let row = fresh_row(table, &read.collect(), &mut fresh);
-        let mut plan = scan(Source::Named(table.name.clone()), &row);
-        let mut column = |holds: &Holds| match holds {
-            Holds::Value(position) => row[position],
-            Holds::Scope(class) => {
-                let scope = declaration.classes[*class].scope.as_ref().expect("the class has a scope");
-                name(&mut plan, is_true(over(scope, &row)), &mut fresh)
+    }
+    columns.retain(|holds, _| needed.contains(holds));
+    (plan.keep(columns.values().copied().collect()), columns)
+}
+
+fn row_of(columns: &BTreeMap<Holds, Column>) -> Row {
+    let value = |(holds, column): (&Holds, &Column)| match holds {
+        Holds::Value(position) => Some((*position, *column)),
+        Holds::Scope(_) => None,
+    };
+    columns.iter().filter_map(value).collect()
+}
+
+fn all_columns(table: &Table) -> Vec<Holds> {
+    (0..table.columns.len()).map(Holds::Value).collect()
+}
+
+impl<'a> VariablesDraft<'a> {
+    /// Decides which variables to store, and has the others borrowed: `borrow` makes the table of terms with this
+    /// number stand for the files of the table with this name, unless those are not ours to keep.
+    pub fn new(
+        terms: &Draft<'a>,
+        borrow: &mut impl FnMut(u32, &str) -> Option<Statistics>,
+    ) -> Result<VariablesDraft<'a>> {
+        let subject = terms.subject();
+        let Subject { declaration, tables, context, .. } = subject;
+        let mut variables = Variables { registry: Registry::new(tables), tables: vec![] };
+        let mut borrowed = BTreeSet::new();
+        let mut skipped = BTreeSet::new();
+        for table in declaration.tables.values().filter(|table| editing(declaration, &table.name).next().is_some()) {
+            let source = Source::Named(table.name.clone());
+            let classes = || editing(declaration, &table.name);
+            let needed = classes().flat_map(|(index, class)| held_for(index, class)).collect();
+            let id = variables.add(table, source.clone(), &all_columns(table), needed, declaration)?;
+
+            let rows = tables.get(&source).map_or(0, |statistics| statistics.rows);
+            let count = variables.registry.statistics(id).rows;
+            let values = rows.saturating_mul(variables.tables[id as usize].1.len() as u64);
+            let folds = count <= context.merge_limit_terms.min(rows / FOLDING_GAIN);
+            let is_skipped = terms.rows_kept(&table.name) < rows / KEPT_ONE_IN_MIN;
+            let is_cheap = values <= context.thresholds.shrink(FEW_VALUES) || (folds && !is_skipped);
+            // A scope that fails on some row must fail the capture, and not the scenarios.
+            let can_fail = classes().filter_map(|(_, class)| class.scope.as_ref()).any(Expr::can_fail);
+            if let Some(statistics) = (!is_cheap && !can_fail).then(|| borrow(id, &table.name)).flatten() {
+                variables.truncate(id);
+                let row = fresh_row(table, &(0..table.columns.len()).collect(), &mut Fresh::default());
+                variables.registry.add(scan(source, &row), declaration)?;
+                variables.registry.set_statistics(id, statistics);
+                variables.tables.push((table.name.clone(), all_columns(table)));
+                borrowed.insert(id);
+                skipped.extend(is_skipped.then_some(id));
             }
-        };
-        let columns = all.iter().map(|holds| (*holds, column(holds))).collect();
-        Some(Readable { plan, columns, narrower })
+        }
+        Ok(VariablesDraft { subject, variables, borrowed, skipped })
+    }
+
+    /// The queries for the variables that are stored. They read only tables.
+    pub fn queries(&self) -> Result<Vec<TermQuery>> {
+        let Subject { declaration, context, .. } = self.subject;
+        self.stored().map(|id| self.variables.registry.query(id, None, declaration, context)).collect()
+    }
+
+    /// An estimate of the bytes that those take.
+    pub fn expected_bytes(&self) -> u64 {
+        self.stored().map(|id| self.variables.registry.expected_bytes(id)).fold(0, u64::saturating_add)
+    }
+
+    fn stored(&self) -> impl Iterator<Item = u32> {
+        (0..self.variables.registry.len()).filter(|id| !self.borrowed.contains(id))
+    }
+
+    /// Takes what came of the [`VariablesDraft::queries`], and adds the variables of single classes that are far fewer.
+    pub async fn complete(mut self, stored: Vec<Statistics>, sink: &mut impl TermSink) -> Result<Variables> {
+        let Subject { declaration, context, .. } = self.subject;
+        for (query, statistics) in self.queries()?.into_iter().zip(stored) {
+            self.variables.registry.record(query, statistics, context, sink).await?;
+        }
+        let mut variables = self.variables;
+        for (all, (name, has)) in (0..).zip(variables.tables.clone()) {
+            // A pass over a whole table pays only for a class whose statements have to be tried every time.
+            let classes =
+                editing(declaration, &name).filter(|(_, class)| !self.borrowed.contains(&all) || is_limited(class));
+            for needed in classes.map(|(index, class)| held_for(index, class)).collect::<BTreeSet<_>>() {
+                let id = variables.add(&declaration.tables[&name], Source::Terms(all), &has, needed, declaration)?;
+                let count_max = context.merge_limit_terms.min(variables.registry.statistics(all).rows / FOLDING_GAIN);
+                if variables.registry.statistics(id).rows <= count_max && !self.skipped.contains(&all) {
+                    variables.registry.store(id, None, u64::MAX, declaration, context, sink).await?;
+                } else {
+                    variables.truncate(id);
+                }
+            }
+        }
+        variables.registry.forget_tables();
+        Ok(variables)
     }
 }
 
 impl Variables {
-    /// What [`Variables::capture`] will order from the tables: from those whose rows do not fold, and from the others.
-    pub fn first_orders(
-        declaration: &Declaration,
-        tables: &Sources,
-        merge_limit_terms: u64,
-    ) -> Result<(Vec<Wider>, Vec<TermQuery>)> {
-        let mut variables = Variables { registry: Registry::new(tables), tables: vec![] };
-        let (mut unfolded, mut folded) = (vec![], vec![]);
-        for table in declaration.tables.values() {
-            let Some(Readable { plan, columns, .. }) = Readable::of(table, declaration) else { continue };
-            variables.add(&table.name, plan, &columns, declaration)?;
-            let order = variables.registry.order(variables.registry.len() - 1, None, declaration, merge_limit_terms)?;
-            match order.plan.contains(&is_aggregate) {
-                true => folded.push(order),
-                false => unfolded.push(Wider { order, may_repeat: true }),
-            }
-        }
-        Ok((unfolded, folded))
-    }
-
-    pub async fn capture(declaration: &Declaration, tables: &Sources, sink: &mut impl TermSink) -> Result<Variables> {
-        let mut variables = Variables { registry: Registry::new(tables), tables: vec![] };
-        for table in declaration.tables.values() {
-            let Some(Readable { plan, columns, narrower }) = Readable::of(table, declaration) else { continue };
-            let id = variables.registry.len();
-            let stored = variables.add(&table.name, plan, &columns, declaration)?;
-            variables.registry.store(id, None, declaration, sink).await?;
-
-            for own in narrower {
-                let next = variables.registry.len();
-                let own = own.into_iter().map(|holds| (holds, columns[&holds])).collect();
-                variables.add(&table.name, stored.clone(), &own, declaration)?;
-                if variables.registry.statistics(next).rows * NARROW_GAIN <= variables.registry.statistics(id).rows {
-                    variables.registry.store(next, None, declaration, sink).await?;
-                } else {
-                    variables.registry.truncate(next);
-                    variables.tables.pop();
-                }
-            }
-        }
-        variables.registry.sources.retain(|source, _| matches!(source, Source::Terms(_)));
-        Ok(variables)
-    }
-
+    /// Registers the variables that hold what is `needed`, to be found from a source that `has` these columns.
     fn add(
         &mut self,
-        table: &str,
-        mut plan: Plan,
-        columns: &BTreeMap<Holds, Column>,
+        table: &Table,
+        source: Source,
+        has: &[Holds],
+        needed: BTreeSet<Holds>,
         declaration: &Declaration,
-    ) -> Result<Plan> {
-        let mut keys: Vec<Column> = columns.values().copied().collect();
-        if keys.is_empty() {
-            let mut fresh = Fresh::after([&plan]);
-            keys.push(name(&mut plan, true.into(), &mut fresh));
+    ) -> Result<u32> {
+        let mut fresh = Fresh::default();
+        let (mut plan, columns) = holding(source, has, &needed, (table, declaration), &mut fresh);
+        // Each is a column of its own, even a scope that is just a boolean column.
+        let mut keys = vec![];
+        for value in columns.into_values().map(Expr::from).chain(needed.is_empty().then(|| true.into())) {
+            keys.push(fresh.column(value.ty()));
+            plan = plan.extend(keys[keys.len() - 1], value);
         }
         let definition = match self.registry.folds(&plan, &keys.iter().copied().collect()) {
             true => Plan::Aggregate { input: Box::new(plan), keys, aggregates: vec![], additive: true },
             false => plan.keep(keys),
         };
-        self.tables.push((table.to_owned(), columns.keys().copied().collect()));
-        self.registry.add(definition, declaration)
+        self.tables.push((table.name.clone(), needed.into_iter().collect()));
+        self.registry.add(definition, declaration)?;
+        Ok(self.registry.len() - 1)
+    }
+
+    fn truncate(&mut self, len: u32) {
+        self.registry.truncate(len);
+        self.tables.truncate(len as usize);
     }
 
     /// A scan of the fewest variables of a table that hold all that is `needed`.
-    pub(crate) fn scan(&self, table: &language::Table, needed: &BTreeSet<Holds>, fresh: &mut Fresh) -> Scanned<'_> {
-        let serves = |(name, holds): &(String, Vec<Holds>)| {
-            *name == table.name && needed.iter().all(|need| holds.contains(need))
+    pub(crate) fn scan(
+        &self,
+        table: &Table,
+        needed: &BTreeSet<Holds>,
+        declaration: &Declaration,
+        fresh: &mut Fresh,
+    ) -> Scanned<'_> {
+        let own = (0..self.registry.len()).filter(|id| self.tables[*id as usize].0 == table.name);
+        let has = |id: u32| &self.tables[id as usize].1;
+        // The first has all that any class reads, or else all that it is computed from.
+        let serving =
+            own.enumerate().filter(|(nth, id)| *nth == 0 || needed.iter().all(|need| has(*id).contains(need)));
+        let id = serving.map(|(_, id)| id).min_by_key(|id| self.registry.statistics(*id).rows).expect("it has a class");
+        let (plan, columns) = holding(Source::Terms(id), has(id), needed, (table, declaration), fresh);
+        let scope = |(holds, column): (&Holds, &Column)| match holds {
+            Holds::Scope(class) => Some((*class, *column)),
+            Holds::Value(_) => None,
         };
-        let serving = (0..self.registry.len()).filter(|id| serves(&self.tables[*id as usize]));
-        let id = serving
-            .min_by_key(|id| self.registry.statistics(*id).rows)
-            .expect("one table holds the variables of all classes");
-        let (mut row, mut scopes, mut columns) = (Row::new(), BTreeMap::new(), vec![]);
-        for (place, holds) in self.tables[id as usize].1.iter().enumerate().filter(|(_, holds)| needed.contains(holds))
-        {
-            let column = match holds {
-                Holds::Value(position) => *row.entry(*position).or_insert(fresh.column(table.columns[*position].ty)),
-                Holds::Scope(class) => *scopes.entry(*class).or_insert(fresh.column(Type::Bool)),
-            };
-            columns.push((place, column));
-        }
-        let places = columns.iter().map(|(place, column)| (*column, *place)).collect();
+        let place = |(holds, column): (&Holds, &Column)| Some((*column, has(id).iter().position(|own| own == holds)?));
         Scanned {
-            plan: Plan::Scan { source: Source::Terms(id), columns },
-            row,
-            scopes,
-            statistics: (self.registry.statistics(id), places),
+            plan,
+            row: row_of(&columns),
+            scopes: columns.iter().filter_map(scope).collect(),
+            statistics: (self.registry.statistics(id), columns.iter().filter_map(place).collect()),
         }
     }
 
@@ -187,8 +272,8 @@ impl Variables {
     }
 
     /// For a column that some class reads: a plan for its distinct values, how many rows that reads, and its statistics.
-    pub fn values(&self, table: &language::Table, position: usize) -> (Plan, u64, &ColumnStatistics) {
-        let scanned = self.scan(table, &BTreeSet::from([Holds::Value(position)]), &mut Fresh::default());
+    pub fn values(&self, table: &Table, position: usize, declaration: &Declaration) -> (Plan, u64, &ColumnStatistics) {
+        let scanned = self.scan(table, &BTreeSet::from([Holds::Value(position)]), declaration, &mut Fresh::default());
         let (column, (statistics, places)) = (scanned.row[&position], scanned.statistics);
         (scanned.plan.aggregate(vec![column], vec![]), statistics.rows, &statistics.columns[places[&column]])
     }

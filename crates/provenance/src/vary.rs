@@ -8,6 +8,7 @@ use language::{Action, Class, Declaration, Table};
 
 use crate::build::{is_true, name, only_if};
 use crate::classes::{Classes, Line, inserting, on_table, readable, settable};
+use crate::footprint::{Access, Footprint};
 use crate::lift::PRESENT;
 
 /// A table's columns in a plan, by position.
@@ -119,31 +120,36 @@ fn with_inserted(table: &Table, row: &Row, fresh: &mut Fresh) -> (Plan, Option<C
     (Plan::Union { inputs, columns: row.values().copied().chain([captured]).collect() }, Some(captured))
 }
 
-/// Where only some of a table's classes are `live`, takes the others out, so that the table's variables grow coarser.
-/// Returns those others too: the plan is no longer right for a scenario that uses them.
-pub fn bind_to_baseline(plan: Plan, live: &Classes, declaration: &Declaration) -> Result<(Plan, Classes)> {
-    let mut held = Classes::new();
+/// Takes out of each `Vary` what is not `live`, unless nothing there is, so that the table's variables grow coarser.
+/// Also returns what was taken out: the plan is no longer right for a scenario that does any of that.
+pub fn bind_to_baseline(plan: Plan, live: &Footprint, declaration: &Declaration) -> Result<(Plan, Footprint)> {
+    let mut bound = Footprint::default();
     let plan = plan.rewrite(&mut |node| {
         let Plan::Vary { input, mut vary } = node else { return Ok(node) };
-        let (kept, dropped): (Vec<_>, Vec<_>) =
-            vary.classes.iter().partition(|(class, _)| live.contains(&Line::Edit(*class)));
-        if kept.is_empty() || dropped.is_empty() {
+        let acting: Classes = vary.classes.iter().map(|(class, _)| Line::Edit(*class)).collect();
+        let allowed = Footprint::of_classes(acting.clone(), declaration);
+        let kept = live.within(&acting);
+        if kept.classes.is_empty() || kept == allowed {
             return Ok(Plan::Vary { input, vary });
         }
-        held.extend(dropped.iter().map(|(class, _)| Line::Edit(*class)));
-        let classes = || kept.iter().map(|(class, _)| &declaration.classes[*class]);
-        let before: Row = vary.before.iter().copied().collect();
-        let deletes = classes().any(|class| class.action == Action::Delete);
-        let changes = |position: &usize| match *position {
+        bound.classes.extend(&allowed.classes - &kept.classes);
+        bound.accesses.extend(&allowed.accesses - &kept.accesses);
+
+        vary.classes.retain(|(class, _)| kept.classes.contains(&Line::Edit(*class)));
+        let classes = || vary.classes.iter().map(|(class, _)| *class);
+        let deletes = classes().any(|class| declaration.classes[class].action == Action::Delete);
+        let is_set = |position| match position {
             PRESENT => deletes,
-            _ => classes().any(|class| settable(class).contains(position)),
+            _ => classes().any(|class| kept.accesses.contains(&Access::Sets { class, position })),
         };
-        let (after, unchanged): (Vec<_>, Vec<_>) = vary.after.iter().partition(|(position, _)| changes(position));
-        vary.before
-            .retain(|(position, _)| *position == PRESENT || classes().any(|class| readable(class).contains(position)));
-        vary.deletes &= deletes;
-        let plan = Plan::Vary { input, vary: Vary { classes: kept, after, ..vary } };
-        Ok(unchanged.into_iter().fold(plan, |plan, (position, column)| plan.extend(column, before[&position].into())))
+        let is_read = |position| {
+            position == PRESENT || classes().any(|class| kept.accesses.contains(&Access::Reads { class, position }))
+        };
+        let captured: Row = vary.before.iter().copied().collect();
+        let before = vary.before.iter().copied().filter(|(position, _)| is_read(*position)).collect();
+        let (after, unchanged): (Vec<_>, Vec<_>) = vary.after.iter().partition(|(position, _)| is_set(*position));
+        let plan = Plan::Vary { input, vary: Vary { before, after, deletes: vary.deletes && deletes, ..vary } };
+        Ok(unchanged.into_iter().fold(plan, |plan, (position, column)| plan.extend(column, captured[&position].into())))
     })?;
-    Ok((plan, held))
+    Ok((plan, bound))
 }

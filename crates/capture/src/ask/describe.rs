@@ -88,7 +88,7 @@ impl Known {
 /// What the column held when it was captured.
 async fn captured(call: &Call, found: &Found, capture: &Capture, class: &Class, position: usize) -> Result<Known> {
     let table = &capture.declaration.tables[&class.table];
-    let (plan, rows, statistics) = capture.variables.content.values(table, position);
+    let (plan, rows, statistics) = capture.variables.content.values(table, position, &capture.declaration);
     let mut known = Known { range: statistics.range.clone(), values: None };
     if statistics.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
         let batches = capture.variables.run(call, found, plan, Executor::Terms).await?;

@@ -7,7 +7,6 @@ use statement::Call;
 
 use super::question::Asked;
 use super::strategy::{Answered, Method};
-use crate::build::classes;
 
 pub(super) async fn lines(call: &Call, asked: &[Asked<'_>], answered: Answered) -> Result<Vec<String>> {
     let Answered { flow, methods, plan } = answered;
@@ -35,7 +34,7 @@ fn method_lines(asked: &Asked<'_>, method: Method) -> Vec<String> {
         Method::Rerun(None) => vec![format!("Capture {name}: traced through its tables")],
         Method::Rerun(Some(reason)) => vec![format!("Capture {name}: rerun, because {}", reason.message)],
         Method::Terms { route, declined } => {
-            let live = classes(&route.live, &asked.capture.declaration);
+            let live = route.live.text(&asked.capture.declaration);
             let how = match route.strategy {
                 Strategy::Direct => "Read directly",
                 Strategy::Factorised => "Factorised: summed up into a coarser level's terms first",

@@ -12,7 +12,7 @@ use dataflow::{Executor, Flow, Inputs};
 use exact::{Code, Error, Result};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use provenance::{Admission, CostContext, Declined, Route, Strategy, Valuation};
+use provenance::{Admission, Declined, Route, Strategy, Valuation};
 use statement::Call;
 
 use super::compose::{Part, compose};
@@ -20,6 +20,7 @@ use super::database::{Database, changed_rows};
 use super::question::Asked;
 use super::rerun;
 use super::validate::validate;
+use crate::cost_context;
 
 /// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
 const TABLE_ROWS_FEW: u64 = 1_000_000;
@@ -209,8 +210,7 @@ impl Question<'_> {
         valuation: &Valuation,
         most_aggressive: Strategy,
     ) -> Result<(Route, Vec<(Strategy, Declined)>)> {
-        let shards = self.call.dataflow.cluster.shard_count().into();
-        let context = CostContext { long_scan_terms: self.call.settings.long_scan_terms(), shards };
+        let context = cost_context(self.call);
         let mut declined = vec![];
         for strategy in Strategy::QUICKEST_FIRST.into_iter().filter(|strategy| *strategy <= most_aggressive) {
             match asked.capture.polynomials.content.route(valuation, strategy, context)? {

@@ -1,16 +1,17 @@
 //! What a capture would cost.
 
-use algebra::{Plan, Sources};
-use exact::{Error, Result, Type, Value};
-use language::{Declaration, Definition, Field, OperatorKind};
-use provenance::{Classes, Subject};
+use algebra::{Plan, Source, Sources};
+use exact::{Code, Error, Result, Type, Value};
+use language::{Definition, Field, OperatorKind};
+use provenance::{Draft, Size, Subject, VariablesDraft};
 use statement::{Call, Rows};
+use whynot::Purpose;
 
-use super::subject;
+use super::artefacts::subject;
 use super::why_not::Relaxed;
 
-/// What a term's column takes on average, as a dictionary code or a narrow number.
-const BYTES_A_VALUE: u64 = 2;
+/// A capture is refused before it begins if the terms that it is sure to have would pass its budget this many times.
+const HOPELESS_EXCESS: u64 = 10;
 /// By how much pinning a filter must cut the rows that a capture works on, to be suggested.
 const DEAR_FILTER_GAIN: f64 = 2.2;
 
@@ -19,43 +20,31 @@ pub fn size_fields() -> Vec<Field> {
     fields.into_iter().map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }
 
-/// An estimate for a line of `ALLOW`.
-struct Estimate {
-    class: String,
-    terms: u64,
-    values: u64,
-}
-
 /// Estimates for each class if it were the only one, and for all of them. `WHY NOT` comes on top of that.
 pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> Result<Rows> {
-    let mut estimates = estimates(definition, tables)?;
-    if let Some(relaxed) = Relaxed::of(definition, tables, whynot::Purpose::Scenarios) {
-        estimates.push(why_not(&relaxed.plan, &relaxed, tables, "WHY NOT".into())?);
-        estimates.extend(pins(call, definition, &relaxed, tables)?);
+    let query = subject(call, definition, tables);
+    let draft = query.likely_draft()?;
+    let by_class = draft.sizes_by_class()?.into_iter().map(|(line, size)| (line.text(query.declaration), size));
+    let mut sizes = Vec::from_iter(by_class);
+    let mut together = draft.size();
+    let variables = VariablesDraft::new(&draft, &mut |_, table| tables.get(&Source::Named(table.into())).cloned())?;
+    together.bytes = together.bytes.saturating_add(variables.expected_bytes());
+    sizes.push(("all together".into(), together));
+
+    let relaxed = |purpose| Relaxed::of(definition, tables, purpose);
+    if let Some(relaxed) = relaxed(Purpose::Scenarios).or_else(|| relaxed(Purpose::Baseline)) {
+        sizes.push(("WHY NOT".into(), relaxed.subject(query).likely_draft()?.size()));
+        sizes.extend(pins(call, definition, &relaxed, query)?);
     }
     let count = |count: u64| Value::Int(count.min(i64::MAX as u64) as i64);
-    let rows = estimates.into_iter().map(|Estimate { class, terms, values }| {
-        vec![Value::Text(class.into()), count(terms), count(values.saturating_mul(BYTES_A_VALUE))]
-    });
+    let rows =
+        sizes.into_iter().map(|(class, size)| vec![Value::Text(class.into()), count(size.terms), count(size.bytes)]);
     Ok(Rows { tag: Some("EXPLAIN"), ..Rows::of_values(size_fields(), &rows.collect::<Vec<_>>()) })
 }
 
-/// The last is for all classes.
-fn estimates(definition: &Definition, tables: &Sources) -> Result<Vec<Estimate>> {
-    let estimates = subject(definition, tables, &Classes::new()).estimate()?.into_iter().map(|size| {
-        let class = size.line.map_or("all together".into(), |line| line.text(&definition.declaration));
-        Estimate { class, terms: size.terms, values: size.values }
-    });
-    Ok(estimates.collect())
-}
-
-fn why_not(plan: &Plan, relaxed: &Relaxed, tables: &Sources, class: String) -> Result<Estimate> {
-    let size = Subject { plan, ..relaxed.subject(tables) }.estimate()?.pop().expect("the last is for all classes");
-    Ok(Estimate { class, terms: size.terms, values: size.values })
-}
-
 /// Suggests pinning the filters that let far more rows into the capture when they may be relaxed.
-fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, tables: &Sources) -> Result<Option<Estimate>> {
+fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, query: Subject) -> Result<Option<(String, Size)>> {
+    let tables = query.tables;
     let relaxations = &relaxed.relaxations;
     let work = |plan: &Plan| {
         let mut rows = 1.0;
@@ -83,28 +72,25 @@ fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, tables: &Source
     }
     let (line, share) = (format!("WHY NOT EXCEPT ({})", names.join("; ")), 1.0 - work(&bare)? / unpinned_work);
     call.notice(format!("{line} would spare the capture about {:.0}% of its rows", 100.0 * share));
-    why_not(&pinned, relaxed, tables, line).map(Some)
+    Ok(Some((line, Subject { plan: &pinned, ..relaxed.subject(query) }.likely_draft()?.size())))
+}
+
+/// Refuses a capture that would surely pass its budget, before any work is done.
+pub(super) fn refuse_if_hopeless(draft: &Draft, budget_bytes: u64) -> Result<()> {
+    dataflow::check_budget(draft.certain_bytes() / HOPELESS_EXCESS, budget_bytes)
 }
 
 /// The error, with the class that costs most named in it, if it is about the budget.
-pub(super) fn over_budget(definition: &Definition, tables: &Sources, error: Error, in_why_not: bool) -> Error {
-    if error.code != exact::Code::OVER_BUDGET {
+pub(super) fn over_budget(query: Subject, error: Error, in_why_not: bool) -> Error {
+    if error.code != Code::OVER_BUDGET {
         return error;
     }
-    let mut estimates = estimates(definition, tables).unwrap_or_default();
-    estimates.pop();
-    let dearest = estimates.into_iter().max_by_key(|estimate| estimate.values);
-    let (cause, remedy) = match dearest {
+    let sizes = query.likely_draft().and_then(|draft| draft.sizes_by_class()).unwrap_or_default();
+    let (cause, remedy) = match sizes.into_iter().max_by_key(|(_, size)| size.bytes) {
         _ if in_why_not => ("\"WHY NOT\"".into(), "Pin its widest conditions with EXCEPT"),
-        Some(dearest) => (format!("\"{}\"", dearest.class), "Narrow that class with BY, WHERE or IN"),
+        Some((line, _)) => (format!("\"{}\"", line.text(query.declaration)), "Narrow that class with BY, WHERE or IN"),
         None => ("the query's own result".into(), "Narrow the query"),
     };
     Error::new(error.code, format!("the capture would pass its size budget, most of all through {cause}"))
         .with_hint(format!("{remedy}, or raise capture_budget. EXPLAIN CREATE CAPTURE estimates each class."))
-}
-
-/// The classes that are live in a level, for a person.
-pub(crate) fn classes(live: &Classes, declaration: &Declaration) -> String {
-    let lines: Vec<String> = live.iter().map(|line| line.text(declaration)).collect();
-    if lines.is_empty() { "the baseline".into() } else { lines.join("; ") }
 }

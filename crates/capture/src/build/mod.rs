@@ -1,31 +1,26 @@
 //! Making captures.
 //!
-//! [`provenance`] decides which term queries to run, and asks for them one at a time, since each choice depends on what
-//! the last one gave. Their results are staged under one write, and the capture appears when that commits.
+//! [`provenance`] decides which term queries to run. All those that read the tables are run as one plan with several
+//! outputs. The coarser levels follow one at a time, since each choice depends on what the last one gave. Their results
+//! are staged under one write, and the capture appears when that commits.
 
+mod artefacts;
 mod explain;
-mod keeper;
 mod refresh;
+mod sink;
 mod why_not;
 
 use std::time::SystemTime;
 
-use algebra::Sources;
-use cluster::Write;
-use dataflow::{Stored, statistics};
+use dataflow::statistics;
 use exact::{Error, Result, Value};
-use futures::FutureExt;
-use futures::future::{join, try_join};
 use language::{CreateCapture, Definition, Table};
-use provenance::{Classes, Polynomials, Subject, TermSink, Variables};
 use statement::{Call, Rows, Scope};
-use tables::{Body, Encoded, Entry, Found, Kind, Origin, PinnedTable, from_cluster};
-use whynot::Purpose;
+use tables::{Body, Encoded, Entry, Found, Kind, Origin, PinnedTable};
 
-use crate::stored::{Capture, WhyNot};
-pub(crate) use explain::classes;
+use self::artefacts::Artefacts;
+use crate::stored::Capture;
 pub use explain::size_fields;
-pub(crate) use keeper::{Ahead, Provision, Shelves};
 pub use refresh::{alter, refresh};
 pub(crate) use why_not::switches;
 
@@ -78,14 +73,24 @@ async fn make(
     may_replace(call.transaction.find(name).await?.as_ref())?;
 
     let write = call.begin(Kind::Capture, name).await?;
-    let (capture, kept) = match provision(call, scope, &write, create, &definition, &tables).await {
-        Ok(made) => made,
-        Err(error) => {
-            write.fail(&error.message).await;
-            return Err(error);
-        }
-    };
-    let (relations, staged): (Vec<_>, Vec<_>) = kept.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
+    let Artefacts { polynomials, variables, why_not, stored } =
+        match artefacts::build(call, scope, &write, &definition, &tables).await {
+            Ok(made) => made,
+            Err(error) => {
+                write.fail(&error.message).await;
+                return Err(error);
+            }
+        };
+    for (live, terms) in polynomials.content.levels() {
+        call.notice(format!("{terms} terms for {}", live.text(&definition.declaration)));
+    }
+    why_not.iter().for_each(|why_not| why_not.announce(call));
+    let Definition { query, declaration, .. } = definition;
+    let query_text = create.query_text.clone();
+    let capture =
+        Capture { query_text, plan: query.plan, fields: query.fields, declaration, polynomials, variables, why_not };
+    let (relations, staged): (Vec<_>, Vec<_>) =
+        stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
     let versions: Vec<_> = scope.stored.values().cloned().collect();
     let tables = versions.iter().filter_map(|found| PinnedTable::of(&found.entry)).collect();
@@ -99,67 +104,4 @@ async fn make(
         _ => "committed in three copies; it survives the loss of any two nodes".to_owned(),
     });
     Ok(())
-}
-
-fn subject<'a>(definition: &'a Definition, tables: &'a Sources, always: &'a Classes) -> Subject<'a> {
-    Subject { plan: &definition.query.plan, declaration: &definition.declaration, tables, always }
-}
-
-async fn provision<'a>(
-    call: &'a Call,
-    scope: &Scope,
-    write: &'a Write,
-    create: &CreateCapture,
-    definition: &Definition,
-    tables: &Sources,
-) -> Result<(Capture, Vec<Stored>)> {
-    let budget_bytes = match call.settings.capture_budget() {
-        Some(bytes) => bytes,
-        None => call.dataflow.cluster.available_bytes().await.map_err(from_cluster)?,
-    };
-    let (provision, declaration) = (Provision::new(call, write, scope.inputs(), budget_bytes), &definition.declaration);
-    let blame = |in_why_not| move |error| explain::over_budget(definition, tables, error, in_why_not);
-
-    let mut shelves = provision.begin("terms", if definition.why_not.is_some() { 0.55 } else { 0.85 });
-    let limit_terms = shelves.merge_limit_terms();
-    let mut wider = WhyNot::first_orders(definition, tables, Purpose::Scenarios, limit_terms);
-    let clues = WhyNot::first_orders(definition, tables, Purpose::Baseline, limit_terms);
-    let (unfolded, mut riders) = Variables::first_orders(declaration, tables, limit_terms)?;
-    // Only those of a large table are worth joining.
-    wider.extend(unfolded.into_iter().filter(|wider| !wider.order.whole));
-    riders.extend(clues.into_iter().map(|wider| wider.order));
-    // One with many terms would add its memory to that of the pass.
-    riders.retain(|order| order.whole);
-    let ahead = shelves.expect(wider, &riders).map(Result::unwrap_or_default).shared();
-    let polynomials = async {
-        let polynomials = Polynomials::capture(subject(definition, tables, &Classes::new()), &mut shelves).await?;
-        shelves.close(polynomials.tables(), polynomials)
-    };
-    let variables = async {
-        let mut shelves = provision.begin("variables", 0.15).with_ahead(ahead.clone().await);
-        let variables = Variables::capture(declaration, tables, &mut shelves).await?;
-        shelves.close(variables.tables(), variables)
-    };
-    // An error of the query itself comes first, whichever is met first.
-    let others = join(WhyNot::capture(definition, tables, &provision, ahead.clone()), variables).map(Ok);
-    let (polynomials, (why_not, variables)) = try_join(polynomials, others).await.map_err(blame(false))?;
-    let (why_not, variables) = (why_not.map_err(blame(true))?, variables.map_err(blame(false))?);
-
-    for (live, terms) in polynomials.content.levels() {
-        call.notice(format!("{terms} terms for {}", explain::classes(live, declaration)));
-    }
-    why_not.iter().for_each(|why_not| why_not.announce(call));
-    let (query_text, fields) = (create.query_text.clone(), definition.query.fields.clone());
-    Ok((
-        Capture {
-            query_text,
-            plan: definition.query.plan.clone(),
-            fields,
-            declaration: declaration.clone(),
-            polynomials,
-            variables,
-            why_not,
-        },
-        provision.into_kept(),
-    ))
 }

@@ -2,13 +2,18 @@
 //!
 //! Some classes are *live*. Whatever does not depend on them is *fixed*. The cut goes in three passes. The first moves
 //! live operators up past fixed ones (`region`), and folds the fixed rows under each aggregate into terms (`fold`).
-//! The second keeps out the rows that a live join can never use (`reduce`). The third puts every largest fixed subplan
-//! in the registry, and leaves a scan in its place.
+//! The second keeps out the rows that a live join can never use (`reduce`). The third registers every largest fixed
+//! subplan as a table of terms, and leaves a scan in its place.
+//!
+//! The polynomial stays *factorised*: a join that would multiply rows is not made in advance, even if it could be. Its
+//! sides are stored apart, and its key stays in each term as that term's condition (`fan_out`).
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
-//! on those. A cut that fails in this way is made again, *so as to preserve errors*: nothing that can fail overtakes anything live.
+//! on those. A cut that fails in this way is made again so that it *preserves errors*: nothing that can fail overtakes
+//! anything live.
 
 mod distribute;
+mod fan_out;
 mod fold;
 mod narrow;
 mod polynomial;
@@ -26,30 +31,44 @@ use crate::correct::is_correctable;
 use crate::registry::{Registry, terms_in};
 use region::Region;
 
+/// By how much making a join that multiplies rows must shrink the terms, once they are folded, to be worth it.
+const MULTIPLYING_GAIN: u64 = 2;
+
+/// How a plan is to be cut.
 #[derive(Clone, Copy)]
 pub struct Cut<'a> {
     pub declaration: &'a Declaration,
     pub live: &'a Classes,
+    /// Whether the term queries must raise no error that the plan would not.
     pub preserves_errors: bool,
+    /// Whether no join at all is made in advance, since the estimates have proved wrong.
+    pub keeps_tables_apart: bool,
     /// Whether sums that could be corrected stay in the residual even where they are fixed, with a term for each group.
     pub keeps_sums: bool,
 }
 
 impl<'a> Cut<'a> {
     pub fn new(declaration: &'a Declaration, live: &'a Classes) -> Cut<'a> {
-        Cut { declaration, live, preserves_errors: false, keeps_sums: false }
+        Cut { declaration, live, preserves_errors: false, keeps_tables_apart: false, keeps_sums: false }
     }
 
     /// Adds the plan's term queries to the registry, and returns its residual.
     pub fn split(self, plan: Plan, registry: &mut Registry) -> Result<Plan> {
-        let is_finest = terms_in(&plan).next().is_none();
         let plan = optimize(plan, &registry.sources)?;
-        let mut splitter =
-            Splitter { cut: self, is_finest, fresh: Fresh::after([&plan]), first: registry.len(), registry };
-        let columns = plan.columns();
-        let separated = prune(splitter.separate(plan)?.keep(columns.clone()));
-        let separated = splitter.reduce(separated)?;
-        splitter.store_fixed(separated, &columns.into_iter().collect(), true)
+        let first = registry.len();
+        let mut splitter = Splitter::new(self, &plan, registry, false);
+        let factorised = splitter.split(plan.clone())?;
+        if !splitter.could_multiply {
+            return Ok(factorised);
+        }
+        let mut other = registry.clone();
+        other.truncate(first);
+        let multiplied = Splitter::new(self, &plan, &mut other, true).split(plan)?;
+        if other.terms_read(&multiplied).saturating_mul(MULTIPLYING_GAIN) > registry.terms_read(&factorised) {
+            return Ok(factorised);
+        }
+        *registry = other;
+        Ok(multiplied)
     }
 }
 
@@ -57,17 +76,36 @@ struct Splitter<'a> {
     cut: Cut<'a>,
     /// Whether the plan still reads tables, so that pruning to the declaration has yet to be done.
     is_finest: bool,
+    /// Whether joins whose whole condition is fixed are made even if they multiply rows, in the hope that those fold.
+    multiplies: bool,
+    /// Whether such a join has been met.
+    could_multiply: bool,
     fresh: Fresh,
     /// The first table of terms that this cut adds. Those from here on are done with.
     first: u32,
     registry: &'a mut Registry,
 }
 
-impl Splitter<'_> {
+impl<'a> Splitter<'a> {
+    fn new(cut: Cut<'a>, plan: &Plan, registry: &'a mut Registry, multiplies: bool) -> Splitter<'a> {
+        let is_finest = terms_in(plan).next().is_none();
+        let fresh = Fresh::after([plan]);
+        Splitter { cut, is_finest, multiplies, could_multiply: false, fresh, first: registry.len(), registry }
+    }
+
+    fn split(&mut self, plan: Plan) -> Result<Plan> {
+        let columns = plan.columns();
+        let separated = prune(self.separate(plan)?.keep(columns.clone()));
+        let reduced = self.reduce(separated)?;
+        self.store_fixed(reduced, &columns.into_iter().collect(), true)
+    }
+
+    /// Whether the plan can be stored as it is: no live class acts in it, and it is no product.
     fn is_fixed(&self, plan: &Plan) -> bool {
         acting_in(plan, self.cut.declaration).is_disjoint(self.cut.live)
             && terms_in(plan).all(|id| id < self.first)
             && !(self.cut.keeps_sums && plan.contains(&is_correctable))
+            && !self.is_product(plan)
     }
 
     fn has_live_parameter(&self, expr: &Expr) -> bool {

@@ -2,13 +2,13 @@
 //!
 //! Between two aggregates, a plan is a product of *parts* followed by *steps* that work row by row, and steps may run
 //! in any order that has their inputs ready. So the fixed steps go first, joining fixed parts wherever a fixed equality
-//! links them. A join on a variable stays a step: `calls ⋈ customers` becomes one part, `plans` stays another, and the
-//! number of terms does not depend on how many plans a customer could move to.
+//! links them without multiplying their rows. A join on a variable stays a step: `calls ⋈ customers` becomes one part,
+//! `plans` stays another, and the number of terms does not depend on how many plans a customer could move to.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
-use algebra::{JoinKind, Plan, Vary, estimate_rows, join_keys};
+use algebra::{JoinKind, Plan, Vary, Window, estimate_rows};
 use exact::{Column, Expr, Function, Result, Value};
 
 use super::Splitter;
@@ -88,6 +88,16 @@ impl Action {
         reads
     }
 
+    /// The columns that it adds to them.
+    pub fn defines(&self) -> Vec<Column> {
+        match self {
+            Action::Extend(column, _) | Action::Attach { kind: JoinKind::Mark(column), .. } => vec![*column],
+            Action::Vary(vary) => vary.after.iter().map(|(_, column)| *column).collect(),
+            Action::Attach { kind: JoinKind::Left, right, .. } => right.columns(),
+            _ => vec![],
+        }
+    }
+
     fn onto(self, plan: Plan) -> Plan {
         match (self, plan) {
             (Action::Filter(condition), Plan::Join { kind: JoinKind::Inner, left, right, mut on }) => {
@@ -120,7 +130,7 @@ impl Region {
     /// The region at the top of a plan, with all its fixed work done in its parts.
     pub fn of(plan: Plan, splitter: &mut Splitter) -> Result<Region> {
         let mut region = Region::default();
-        region.flatten(plan, splitter);
+        region.flatten(plan, splitter)?;
         if splitter.is_finest {
             region.open_null_tests();
         }
@@ -128,21 +138,29 @@ impl Region {
         if splitter.is_finest || region.parts.iter().any(Part::has_fixed_groups) {
             region.add_pruning(splitter.cut.declaration);
         }
-        while region.run_fixed_steps(splitter) {}
+        while region.run_fixed_steps(splitter) || region.run_multiplying_join(splitter) {}
         region.steps.retain(|step| !matches!(step.action, Action::Prune(_)));
         Ok(region)
     }
 
-    fn flatten(&mut self, plan: Plan, splitter: &Splitter) {
+    fn flatten(&mut self, plan: Plan, splitter: &mut Splitter) -> Result<()> {
         let home = self.parts.len();
         let is_fixed = splitter.is_fixed(&plan);
+        if let (false, Plan::Window { input, window }) = (is_fixed, &plan)
+            && let Some((plan, actions)) = Region::under_window(input, window, splitter)?
+        {
+            self.parts.push(Part { plan, nature: Nature::Fixed, leaves: vec![home] });
+            self.steps.extend(actions.into_iter().map(|action| Step { action, below: home..home + 1 }));
+            return Ok(());
+        }
         if is_fixed || !Region::spans(&plan) {
             let nature = match plan {
                 _ if is_fixed => Nature::Fixed,
                 Plan::Union { .. } => Nature::Open,
                 _ => Nature::Live,
             };
-            return self.parts.push(Part { plan, nature, leaves: vec![home] });
+            self.parts.push(Part { plan, nature, leaves: vec![home] });
+            return Ok(());
         }
         let (inputs, actions): (Vec<Box<Plan>>, Vec<Action>) = match plan {
             Plan::Keep { input, .. } => (vec![input], vec![]),
@@ -155,9 +173,27 @@ impl Region {
             Plan::Join { kind, left, right, on } => (vec![left], vec![Action::Attach { kind, right: *right, on }]),
             _ => unreachable!("the plan spans a region"),
         };
-        inputs.into_iter().for_each(|input| self.flatten(*input, splitter));
+        inputs.into_iter().try_for_each(|input| self.flatten(*input, splitter))?;
         let below = home..self.parts.len();
         self.steps.extend(actions.into_iter().map(|action| Step { action, below: below.clone() }));
+        Ok(())
+    }
+
+    /// A window that can be computed in advance, and the live actions that were below it. That takes actions which
+    /// neither add nor drop rows nor fail, and whose columns the window does not read.
+    fn under_window(input: &Plan, window: &Window, splitter: &mut Splitter) -> Result<Option<(Plan, Vec<Action>)>> {
+        let Region { mut parts, steps } = Region::of(input.clone(), splitter)?;
+        let commutes = |step: &Step| match &step.action {
+            Action::Vary(vary) => !vary.deletes,
+            Action::Extend(_, value) => !value.can_fail(),
+            _ => false,
+        };
+        let [Part { plan, nature: Nature::Fixed, .. }] = &mut parts[..] else { return Ok(None) };
+        let columns: BTreeSet<Column> = plan.columns().into_iter().collect();
+        let windowed = plan.take().window(window.clone());
+        let is_fixed =
+            steps.iter().all(commutes) && windowed.reads().is_subset(&columns) && splitter.is_fixed(&windowed);
+        Ok(is_fixed.then(|| (windowed, steps.into_iter().map(|step| step.action).collect())))
     }
 
     /// `(CASE WHEN c THEN x END) IS NULL` needs to know of `x` only whether it is NULL.
@@ -176,19 +212,40 @@ impl Region {
 
     /// Runs each step that can run now, and tells whether there was one.
     fn run_fixed_steps(&mut self, splitter: &Splitter) -> bool {
-        let steps = std::mem::take(&mut self.steps);
+        let mut steps = std::mem::take(&mut self.steps).into_iter();
         let count = steps.len();
-        for step in steps {
-            if self.can_run(&step, splitter) { self.run(step) } else { self.steps.push(step) }
+        while let Some(step) = steps.next() {
+            if self.is_fixed(&step, &self.steps, splitter)
+                && self.joins_without_product(&step, steps.as_slice(), splitter)
+            {
+                self.run(step);
+            } else {
+                self.steps.push(step);
+            }
         }
         self.steps.len() < count
     }
 
-    fn can_run(&self, step: &Step, splitter: &Splitter) -> bool {
+    /// Runs a fixed join that multiplies rows, if there is one and this cut makes those. Tells whether it did.
+    fn run_multiplying_join(&mut self, splitter: &mut Splitter) -> bool {
+        let found = self.steps.iter().enumerate().position(|(index, step)| {
+            !splitter.cut.keeps_tables_apart
+                && self.is_fixed(step, &self.steps[..index], splitter)
+                && self.is_whole_condition_fixed(step, splitter)
+        });
+        splitter.could_multiply |= found.is_some();
+        let Some(index) = found.filter(|_| splitter.multiplies) else { return false };
+        let step = self.steps.remove(index);
+        self.run(step);
+        true
+    }
+
+    /// Whether the step could run now, ahead of these `earlier` ones that still wait.
+    fn is_fixed(&self, step: &Step, earlier: &[Step], splitter: &Splitter) -> bool {
         let exprs = step.action.exprs();
         let can_fail = exprs.iter().any(Expr::can_fail);
         let overtakes =
-            self.steps.iter().any(|step| !matches!(step.action, Action::Prune(_))) || self.awaited(step).len() > 1;
+            earlier.iter().any(|step| !matches!(step.action, Action::Prune(_))) || self.awaited(step).len() > 1;
         if exprs.iter().any(|expr| splitter.has_live_parameter(expr))
             || (can_fail && overtakes && splitter.cut.preserves_errors)
         {
@@ -203,13 +260,13 @@ impl Region {
             }
             (Action::Attach { right, .. }, [_]) => all_fixed && splitter.is_fixed(right),
             (_, [part]) => all_fixed || (part.nature == Nature::Open && !can_fail),
-            (Action::Filter(_), [left, _]) => all_fixed && !join_keys(exprs, &left.plan.columns()).0.is_empty(),
+            (Action::Filter(_), [_, _]) => all_fixed,
             _ => false,
         }
     }
 
     /// The parts that hold the step's inputs, unless some input is yet to be computed.
-    fn owners(&self, step: &Step) -> Option<BTreeSet<usize>> {
+    pub fn owners(&self, step: &Step) -> Option<BTreeSet<usize>> {
         let reads = step.action.reads();
         if reads.is_empty() {
             return self

@@ -43,6 +43,14 @@ pub struct Layout {
     pub runs: Vec<usize>,
 }
 
+impl Layout {
+    /// The layout for the same columns at these other positions.
+    pub fn moved_to(&self, positions: &[usize]) -> Layout {
+        let moved = |columns: &Vec<usize>| columns.iter().map(|position| positions[*position]).collect();
+        Layout { dimensions: self.dimensions.iter().map(moved).collect(), runs: moved(&self.runs) }
+    }
+}
+
 /// Turns a stream of rows into segments. The rows may change their order.
 pub struct Encoder {
     types: Vec<Type>,

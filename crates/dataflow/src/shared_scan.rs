@@ -1,4 +1,4 @@
-//! One pass over a shard of a table, for several plans.
+//! One scan of a shard of a table, for several plans.
 //!
 //! Decoding a table is much of what a term query costs, and a capture has several over its largest table: the terms,
 //! the variables, the clues for `WHY NOT`. Here the columns that any of them reads are decoded once, and each batch is
@@ -16,26 +16,37 @@ use parking_lot::Mutex;
 use tables::Format;
 use tokio::sync::mpsc;
 
+use crate::input::Inputs;
 use crate::node::Batches;
 use crate::pools::Permit;
 use crate::step::{Executor, Started, Step, positions_read, scans};
 
 /// Reads the table, and must be polled beside the plans. If it fails, their rows are incomplete.
-pub(crate) type Pass = BoxFuture<'static, Result<()>>;
+pub(crate) type SharedScan = BoxFuture<'static, Result<()>>;
+
+/// The largest of a plan's sharded tables, if a shared scan could feed it that one.
+pub(crate) fn largest_table<'a>(plan: &Plan, inputs: &'a Inputs) -> Option<&'a Source> {
+    let tables = inputs.iter().filter(|(source, input)| {
+        let is_table =
+            input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_replicated());
+        is_table && scans(plan, source) > 0
+    });
+    let (largest, _) = tables.max_by_key(|(_, input)| input.rows())?;
+    (scans(plan, largest) == 1).then_some(largest)
+}
 
 impl Step {
-    /// The largest of its sharded tables, if a pass could feed it that one.
-    pub(crate) fn largest_table(&self) -> Option<&Source> {
-        let tables = self.inputs.iter().filter(|(_, input)| {
-            input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_replicated())
-        });
-        let (largest, _) = tables.max_by_key(|(_, input)| input.rows())?;
-        (self.executor == Executor::Tables && scans(&self.plan, largest) == 1).then_some(largest)
+    fn largest_table(&self) -> Option<&Source> {
+        largest_table(&self.plan, &self.inputs)
     }
 }
 
-/// The rows of each step. Those whose largest table is that of the first are fed by the pass.
-pub(crate) async fn start_together(steps: &[Step], shards: &[Shard], permit: &Permit) -> Result<(Pass, Vec<Batches>)> {
+/// The rows of each step. Those whose largest table is that of the first are fed by the shared scan.
+pub(crate) async fn start_together(
+    steps: &[Step],
+    shards: &[Shard],
+    permit: &Permit,
+) -> Result<(SharedScan, Vec<Batches>)> {
     let is_fed = |step: &&Step| step.largest_table() == steps[0].largest_table();
     let table = steps[0].largest_table().filter(|_| steps.iter().filter(is_fed).count() > 1);
     let read = |table| steps.iter().filter(is_fed).flat_map(move |step| positions_read(&step.plan, table));
@@ -80,7 +91,7 @@ async fn feed(mut batches: table_executor::Batches, feeds: Vec<mpsc::Sender<Reco
 fn scan(fed: mpsc::Receiver<RecordBatch>, positions: Vec<usize>) -> table_executor::Scan {
     let fed = Mutex::new(Some(fed));
     Arc::new(move |wanted| {
-        let mut fed = fed.lock().take().ok_or_else(|| Error::internal("a plan reads a pass twice"))?;
+        let mut fed = fed.lock().take().ok_or_else(|| Error::internal("a plan reads a shared scan twice"))?;
         let places: Vec<usize> = wanted.iter().map(|wanted| positions.partition_point(|at| at < wanted)).collect();
         let batches = stream::poll_fn(move |context| fed.poll_recv(context));
         Ok(batches.map(move |batch| batch.project(&places).map_err(Error::internal)).boxed())

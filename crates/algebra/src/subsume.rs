@@ -1,4 +1,4 @@
-//! One pass over the tables for two term queries, of which one takes in more rows.
+//! One plan for two queries, of which one subsumes the other: it takes in the same rows, and more.
 //!
 //! A query's relaxable twin joins the same tables, but keeps the rows that fail a filter or find no partner. Its terms
 //! are the query's own, and some more. So its term query is run with the other's columns added, and with a last column
@@ -10,80 +10,26 @@
 //! both     the wide one, grouped also by `billable AND customers.id IS NOT NULL`
 //! ```
 //!
-//! A table's variables are wider still: all of its rows. Where neither they nor the terms fold, they are joined as the
-//! terms are, by outer joins, and then share the pass in the same way.
-//!
 //! That is exact because, where every outer join has found a partner, a tree of joins is its tables' product under all
 //! its conditions, whatever its shape. It then suffices that the wide one has no condition that the narrow one lacks.
 
 use std::collections::HashMap;
 
-use algebra::{Fresh, JoinKind, Plan, Source, Sources, estimate_rows, prune};
-use exact::{Aggregate, Column, Expr, Function};
+use exact::{Aggregate, Column, Expr, Function, Type};
 
-use crate::build::{is_null, is_true, not};
-use crate::registry::TermQuery;
+use crate::{Fresh, JoinKind, Plan, Source, prune};
 
 /// The largest expression, in nodes, that is written out over the tables' columns.
 const MAX_NODES: usize = 200;
 
-/// Variables are joined only if the terms are likely to have this share of them. The others would be joined in vain.
-const JOINED_SHARE_MIN: f64 = 0.3;
-
-/// An order that is yet to be given, and might share a pass with an earlier one.
-pub struct Wider {
-    pub order: TermQuery,
-    /// Whether its reader only asks which rows there are, and not how many.
-    pub(crate) may_repeat: bool,
-}
-
-pub struct Widened {
+/// A plan whose rows serve both a narrow query and a wide one.
+pub struct Subsumption {
     /// Has the narrow query's columns, then any others of the wide one's, then whether the term is the narrow one's too.
     pub plan: Plan,
     /// Where each of the wide query's columns is.
     pub positions: Vec<usize>,
     /// The columns that tell apart terms which the narrow query would have folded, unless they have one value in those.
     pub finer_keys: Vec<usize>,
-}
-
-impl Wider {
-    /// None if the two are not alike enough. It may raise errors about data that neither would.
-    pub fn widen(&self, narrow: &Plan, tables: &Sources) -> Option<Widened> {
-        let wide = &self.order.plan;
-        if !self.may_repeat {
-            return widen(narrow, wide);
-        }
-        (estimate_rows(narrow, tables) >= JOINED_SHARE_MIN * estimate_rows(wide, tables)).then_some(())?;
-        let joined = joined_like(narrow.renumbered(&mut Fresh::after([narrow, wide])), wide)?;
-        widen(narrow, &joined.keep(wide.columns()))
-    }
-}
-
-/// The rows of `wide`, which reads one table, each at least once, with their partners in `narrow` if they have any.
-fn joined_like(narrow: Plan, wide: &Plan) -> Option<Plan> {
-    Some(match narrow {
-        Plan::Keep { input, .. } | Plan::Filter { input, .. } => joined_like(*input, wide)?,
-        Plan::Extend { input, column, value } => joined_like(*input, wide)?.extend(column, value),
-        Plan::Join { kind: JoinKind::Inner, left, right, on } => {
-            joined_like(*left, wide)?.join(JoinKind::Left, *right, on)
-        }
-        Plan::Scan { source, columns } => {
-            let (mut wide, mut own) = (without_keeps(wide.clone()), HashMap::new());
-            (wide.sources().into_iter().eq([source]) && Product::of(&wide).is_some()).then_some(())?;
-            wide.walk_mut(&mut |node| {
-                let Plan::Scan { columns: scanned, .. } = node else { return };
-                for (position, column) in &columns {
-                    match scanned.iter().find(|(at, _)| at == position) {
-                        Some((_, twin)) => _ = own.insert(*column, *twin),
-                        None => scanned.push((*position, *column)),
-                    }
-                }
-            });
-            let aliases = columns.iter().filter_map(|(_, column)| Some((*column, *own.get(column)?)));
-            aliases.fold(wide, |plan, (column, twin)| plan.extend(column, twin.into()))
-        }
-        _ => return None,
-    })
 }
 
 /// The plan with all the columns that its operators define.
@@ -96,10 +42,13 @@ fn without_keeps(mut plan: Plan) -> Plan {
     plan
 }
 
-fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
+/// None if the two are not alike enough. The plan may raise errors about data that neither would.
+pub fn subsume(narrow: &Plan, wide: &Plan) -> Option<Subsumption> {
     let mut fresh = Fresh::after([narrow, wide]);
-    let (narrow, wide) = (Folded::of(narrow.renumbered(&mut fresh))?, Folded::of(wide.clone())?);
-    let (own, all) = (Product::of(&narrow.rows)?, Product::of(&wide.rows)?);
+    let narrow = Folded::of(narrow.renumbered(&mut fresh))?;
+    let wide = Folded::of(wide.clone())?;
+    let own = Product::of(&narrow.rows)?;
+    let all = Product::of(&wide.rows)?;
     let is_alike = narrow.keys.is_some() == wide.keys.is_some() && own.scans.len() == all.scans.len();
     (is_alike && own.partners.is_empty()).then_some(())?;
 
@@ -149,15 +98,16 @@ fn widen(narrow: &Plan, wide: &Plan) -> Option<Widened> {
     let positions = wide.columns.iter().map(position).collect();
     let finer_keys = finer.iter().filter(|_| wide.keys.is_some()).map(position).collect();
 
-    let is_narrow = fresh.column(exact::Type::Bool);
-    let found = all.partners.into_iter().map(|partner| not(is_null(partner.into())));
-    rows = rows.extend(is_narrow, is_true(Expr::all(found.chain(conditions))));
+    let is_narrow = fresh.column(Type::Bool);
+    let found =
+        all.partners.into_iter().map(|partner| test(Function::Not, vec![test(Function::IsNull, vec![partner.into()])]));
+    rows = rows.extend(is_narrow, test(Function::Coalesce, vec![Expr::all(found.chain(conditions)), false.into()]));
     keys.push(is_narrow);
     columns.push(is_narrow);
     if wide.keys.is_some() {
         rows = Plan::Aggregate { input: Box::new(rows), keys, aggregates, additive: true };
     }
-    Some(Widened { plan: prune(rows.keep(columns)), positions, finer_keys })
+    Some(Subsumption { plan: prune(rows.keep(columns)), positions, finer_keys })
 }
 
 /// Rows, perhaps folded.
@@ -242,6 +192,10 @@ impl Product {
         });
         Some(twins)
     }
+}
+
+fn test(function: Function, args: Vec<Expr>) -> Expr {
+    Expr::Call { function, args, ty: Type::Bool }
 }
 
 fn written_out(expr: &Expr, values: &HashMap<Column, Expr>) -> Option<Expr> {

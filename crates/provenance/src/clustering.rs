@@ -1,0 +1,126 @@
+//! The order in which terms lie.
+//!
+//! Terms lie in sorted *runs*, so that a scenario streams them with no hash table or sort, and can skip the runs that it
+//! does not change. If the residual has a window, or an aggregate with many groups, a run is one of its partitions or
+//! groups. Otherwise a run is the terms that the next level sums up into one: those that agree on the group and on the
+//! variables of all tables but the largest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::{Plan, Source};
+use exact::{Column, Expr};
+
+use crate::classes::parameters_in;
+use crate::estimate::{ColumnEstimate, combinations};
+
+/// An aggregate with more groups than this outgrows the cache, unless its terms come a group at a time.
+pub(crate) const CACHED_GROUPS_MAX: u64 = 10_000;
+
+/// How a table of terms had best be laid out, by the positions of its columns. Only speed and size depend on it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Clustering {
+    /// Columns that vary together: table by table those that coarser levels keep, and then the largest one's variables.
+    pub dimensions: Vec<Vec<usize>>,
+    /// The keys by which the terms are sorted.
+    pub runs: Vec<usize>,
+}
+
+/// Where the stored columns are in the rows of some operator above their scan.
+type Positions = BTreeMap<Column, usize>;
+
+impl Clustering {
+    /// For rows that are only ever read whole.
+    pub(crate) fn all_together(width: usize) -> Clustering {
+        Clustering { dimensions: vec![(0..width).collect()], runs: vec![] }
+    }
+
+    /// For the table of terms `id`, which has these columns, as a residual reads it.
+    pub(crate) fn of(id: u32, columns: &[ColumnEstimate], residual: &Plan, cached_groups_max: u64) -> Clustering {
+        let mut path = path_from(id, residual).unwrap_or_default().into_iter();
+        let Some(Plan::Scan { columns: scanned, .. }) = path.next() else { return Clustering::default() };
+        let mut positions: Positions = scanned.iter().map(|(position, column)| (*column, *position)).collect();
+        let mut varying = BTreeSet::new();
+        let mut keys = BTreeSet::new();
+        let mut runs = vec![];
+        for operator in path {
+            let stored = |read: &mut dyn Iterator<Item = Column>| -> Vec<usize> {
+                read.filter_map(|column| positions.get(&column).copied()).collect()
+            };
+            // The key with the most values leads, since the others then only order its few terms.
+            let finest_first = |mut keys: Vec<usize>| {
+                keys.sort_by(|a, b| columns[*b].distinct.total_cmp(&columns[*a].distinct));
+                keys
+            };
+            match operator {
+                Plan::Vary { vary, .. } => varying.extend(stored(&mut vary.reads())),
+                Plan::Aggregate { keys: own, .. } => {
+                    let own = stored(&mut own.iter().copied());
+                    keys.extend(&own);
+                    if runs.is_empty() && combinations(own.iter().map(|at| &columns[*at])) > cached_groups_max as f64 {
+                        runs = finest_first(own);
+                    }
+                }
+                Plan::Window { window, .. } if runs.is_empty() => {
+                    runs = finest_first(stored(&mut window.partition.iter().copied()));
+                    keys.extend(&runs);
+                    runs.extend(stored(&mut window.order.iter().chain(&window.tie_breakers).map(|key| key.column)));
+                }
+                Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => {
+                    for condition in conditions {
+                        let read = if parameters_in(condition).is_empty() { &mut keys } else { &mut varying };
+                        read.extend(stored(&mut condition.columns().into_iter()));
+                    }
+                }
+                _ => {}
+            }
+            follow_aliases(operator, &mut positions);
+        }
+
+        let largest = columns.iter().map(|column| column.origin).max().flatten();
+        let mut outer = BTreeMap::<_, Vec<usize>>::new();
+        let mut inner = vec![];
+        for (position, _) in scanned {
+            match columns[*position].origin {
+                None => {}
+                origin if origin == largest && varying.contains(position) && !runs.contains(position) => {
+                    inner.push(*position)
+                }
+                origin if origin != largest || keys.contains(position) => {
+                    outer.entry(origin).or_default().push(*position)
+                }
+                _ => {}
+            }
+        }
+        let outer: Vec<_> = outer.into_values().collect();
+        if runs.is_empty() {
+            runs = outer.concat();
+        }
+        let mut seen = BTreeSet::new();
+        runs.retain(|position| seen.insert(*position));
+        Clustering { dimensions: [outer, vec![inner]].concat(), runs }
+    }
+}
+
+/// The scan of the terms `id`, and then each operator above it.
+fn path_from(id: u32, plan: &Plan) -> Option<Vec<&Plan>> {
+    let mut path = match plan {
+        Plan::Scan { source, .. } if *source == Source::Terms(id) => vec![],
+        _ => plan.inputs().into_iter().find_map(|input| path_from(id, input))?,
+    };
+    path.push(plan);
+    Some(path)
+}
+
+/// Adds the other names that an operator gives to stored columns.
+fn follow_aliases(operator: &Plan, positions: &mut Positions) {
+    let aliases: Vec<(Column, Column)> = match operator {
+        Plan::Extend { column, value: Expr::Column(same), .. } => vec![(*column, *same)],
+        Plan::Union { inputs, columns } => {
+            inputs.iter().flat_map(|input| columns.iter().copied().zip(input.columns())).collect()
+        }
+        _ => vec![],
+    };
+    for (alias, column) in aliases {
+        positions.extend(positions.get(&column).copied().map(|position| (alias, position)));
+    }
+}

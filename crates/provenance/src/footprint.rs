@@ -1,0 +1,106 @@
+//! What a scenario touches, down to the columns.
+//!
+//! `UPDATE plans SET rate, included_seconds` is one class, but a statement that sets only the rate needs far fewer terms
+//! than one that moves the bundle's limit. Likewise one that reads only `kind` needs no term for each call, whatever its
+//! class would let it read. So a level says which columns its classes may set and read, and serves the scenarios whose
+//! footprint lies within its own.
+
+use std::collections::BTreeSet;
+
+use language::{Action, Declaration};
+use serde::{Deserialize, Serialize};
+
+use crate::classes::{Classes, Line, readable, settable};
+
+/// A use of a column, given by its position in its table, by the statements of one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Access {
+    Reads {
+        class: usize,
+        position: usize,
+    },
+    /// To set a column is also to read it, since the rows that are not picked keep their value.
+    Sets {
+        class: usize,
+        position: usize,
+    },
+}
+
+/// Some classes, and some of the uses of columns that they allow.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub(crate) classes: Classes,
+    pub(crate) accesses: BTreeSet<Access>,
+}
+
+impl Footprint {
+    /// All that these classes allow.
+    pub(crate) fn of_classes(classes: Classes, declaration: &Declaration) -> Footprint {
+        let mut footprint = Footprint::default();
+        for line in classes {
+            match line {
+                Line::Edit(index) => {
+                    let class = &declaration.classes[index];
+                    footprint.add_edit(index, settable(class), readable(class));
+                }
+                Line::Parameter(_) => _ = footprint.classes.insert(line),
+            }
+        }
+        footprint
+    }
+
+    /// Adds a statement of this class, which sets and reads these columns.
+    pub(crate) fn add_edit(&mut self, class: usize, sets: Vec<usize>, reads: impl IntoIterator<Item = usize>) {
+        self.classes.insert(Line::Edit(class));
+        self.accesses.extend(sets.iter().map(|&position| Access::Sets { class, position }));
+        self.accesses.extend(reads.into_iter().chain(sets).map(|position| Access::Reads { class, position }));
+    }
+
+    pub(crate) fn union(&self, other: &Footprint) -> Footprint {
+        Footprint { classes: &self.classes | &other.classes, accesses: &self.accesses | &other.accesses }
+    }
+
+    /// The part that concerns these classes.
+    pub(crate) fn within(&self, classes: &Classes) -> Footprint {
+        let is_within = |access: &&Access| {
+            let (Access::Reads { class, .. } | Access::Sets { class, .. }) = access;
+            classes.contains(&Line::Edit(*class))
+        };
+        Footprint {
+            classes: &self.classes & classes,
+            accesses: self.accesses.iter().filter(is_within).copied().collect(),
+        }
+    }
+
+    pub(crate) fn covers(&self, other: &Footprint) -> bool {
+        self.classes.is_superset(&other.classes) && self.accesses.is_superset(&other.accesses)
+    }
+
+    pub(crate) fn is_disjoint(&self, other: &Footprint) -> bool {
+        self.classes.is_disjoint(&other.classes) && self.accesses.is_disjoint(&other.accesses)
+    }
+
+    /// For a person: the lines of `ALLOW` that would declare just this.
+    pub fn text(&self, declaration: &Declaration) -> String {
+        let lines: Vec<String> = self.classes.iter().map(|line| self.line_text(*line, declaration)).collect();
+        if lines.is_empty() { "the baseline".into() } else { lines.join("; ") }
+    }
+
+    fn line_text(&self, line: Line, declaration: &Declaration) -> String {
+        let is_whole = self.covers(&Footprint::of_classes(Classes::from([line]), declaration));
+        let (Line::Edit(class), false) = (line, is_whole) else { return line.text(declaration) };
+        let declared = &declaration.classes[class];
+        let table = &declaration.tables[&declared.table];
+        let read =
+            (0..table.columns.len()).filter(|&position| self.accesses.contains(&Access::Reads { class, position }));
+        let (set, by): (Vec<_>, Vec<_>) =
+            read.partition(|&position| self.accesses.contains(&Access::Sets { class, position }));
+        let list = |positions: Vec<usize>| {
+            positions.iter().map(|position| &*table.columns[*position].name).collect::<Vec<_>>().join(", ")
+        };
+        match declared.action {
+            Action::Update(_) => format!("UPDATE {} SET {} BY ({})", table.name, list(set), list(by)),
+            _ => format!("DELETE FROM {} BY ({})", table.name, list(by)),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Levels: the same polynomials, with fewer classes live and so with fewer terms.
+//!
+//! In the finest level all classes are live, and only it is computed from the tables (`finest`). Most scenarios use one
+//! or two classes, so coarser levels are summed up from it (`coarser`). They are the materialised views of a lattice,
+//! and a scenario reads the smallest that covers its [`Footprint`].
+
+mod coarser;
+mod finest;
+
+use algebra::{Plan, optimize};
+use exact::Result;
+use serde::{Deserialize, Serialize};
+
+pub use self::finest::{Draft, Size, Subject};
+use crate::apart::distinct_apart;
+use crate::footprint::Footprint;
+use crate::registry::{Registry, terms_in};
+use crate::split::Cut;
+use crate::vary::bind_to_baseline;
+
+/// Terms, and the residual that turns them and a scenario into the query's rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Level {
+    /// What the residual applies. Its terms are stored with all else at the baseline.
+    pub live: Footprint,
+    /// What this level cannot answer for even by recomputing its terms.
+    pub bound: Footprint,
+    pub residual: Plan,
+    /// The level that this one's terms are computed from.
+    pub finer: Option<usize>,
+    /// Whether it is in the roll-up chain, in which each level sums up the one before.
+    pub in_chain: bool,
+}
+
+/// A query's provenance: its levels, the finest first. The terms themselves are with the [`crate::TermSink`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Polynomials {
+    pub(crate) registry: Registry,
+    pub(crate) levels: Vec<Level>,
+}
+
+impl Level {
+    /// The coarser level in which only this much is `live`. Its term queries are added to the registry.
+    fn cut(&self, live: &Footprint, cut: Cut, registry: &mut Registry) -> Result<Level> {
+        let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration)?;
+        // With as much live as before, a level of terms can shrink in only this way.
+        let is_second = *live == self.live && terms_in(&plan).next().is_some();
+        let plan = if is_second { distinct_apart(plan)? } else { plan };
+        let residual = cut.split(plan, registry)?;
+        Ok(Level { live: live.clone(), bound: bound.union(&self.bound), residual, finer: None, in_chain: false })
+    }
+
+    /// The same, with its joins ordered by what has been counted of its terms.
+    fn optimized(self, registry: &Registry) -> Result<Level> {
+        Ok(Level { residual: optimize(self.residual, &registry.sources)?, ..self })
+    }
+
+    pub fn is_baseline(&self) -> bool {
+        self.live.classes.is_empty()
+    }
+}
+
+impl Polynomials {
+    /// The level with the fewest terms that covers the footprint; of equals, the coarser.
+    pub(crate) fn smallest(&self, footprint: &Footprint) -> usize {
+        let needed = footprint.within(&self.levels[0].live.classes);
+        let serving = (0..self.levels.len()).filter(|level| self.levels[*level].live.covers(&needed));
+        let cost = |level: &usize| {
+            let own = &self.levels[*level];
+            (!own.is_baseline(), self.terms(*level), own.live.classes.len())
+        };
+        serving.min_by_key(cost).unwrap_or(0)
+    }
+
+    pub(crate) fn terms(&self, level: usize) -> u64 {
+        self.registry.terms_read(&self.levels[level].residual)
+    }
+
+    /// What is live in each level, and how many terms it has, the finest first.
+    pub fn levels(&self) -> impl Iterator<Item = (&Footprint, u64)> {
+        (0..self.levels.len()).map(|level| (&self.levels[level].live, self.terms(level)))
+    }
+
+    /// How many tables of terms it has. The sink may forget any others that it was given.
+    pub fn tables(&self) -> usize {
+        self.registry.len() as usize
+    }
+}
+
+pub(crate) fn is_aggregate(plan: &Plan) -> bool {
+    matches!(plan, Plan::Aggregate { .. })
+}

@@ -1,0 +1,40 @@
+//! All that the idea needs from the machines in order to capture.
+
+use algebra::{Plan, Statistics};
+use exact::Result;
+
+use crate::clustering::Clustering;
+
+/// Runs term queries and keeps their rows.
+pub trait TermSink {
+    /// Stores the rows as `Source::Terms(query.id)`, in place of any that were there, and describes them.
+    fn store(&mut self, query: TermQuery) -> impl Future<Output = Result<Statistics>> + Send;
+}
+
+/// A query whose rows are to be a table of terms.
+#[derive(Clone, Debug)]
+pub struct TermQuery {
+    /// The number by which later plans read its rows.
+    pub id: u32,
+    /// Reads tables, and terms that have been stored.
+    pub plan: Plan,
+    /// How its rows had best be laid out.
+    pub clustering: Clustering,
+    /// Whether its rows are likely to be so few that one node should be able to read them all.
+    pub replicated: bool,
+    /// With more rows than this it is not wanted, and storing it ends in `Code::DECLINED`.
+    pub terms_max: u64,
+}
+
+/// The sizes on which the choice of levels and routes depends. No answer does.
+#[derive(Clone, Copy, Debug)]
+pub struct CostContext {
+    /// Levels with fewer terms are simply read.
+    pub long_scan_terms: u64,
+    /// The most terms that are worth replicating, so that one node can read them all.
+    pub merge_limit_terms: u64,
+    /// In how many parts a table lies that is not replicated. Like terms in different parts stay apart.
+    pub partitions: u64,
+    /// Scales the constants that stand beside the code.
+    pub thresholds: algebra::Thresholds,
+}
