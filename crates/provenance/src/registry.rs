@@ -262,15 +262,19 @@ impl Registry {
         }
     }
 
+    /// The definition of a table of terms, with all its columns. Those that a scan names have the scan's numbers.
+    pub fn defined(&self, id: u32, scanned: &[(usize, Column)], fresh: &mut Fresh) -> Plan {
+        let mut definition = self.get(id).definition.renumbered(fresh);
+        let own = definition.columns();
+        definition.rename(&HashMap::from_iter(scanned.iter().map(|(position, column)| (own[*position], *column))));
+        definition
+    }
+
     /// Replaces each scan of terms that the `touched` classes would change by the plan that computes them.
     pub fn expand(&self, plan: Plan, touched: &Classes, fresh: &mut Fresh) -> Result<Plan> {
         match plan {
             Plan::Scan { source: Source::Terms(id), columns } if !self.get(id).depends.is_disjoint(touched) => {
-                let mut definition = self.get(id).definition.renumbered(fresh);
-                let own = definition.columns();
-                definition.rename(
-                    &columns.iter().map(|(position, column)| (own[*position], *column)).collect::<HashMap<_, _>>(),
-                );
+                let definition = self.defined(id, &columns, fresh);
                 self.expand(definition.keep(columns.iter().map(|(_, column)| *column).collect()), touched, fresh)
             }
             _ => plan.map_inputs(|input| self.expand(input, touched, fresh)),

@@ -9,7 +9,7 @@ use algebra::{Distribution, Fresh, Plan};
 use exact::Result;
 
 use crate::footprint::Footprint;
-use crate::levels::{Polynomials, is_aggregate};
+use crate::levels::Polynomials;
 use crate::registry::terms_in;
 use crate::sink::CostContext;
 use crate::valuation::Valuation;
@@ -96,7 +96,7 @@ impl Polynomials {
             Strategy::Direct => return self.direct_route(valuation).map(Ok),
             _ if self.terms(level) < context.long_scan_terms => Err(Declined::FewTerms),
             Strategy::Factorised => self.factorised(level, valuation, context)?,
-            Strategy::Corrected => self.corrected(level, valuation)?,
+            Strategy::Corrected => self.corrected(level, valuation, context)?,
         };
         Ok(plan.map(|plan| self.starting_at(level, strategy, plan)))
     }
@@ -128,12 +128,11 @@ impl Polynomials {
         valuation.apply(self.registry.expand(residual, &touched.classes, &mut fresh)?).map(Ok)
     }
 
-    /// The level that sums up this one, if it still has work to do and can be recomputed for these classes.
+    /// The level that sums up this one, if it can be recomputed for a scenario with this footprint.
     pub(crate) fn next_in_chain(&self, level: usize, touched: &Footprint) -> Option<usize> {
-        self.levels.iter().position(|next| {
-            let has_work = || !next.is_baseline() || next.residual.contains(&is_aggregate);
-            next.in_chain && next.finer == Some(level) && has_work() && next.bound.is_disjoint(touched)
-        })
+        self.levels
+            .iter()
+            .position(|next| next.in_chain && next.finer == Some(level) && next.bound.is_disjoint(touched))
     }
 
     /// The terms that one partition has of a level. Of a replicated level, it may have every one.

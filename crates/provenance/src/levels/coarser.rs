@@ -14,12 +14,13 @@
 use std::collections::BTreeMap;
 
 use algebra::{Plan, Source, estimate_rows};
-use exact::{Code, Result};
+use exact::{Code, Error, Result};
 use language::Action;
 
 use super::{Level, Polynomials, Subject, is_aggregate};
 use crate::apart::is_mixed;
 use crate::classes::{Classes, Line, parameters_in, readable, settable};
+use crate::correct::Ranking;
 use crate::estimate::Estimates;
 use crate::footprint::Footprint;
 use crate::registry::Registry;
@@ -121,8 +122,30 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
             }
         }
         let terms_max = (finer_terms / CHAIN_GAIN).max(merge_limit_terms);
+        let first = self.polynomials.registry.len();
         if candidate.folds || candidate.terms <= terms_max {
             self.store(candidate, terms_max, true).await?;
+        }
+        if self.subject.always.is_empty() && finer_terms >= self.subject.context.long_scan_terms {
+            for id in first..self.polynomials.registry.len() {
+                self.add_ranking(id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the best value of each run, if these terms are the first rows of a ranking.
+    async fn add_ranking(&mut self, ranked: u32) -> Result<()> {
+        let Subject { declaration, context, .. } = self.subject;
+        let Polynomials { registry, rankings, .. } = &mut self.polynomials;
+        let Some((key, definition)) = Ranking::bests_for(ranked, registry, context.thresholds)? else { return Ok(()) };
+        let bests = registry.len();
+        registry.add(definition, declaration)?;
+        self.work_left = self.work_left.saturating_sub(work_of(bests, registry, 1));
+        match registry.store(bests, None, u64::MAX, declaration, context, self.sink).await {
+            Ok(()) => rankings.push(Ranking { ranked, bests, key }),
+            Err(error) if is_only_this_levels(&error) => registry.truncate(bests),
+            Err(error) => return Err(error),
         }
         Ok(())
     }
@@ -265,7 +288,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
     fn estimate(&mut self, live: Footprint, keeps_sums: bool) -> Result<Candidate> {
         self.work_left = self.work_left.saturating_sub(WORK_AN_ESTIMATE);
         let finer = self.polynomials.smallest(&live);
-        let Polynomials { registry, levels } = &mut self.polynomials;
+        let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
         let cut = Cut { keeps_sums, ..Cut::new(self.subject.declaration, &live.classes) };
         let terms = levels[finer].cut(&live, cut, registry).map(|level| registry.terms_read(&level.residual));
@@ -281,7 +304,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
     async fn store(&mut self, candidate: Candidate, terms_max: u64, in_chain: bool) -> Result<()> {
         let Subject { declaration, context, .. } = self.subject;
         let Candidate { live, finer, keeps_sums, work, .. } = candidate;
-        let Polynomials { registry, levels } = &mut self.polynomials;
+        let Polynomials { registry, levels, .. } = &mut self.polynomials;
         self.work_left = self.work_left.saturating_sub(work);
         let first = registry.len();
         for preserves_errors in [false, true] {
@@ -296,12 +319,17 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
             match stored {
                 // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
                 Err(error) if error.code.is_about_data() => {}
-                Err(error) if ![Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code) => return Err(error),
+                Err(error) if !is_only_this_levels(&error) => return Err(error),
                 _ => break,
             }
         }
         Ok(())
     }
+}
+
+/// Whether the capture can do without the level that has met this error.
+fn is_only_this_levels(error: &Error) -> bool {
+    error.code.is_about_data() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
 }
 
 /// An estimate of the work of storing a table of terms.

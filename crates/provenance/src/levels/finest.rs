@@ -186,7 +186,7 @@ impl<'a> Draft<'a> {
             self.registry.record(query, statistics, self.subject.context, sink).await?;
         }
         let levels = vec![self.finest.optimized(&self.registry)?];
-        let polynomials = Polynomials { registry: self.registry, levels };
+        let polynomials = Polynomials { registry: self.registry, levels, rankings: vec![] };
         let chooser = LevelChooser::new(polynomials, self.subject, rows_kept, sink);
         let mut polynomials = chooser.choose(&self.uncut.residual).await?;
         polynomials.registry.forget_tables();

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::finest::{Draft, Size, Subject};
 use crate::apart::distinct_apart;
+use crate::correct::Ranking;
 use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
 use crate::split::Cut;
@@ -37,6 +38,7 @@ pub(crate) struct Level {
 pub struct Polynomials {
     pub(crate) registry: Registry,
     pub(crate) levels: Vec<Level>,
+    pub(crate) rankings: Vec<Ranking>,
 }
 
 impl Level {

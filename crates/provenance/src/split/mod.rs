@@ -27,7 +27,7 @@ use exact::{Column, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
-use crate::correct::is_correctable;
+use crate::correct::outermost_sums;
 use crate::registry::{Registry, terms_in};
 use region::Region;
 
@@ -80,6 +80,8 @@ struct Splitter<'a> {
     multiplies: bool,
     /// Whether such a join has been met.
     could_multiply: bool,
+    /// A column of each aggregate that stays in the residual for the sake of corrections.
+    kept_sums: Vec<Column>,
     fresh: Fresh,
     /// The first table of terms that this cut adds. Those from here on are done with.
     first: u32,
@@ -90,7 +92,17 @@ impl<'a> Splitter<'a> {
     fn new(cut: Cut<'a>, plan: &Plan, registry: &'a mut Registry, multiplies: bool) -> Splitter<'a> {
         let is_finest = terms_in(plan).next().is_none();
         let fresh = Fresh::after([plan]);
-        Splitter { cut, is_finest, multiplies, could_multiply: false, fresh, first: registry.len(), registry }
+        let kept_sums = if cut.keeps_sums { outermost_sums(plan) } else { vec![] };
+        Splitter {
+            cut,
+            is_finest,
+            multiplies,
+            could_multiply: false,
+            kept_sums,
+            fresh,
+            first: registry.len(),
+            registry,
+        }
     }
 
     fn split(&mut self, plan: Plan) -> Result<Plan> {
@@ -104,7 +116,7 @@ impl<'a> Splitter<'a> {
     fn is_fixed(&self, plan: &Plan) -> bool {
         acting_in(plan, self.cut.declaration).is_disjoint(self.cut.live)
             && terms_in(plan).all(|id| id < self.first)
-            && !(self.cut.keeps_sums && plan.contains(&is_correctable))
+            && !self.kept_sums.iter().any(|sum| plan.contains(&|node| node.defines().contains(sum)))
             && !self.is_product(plan)
     }
 

@@ -10,6 +10,7 @@ use exact::{Column, Expr, Function, Result};
 
 use super::Splitter;
 use crate::build::substituted;
+use crate::correct::sources_of;
 use crate::estimate::Estimates;
 use crate::levels::is_aggregate;
 
@@ -159,20 +160,7 @@ fn is_semi_join(plan: &Plan) -> bool {
     matches!(plan, Plan::Join { kind: JoinKind::Semi, .. })
 }
 
-/// The input, and the column in it, whose values the operator only passes on. Taking the rows with some of those values
-/// out of that input takes the rows with them out of the operator's own, and does nothing else.
+/// The one input, and the column in it, whose values the operator only passes on.
 fn below(plan: &Plan, column: Column) -> Option<(usize, Column)> {
-    match plan {
-        Plan::Extend { column: own, value: Expr::Column(same), .. } if *own == column => Some((0, *same)),
-        _ if plan.defines().contains(&column) => None,
-        Plan::Filter { .. } | Plan::Extend { .. } | Plan::Keep { .. } | Plan::Vary { .. } | Plan::Aggregate { .. } => {
-            Some((0, column))
-        }
-        Plan::Window { window, .. } if window.partition.contains(&column) => Some((0, column)),
-        Plan::Join { kind, left, .. } if left.columns().contains(&column) => {
-            (*kind != JoinKind::Full).then_some((0, column))
-        }
-        Plan::Join { kind: JoinKind::Inner, .. } => Some((1, column)),
-        _ => None,
-    }
+    if let [only] = sources_of(plan, column)?[..] { Some(only) } else { None }
 }

@@ -1,0 +1,189 @@
+//! Finding the runs that a scenario changes, and recomputing only those.
+//!
+//! A run is a plan's rows with one value in some column, its *key*. If no statement sets that column, and every
+//! aggregate and window on its way up keeps its values apart, then each run is computed from the terms with that key
+//! alone. The keys of the changed runs are found from the changed terms, and a semi-join with them, placed right above
+//! the scans, leaves those runs and no others.
+
+use algebra::{Fresh, JoinKind, Plan, join_keys};
+use exact::{Column, Expr, Result};
+
+use super::{Corrector, is_unrepeatable};
+use crate::build::same;
+use crate::estimate::Estimates;
+use crate::registry::Registry;
+
+/// A semi-join is worth its own cost on a side of a join that has at least one in so many of the join's terms.
+const SIDE_ONE_IN: u64 = 8;
+
+/// Some values of a key.
+#[derive(Clone, Default)]
+pub(super) struct Keys {
+    /// Each gives some of them, in its one column.
+    plans: Vec<Plan>,
+    /// An estimate of their share of all values.
+    pub share: f64,
+}
+
+impl Keys {
+    /// The values in a column of these rows.
+    pub fn of(rows: Plan, column: Column, share: f64) -> Keys {
+        let distinct =
+            Plan::Aggregate { input: Box::new(rows), keys: vec![column], aggregates: vec![], additive: true };
+        Keys { plans: vec![distinct], share }
+    }
+
+    pub fn and(mut self, other: Keys) -> Keys {
+        self.plans.extend(other.plans);
+        Keys { plans: self.plans, share: (self.share + other.share).min(1.0) }
+    }
+
+    /// A semi-join or an anti-join of rows with these values.
+    pub fn join(&self, rows: Plan, kind: JoinKind, key: Column, fresh: &mut Fresh) -> Plan {
+        let mut inputs: Vec<Plan> = self.plans.iter().map(|plan| plan.renumbered(fresh)).collect();
+        let values = match inputs.len() {
+            0 => Plan::Values { columns: vec![fresh.column(key.ty)], rows: vec![] },
+            1 => inputs.remove(0),
+            _ => Plan::Union { inputs, columns: vec![fresh.column(key.ty)] },
+        };
+        let on = vec![same(key.into(), values.columns()[0].into())];
+        rows.join(kind, values, on)
+    }
+}
+
+impl Corrector<'_> {
+    /// Of these columns, the key by which the smallest share of the plan has to be recomputed, and its changed values.
+    pub(super) fn fewest_changed_runs(&mut self, plan: &Plan, columns: &[Column]) -> Result<Option<(Column, Keys)>> {
+        let mut found = vec![];
+        for &column in columns.iter().filter(|column| is_run_key(plan, **column, self.registry)) {
+            found.extend(self.changed_runs(plan, column).map(|keys| (column, keys)));
+        }
+        Ok(found.into_iter().min_by(|(_, a), (_, b)| a.share.total_cmp(&b.share)))
+    }
+
+    /// Values of `key` among which is that of every row which the scenario adds, removes or alters. None if the key
+    /// itself may change, or if some operator lets a change spread from one run to others.
+    pub(super) fn changed_runs(&mut self, plan: &Plan, key: Column) -> Option<Keys> {
+        if !self.acts_in(plan) {
+            return Some(Keys::default());
+        }
+        if let Plan::Scan { .. } = plan {
+            return Some(Keys::of(plan.clone(), key, 0.0));
+        }
+        let mut changed = Keys::default();
+        for (index, column) in sources_of(plan, key)? {
+            changed = changed.and(self.changed_runs(plan.inputs()[index], column)?);
+        }
+        match plan {
+            Plan::Vary { input, vary } if self.acts_at(plan) => {
+                let conditions = self.picked(vary);
+                let read = conditions.iter().flat_map(Expr::columns);
+                let share = self.share_passing(input, &conditions) * self.picks_a_run(input, read, key);
+                Some(changed.and(Keys::of(self.as_before(input).filter(conditions), key, share)))
+            }
+            Plan::Join { left, right, on, .. } => {
+                let (own, other) = if left.columns().contains(&key) { (left, right) } else { (right, left) };
+                Some(changed.and(self.runs_with_changed_partners(own, other, on, key)?))
+            }
+            _ => Some(changed),
+        }
+    }
+
+    /// The runs of one side of a join whose partners on the other side change.
+    fn runs_with_changed_partners(&mut self, own: &Plan, other: &Plan, on: &[Expr], key: Column) -> Option<Keys> {
+        if !self.acts_in(other) {
+            return Some(Keys::default());
+        }
+        let mut pairs = equal_columns(own, on);
+        pairs.sort_by_key(|(ours, _)| *ours != key);
+        let (ours, partners) =
+            pairs.into_iter().find_map(|(ours, theirs)| Some((ours, self.changed_runs(other, theirs)?)))?;
+        if ours == key {
+            return Some(partners);
+        }
+        let distinct = |column| Estimates::of(own, self.registry).column(column).distinct;
+        let share = partners.share * (distinct(ours) / distinct(key)).max(1.0);
+        let mut rows = self.as_before(own);
+        self.restrict(&mut rows, ours, &partners);
+        Some(Keys::of(rows, key, share))
+    }
+
+    /// How many things a run has among which a condition on these columns picks, and so how much likelier it is to change.
+    fn picks_a_run(&self, rows: &Plan, read: impl Iterator<Item = Column>, key: Column) -> f64 {
+        let estimates = Estimates::of(rows, self.registry);
+        let things = read.filter(|column| *column != key).filter_map(|column| estimates.column(column).origin);
+        things.map(|origin| origin.rows as f64 / estimates.column(key).distinct).fold(1.0, f64::max)
+    }
+
+    /// Leaves of the plan only the runs with these keys, among which are all that change.
+    pub(super) fn restrict(&mut self, plan: &mut Plan, key: Column, keys: &Keys) {
+        match filtered_inputs(plan, key, self.registry) {
+            Some(inputs) => inputs
+                .into_iter()
+                .for_each(|(index, column)| self.restrict(plan.inputs_mut().remove(index), column, keys)),
+            None => *plan = keys.join(plan.take(), JoinKind::Semi, key, &mut self.fresh),
+        }
+    }
+}
+
+/// Whether a semi-join on the column would reach the scans of most of the plan's terms.
+pub(super) fn is_run_key(plan: &Plan, column: Column, registry: &Registry) -> bool {
+    fn terms_reached(plan: &Plan, key: Column, registry: &Registry) -> u64 {
+        match filtered_inputs(plan, key, registry) {
+            Some(inputs) => {
+                inputs.into_iter().map(|(index, key)| terms_reached(plan.inputs()[index], key, registry)).sum()
+            }
+            None if plan.inputs().is_empty() => registry.terms_read(plan),
+            None => 0,
+        }
+    }
+    !column.ty.has_synonyms()
+        && !is_unrepeatable(plan)
+        && terms_reached(plan, column, registry) >= registry.terms_read(plan) / 2
+}
+
+/// The inputs, by their places, from which an operator passes a column on unchanged, and the column in each. Its rows with
+/// one value there depend on those inputs' rows with that value, and on no others of theirs.
+pub(crate) fn sources_of(plan: &Plan, column: Column) -> Option<Vec<(usize, Column)>> {
+    Some(match plan {
+        Plan::Extend { column: own, value: Expr::Column(same), .. } if *own == column => vec![(0, *same)],
+        Plan::Union { inputs, columns } => {
+            let position = columns.iter().position(|own| *own == column)?;
+            inputs.iter().map(|input| input.columns()[position]).enumerate().collect()
+        }
+        _ if plan.defines().contains(&column) => return None,
+        Plan::Filter { .. } | Plan::Extend { .. } | Plan::Keep { .. } | Plan::Vary { .. } => vec![(0, column)],
+        Plan::Aggregate { .. } | Plan::Series { .. } => vec![(0, column)],
+        Plan::Window { window, .. } if window.partition.contains(&column) => vec![(0, column)],
+        Plan::Join { kind: JoinKind::Full, .. } => return None,
+        Plan::Join { left, .. } if left.columns().contains(&column) => vec![(0, column)],
+        Plan::Join { kind: JoinKind::Inner, .. } => vec![(1, column)],
+        _ => return None,
+    })
+}
+
+/// The inputs to filter in order to filter an operator's rows by a column. Of a join, the large sides that have its value.
+fn filtered_inputs(plan: &Plan, key: Column, registry: &Registry) -> Option<Vec<(usize, Column)>> {
+    let mut inputs = sources_of(plan, key)?;
+    if let (Plan::Join { kind, on, .. }, &[(own, _)]) = (plan, &inputs[..])
+        && let Some((_, twin)) = equal_columns(plan.inputs()[own], on).into_iter().find(|(ours, _)| *ours == key)
+    {
+        let is_large =
+            |side: usize| registry.terms_read(plan.inputs()[side]) >= registry.terms_read(plan) / SIDE_ONE_IN;
+        if is_large(1 - own) {
+            inputs.retain(|_| is_large(own) || *kind != JoinKind::Inner);
+            inputs.push((1 - own, twin));
+        }
+    }
+    Some(inputs)
+}
+
+/// The columns of one side that a join's conditions set equal to the other side's, each with that one.
+pub(super) fn equal_columns(side: &Plan, on: &[Expr]) -> Vec<(Column, Column)> {
+    let (keys, _) = join_keys(on, &side.columns());
+    let plain = |key: algebra::JoinKey| match (key.left, key.right) {
+        (Expr::Column(ours), Expr::Column(theirs)) => Some((ours, theirs)),
+        _ => None,
+    };
+    keys.into_iter().filter_map(plain).collect()
+}
