@@ -31,8 +31,8 @@ pub struct Origin {
 pub struct ColumnEstimate {
     /// An estimate; infinite for the result of an aggregate, whose values hardly repeat.
     pub distinct: f64,
-    /// A likely span of the values, in days, for dates and timestamps.
-    span_days: Option<f64>,
+    /// How far apart the least and the greatest value are likely to be. For dates and timestamps, in days.
+    span: Option<f64>,
     /// Whether its values are of any length.
     is_text: bool,
     /// False only if no scenario can make it NULL.
@@ -44,25 +44,15 @@ pub struct ColumnEstimate {
 }
 
 impl ColumnEstimate {
-    const NOTHING: ColumnEstimate = ColumnEstimate {
-        distinct: f64::INFINITY,
-        span_days: None,
-        is_text: false,
-        nullable: true,
-        origin: None,
-        end: None,
-    };
+    const NOTHING: ColumnEstimate =
+        ColumnEstimate { distinct: f64::INFINITY, span: None, is_text: false, nullable: true, origin: None, end: None };
 
     fn scanned(statistics: &ColumnStatistics, origin: Origin) -> ColumnEstimate {
-        let span_days = match statistics.range {
-            Some((Value::Date(low), Value::Date(high))) => Some(f64::from(high) - f64::from(low)),
-            Some((Value::Timestamp(low), Value::Timestamp(high))) => Some((high as f64 - low as f64) / MICROS_A_DAY),
-            _ => None,
-        };
+        let span = statistics.range.as_ref().and_then(|(low, high)| Some(magnitude(high)? - magnitude(low)?));
         let distinct = statistics.distinct.max(1) as f64;
         ColumnEstimate {
             distinct,
-            span_days,
+            span,
             nullable: statistics.nullable,
             origin: Some(origin),
             ..ColumnEstimate::NOTHING
@@ -147,7 +137,7 @@ impl Estimates {
         branches.fold(ColumnEstimate { distinct: 1.0, nullable: false, ..ColumnEstimate::NOTHING }, |all, branch| {
             ColumnEstimate {
                 distinct: all.distinct.max(branch.distinct),
-                span_days: all.span_days.or(branch.span_days),
+                span: all.span.or(branch.span),
                 nullable: all.nullable || branch.nullable,
                 origin: all.origin.max(branch.origin),
                 ..ColumnEstimate::NOTHING
@@ -165,6 +155,7 @@ impl Estimates {
         let bounds = |column| Bounds { nullable: self.column(column).nullable, ..Bounds::ANY };
         ColumnEstimate {
             distinct: self.distinct(expr).min(self.combinations(columns)),
+            span: self.span(expr),
             nullable: has_parameter || expr.bounds(&bounds).nullable,
             ..inputs
         }
@@ -174,17 +165,42 @@ impl Estimates {
         let Expr::Call { function, args, ty } = expr else {
             return if let Expr::Column(column) = expr { self.column(*column).distinct } else { 1.0 };
         };
-        let periods = |days: Option<f64>| Some(self.expr(args.last()?).span_days? / days? + 1.0);
+        let is_whole = ty.is_integer() || *ty == Type::Date || matches!(ty, Type::Decimal { scale: 0, .. });
         let bound = match (function, &args[..]) {
             _ if *ty == Type::Bool => Some(2.0),
-            (Function::DateTrunc | Function::Extract, [Expr::Literal(Value::Text(field), _), _]) => {
-                periods(days_in(field))
+            (Function::DateTrunc | Function::Extract, [Expr::Literal(Value::Text(field), _), moment]) => {
+                let periods = self.span(moment).zip(days_in(field)).map(|(span, days)| span / days + 1.0);
+                let cycle = cycle_of(field).filter(|_| *function == Function::Extract);
+                periods.into_iter().chain(cycle).reduce(f64::min)
             }
-            (Function::Cast, _) if *ty == Type::Date => periods(Some(1.0)),
-            (Function::Case, _) => Some(args.chunks(2).map(|arm| self.distinct(&arm[arm.len() - 1])).sum()),
-            _ => None,
+            (Function::Case, _) => {
+                let arms = args.chunks(2).map(|arm| self.distinct(&arm[arm.len() - 1])).sum::<f64>();
+                let is_discrete =
+                    is_whole || matches!(args.last(), Some(Expr::Call { function: Function::DateTrunc, .. }));
+                return clamped_span(args).filter(|_| is_discrete).map_or(arms, |span| arms.min(span + 1.0));
+            }
+            (Function::Floor | Function::Ceil, _) => self.span(expr).map(|span| span + 1.0),
+            _ => self.span(expr).filter(|_| is_whole).map(|span| span + 1.0),
         };
         args.iter().map(|arg| self.distinct(arg)).product::<f64>().min(bound.unwrap_or(f64::INFINITY))
+    }
+
+    fn span(&self, expr: &Expr) -> Option<f64> {
+        use Function::*;
+        let Expr::Call { function, args, .. } = expr else {
+            return if let Expr::Column(column) = expr { self.column(*column).span } else { Some(0.0) };
+        };
+        let size = |expr: &Expr| Some(magnitude(expr.literal()?)?.abs());
+        match (function, &args[..]) {
+            (Cast | Floor | Ceil | Round | Truncate | Negate | Abs, [value, ..]) | (DateTrunc, [_, value]) => {
+                self.span(value)
+            }
+            (Add | Subtract, [a, b]) => Some(self.span(a)? + self.span(b)?),
+            (Multiply, [a, b]) => size(b).zip(self.span(a)).or(size(a).zip(self.span(b))).map(|(by, span)| by * span),
+            (Divide, [value, divisor]) => Some(self.span(value)? / size(divisor).filter(|size| *size > 0.0)?),
+            (Modulo, [_, divisor]) => size(divisor),
+            _ => None,
+        }
     }
 
     /// How many combinations of values the columns might take.
@@ -226,6 +242,42 @@ pub fn expected_bytes(terms: u64, columns: &[ColumnEstimate]) -> u64 {
     }
     let texts = columns.iter().filter(|column| column.is_text).map(|column| column.distinct.min(terms));
     (total_bits / 8.0 + texts.sum::<f64>() * TEXT_BYTES) as u64 + COLUMN_BYTES * columns.len() as u64
+}
+
+/// Where a value lies on a line. Dates and timestamps share one, in days.
+fn magnitude(value: &Value) -> Option<f64> {
+    match value {
+        Value::Int(value) => Some(*value as f64),
+        Value::Date(days) => Some(f64::from(*days)),
+        Value::Timestamp(micros) => Some(*micros as f64 / MICROS_A_DAY),
+        Value::Numeric(number) => Some(i128::try_from(&number.digits).ok()? as f64 / 10_f64.powi(number.scale.into())),
+        _ => None,
+    }
+}
+
+/// For `CASE WHEN x < … THEN low WHEN x > … THEN high ELSE x END`, how far apart those two are.
+fn clamped_span(case: &[Expr]) -> Option<f64> {
+    use Function::{Greater, Less};
+    let [Expr::Call { function: Less, .. }, low, Expr::Call { function: Greater, .. }, high, _] = case else {
+        return None;
+    };
+    let end = |end: &Expr| magnitude(end.clone().simplify().ok()?.literal()?);
+    Some((end(high)? - end(low)?).abs())
+}
+
+/// How many values a field of a date takes before it begins again.
+fn cycle_of(field: &str) -> Option<f64> {
+    Some(match field {
+        "quarter" => 4.0,
+        "dow" | "isodow" => 7.0,
+        "month" => 12.0,
+        "hour" => 24.0,
+        "day" => 31.0,
+        "week" => 53.0,
+        "minute" => 60.0,
+        "doy" => 366.0,
+        _ => return None,
+    })
 }
 
 fn days_in(field: &str) -> Option<f64> {

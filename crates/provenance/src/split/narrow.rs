@@ -1,7 +1,8 @@
 //! Pruning to the declaration.
 //!
 //! With `seconds >= $min` and `$min BETWEEN 1 AND 30`, no scenario lets in a call of 0 seconds, so it is not stored;
-//! and none tells 31 seconds from 3,000, so those are one term.
+//! and none tells 31 seconds from 3,000, so those are one term. Nor can a parameter that is a date tell the
+//! hours of one day apart.
 //!
 //! A domain admits every value that is equal to a listed one: 30 days for 1 month, and 1.50 for 1.5. So the listed
 //! values stand for all that a scenario can set only in an expression that does not tell such synonyms apart.
@@ -12,7 +13,7 @@ use language::{Action as Allowed, Declaration, Domain};
 
 use super::Splitter;
 use super::region::{Action, Region, Step};
-use crate::build::substituted;
+use crate::build::{choose, substituted};
 use crate::lift::PRESENT;
 
 /// The most cases into which a condition is unfolded to see whether any scenario can meet it.
@@ -52,12 +53,46 @@ impl Region {
     pub fn narrowed(&self, expr: &Expr, splitter: &Splitter) -> Option<Expr> {
         let (function, fixed, bound) = comparison(expr)?;
         self.home_of(fixed, splitter)?;
+        if let Some(Ok(whole)) = in_whole_units(&function, fixed, bound) {
+            return Some(self.narrowed(&whole, splitter).unwrap_or(whole));
+        }
         let sides = match reach(bound, splitter.cut.declaration)? {
             Reach::List(values) => vec![rank(fixed, &values, &function).ok()?, rank(bound, &values, &function).ok()?],
             Reach::Between(low, high) => vec![clamp(fixed, low, high).ok()?, bound.clone()],
         };
         Expr::call(function, sides).ok()
     }
+}
+
+/// A comparison of a timestamp with a date, or of a decimal with an integer, as one that reads only whole days or units.
+fn in_whole_units(function: &Function, value: &Expr, bound: &Expr) -> Option<Result<Expr>> {
+    let uncast = match bound {
+        Expr::Call { function: Function::Cast, args, .. } if !matches!(bound.ty(), Type::Decimal { scale: 0, .. }) => {
+            &args[0]
+        }
+        _ => bound,
+    };
+    let floor = match (value, value.ty(), uncast.ty()) {
+        (Expr::Call { function: Function::DateTrunc | Function::Floor | Function::Cast, .. }, ..) => return None,
+        (_, Type::Timestamp, Type::Date) if bound.ty().is_moment() => {
+            Expr::call(Function::DateTrunc, vec![Expr::Literal(Value::Text("day".into()), Type::Text), value.clone()])
+        }
+        (_, Type::Decimal { scale: 1.., .. }, whole) if whole.is_integer() && bound.ty().is_number() => {
+            Expr::call(Function::Floor, vec![value.clone()])
+        }
+        _ => return None,
+    };
+    let floor = floor.ok()?;
+    let compare = |function| Expr::call(function, vec![floor.clone(), bound.clone()]);
+    // What holds of the floor where the value lies above it.
+    let if_above = match function {
+        Function::Less | Function::GreaterOrEqual => return Some(compare(function.clone())),
+        Function::Greater => Function::GreaterOrEqual,
+        Function::LessOrEqual => Function::Less,
+        _ => return None,
+    };
+    let is_whole = Expr::call(Function::Equal, vec![value.clone(), floor.clone()]).ok()?;
+    Some(compare(function.clone()).and_then(|if_whole| Ok(choose(is_whole, if_whole, compare(if_above)?))))
 }
 
 /// A comparison of something that reads columns with something that reads none, turned so that they are in this order.
