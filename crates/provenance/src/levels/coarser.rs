@@ -40,12 +40,12 @@ const SIDE_LEVELS_MAX: usize = 12;
 const READ_VALUES_MAX: [u64; 2] = [5000, 50];
 
 /// Work is counted in terms read. Making a term costs this many.
-const WORK_A_TERM_MADE: u64 = 4;
+const WORK_A_TERM_MADE: u64 = 2;
 /// What it costs to store any level, and to estimate one.
 const WORK_A_LEVEL: u64 = 30_000;
 const WORK_AN_ESTIMATE: u64 = 3000;
-/// The budget has this much for each of the finest terms, one for each row that they were made from, and a base.
-const WORK_A_FINEST_TERM: u64 = 2;
+/// The budget has this much for each row that the query works on, one for each of the finest terms, and a base.
+const WORK_A_ROW: u64 = 2;
 const WORK_BASE: u64 = 500_000;
 
 pub(super) struct LevelChooser<'a, Sink> {
@@ -69,7 +69,8 @@ struct Candidate {
 impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
     /// For polynomials that have only their finest level, which was made from so many rows.
     pub fn new(polynomials: Polynomials, subject: Subject<'a>, rows: u64, sink: &'a mut Sink) -> Self {
-        let work_left = WORK_BASE + rows + WORK_A_FINEST_TERM * polynomials.terms(0);
+        let terms = polynomials.terms(0);
+        let work_left = WORK_BASE + WORK_A_ROW * rows.max(terms) + terms;
         LevelChooser { polynomials, subject, sink, work_left }
     }
 
@@ -292,10 +293,8 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let first = registry.len();
         let cut = Cut { keeps_sums, ..Cut::new(self.subject.declaration, &live.classes) };
         let terms = levels[finer].cut(&live, cut, registry).map(|level| registry.terms_read(&level.residual));
-        let new_tables = first..registry.len();
-        let folds = new_tables.clone().any(|id| registry.get(id).definition.contains(&is_aggregate));
-        let work = new_tables.map(|id| work_of(id, registry, self.subject.context.partitions));
-        let work = work.fold(WORK_A_LEVEL, u64::saturating_add);
+        let folds = (first..registry.len()).any(|id| registry.get(id).definition.contains(&is_aggregate));
+        let work = work_of(first, registry, self.subject.context.partitions);
         registry.truncate(first);
         Ok(Candidate { live, finer, keeps_sums, terms: terms?, work, folds })
     }
@@ -305,13 +304,14 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let Subject { declaration, context, .. } = self.subject;
         let Candidate { live, finer, keeps_sums, work, .. } = candidate;
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
-        self.work_left = self.work_left.saturating_sub(work);
         let first = registry.len();
+        let mut spent = work;
         for preserves_errors in [false, true] {
             let cut = Cut { keeps_sums, preserves_errors, ..Cut::new(declaration, &live.classes) };
             let level = levels[finer].cut(&live, cut, registry)?;
             let stored = registry.store(first, Some(&level.residual), terms_max, declaration, context, self.sink).await;
             if stored.is_ok() && (level.is_baseline() || registry.terms_read(&level.residual) <= terms_max) {
+                spent = work_of(first, registry, context.partitions);
                 levels.push(Level { finer: Some(finer), in_chain, ..level.optimized(registry)? });
                 break;
             }
@@ -323,6 +323,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
                 _ => break,
             }
         }
+        self.work_left = self.work_left.saturating_sub(spent);
         Ok(())
     }
 }
@@ -332,16 +333,19 @@ fn is_only_this_levels(error: &Error) -> bool {
     error.code.is_about_data() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
 }
 
-/// An estimate of the work of storing a table of terms.
-fn work_of(id: u32, registry: &Registry, partitions: u64) -> u64 {
-    let definition = &registry.get(id).definition;
-    let mut rows = registry.terms_read(definition);
-    definition.walk(&mut |node| {
-        if matches!(node, Plan::Join { .. }) {
-            rows = rows.max(estimate_rows(node, &registry.sources) as u64);
-        }
-    });
-    let parts = if registry.reads_partitions(definition) { partitions } else { 1 };
-    let made = registry.statistics(id).rows.saturating_mul(parts).min(rows);
-    rows.saturating_add(made.saturating_mul(WORK_A_TERM_MADE))
+/// An estimate of the work of storing the tables of terms from `first` on.
+fn work_of(first: u32, registry: &Registry, partitions: u64) -> u64 {
+    let work = |id| {
+        let definition = &registry.get(id).definition;
+        let mut rows = registry.terms_read(definition);
+        definition.walk(&mut |node| {
+            if matches!(node, Plan::Join { .. }) {
+                rows = rows.max(estimate_rows(node, &registry.sources) as u64);
+            }
+        });
+        let parts = if registry.reads_partitions(definition) { partitions } else { 1 };
+        let made = registry.statistics(id).rows.saturating_mul(parts).min(rows / CHAIN_GAIN);
+        rows.saturating_add(made.saturating_mul(WORK_A_TERM_MADE))
+    };
+    (first..registry.len()).map(work).fold(WORK_A_LEVEL, u64::saturating_add)
 }

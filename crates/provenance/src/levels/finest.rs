@@ -161,6 +161,15 @@ impl<'a> Draft<'a> {
         (0..self.registry.len()).map(kept).max().unwrap_or(0)
     }
 
+    /// A measure of the plain query's cost. A row that it drops at once counts for less, since it may never be read.
+    fn rows_worked_on(&self) -> u64 {
+        let rows = |table: &String| {
+            let all = self.subject.tables.get(&Source::Named(table.clone())).map_or(0, |statistics| statistics.rows);
+            (all as f64 * self.rows_kept(table) as f64).sqrt() as u64
+        };
+        self.subject.declaration.tables.keys().map(rows).sum()
+    }
+
     /// Takes what came of the [`Draft::queries`], whose rows are with the sink by now, and adds the coarser levels.
     pub async fn complete(
         mut self,
@@ -181,13 +190,13 @@ impl<'a> Draft<'a> {
             };
             stored = store_each(self.queries()?, sink).await;
         };
-        let rows_kept = self.subject.declaration.tables.keys().map(|table| self.rows_kept(table)).sum();
+        let rows = self.rows_worked_on();
         for (query, statistics) in self.queries()?.into_iter().zip(stored) {
             self.registry.record(query, statistics, self.subject.context, sink).await?;
         }
         let levels = vec![self.finest.optimized(&self.registry)?];
         let polynomials = Polynomials { registry: self.registry, levels, rankings: vec![] };
-        let chooser = LevelChooser::new(polynomials, self.subject, rows_kept, sink);
+        let chooser = LevelChooser::new(polynomials, self.subject, rows, sink);
         let mut polynomials = chooser.choose(&self.uncut.residual).await?;
         polynomials.registry.forget_tables();
         Ok(polynomials)
