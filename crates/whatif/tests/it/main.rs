@@ -8,6 +8,7 @@ mod dialect;
 mod documents;
 mod existence;
 mod explore;
+mod factorised;
 mod formats;
 mod full_disks;
 mod fuzz;

@@ -1,0 +1,225 @@
+//! That polynomials stay factorised whatever the joins, and that a scenario's cost follows what it changes.
+
+use anyhow::{Context, Result};
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+
+const FACTS: u64 = 60_000;
+
+/// A table of facts `f`, and small tables around it. Thresholds are shrunk to suit their size.
+struct Star {
+    client: Connection,
+    _service: Service,
+}
+
+/// A value below `count` that looks random, and differs with the salt.
+fn scattered(row: u64, salt: u64, count: u64) -> u64 {
+    let mixed = (row + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15_u64.wrapping_add(salt * 2_654_435_762));
+    ((mixed ^ (mixed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 33) % count
+}
+
+impl Star {
+    fn on(nodes: usize) -> Result<Star> {
+        let service = Service::start(WHATIF, nodes)?;
+        let mut star = Star { client: service.connect(0)?, _service: service };
+        let fact = |id| {
+            let [a, b, h, x] =
+                [(1, 3000), (2, 200), (3, 24), (4, 1000)].map(|(salt, count)| scattered(id, salt, count));
+            vec![id, a, b, h, x + 1]
+        };
+        star.table("f (id int, a int, b int, h int, x int) DISTRIBUTED BY (a)", FACTS, fact)?;
+        star.table("a (a int, k int) DISTRIBUTED BY (a)", 3000, |a| vec![a, a % 12])?;
+        star.table("b (b int, m int) DISTRIBUTED REPLICATED", 200, |b| vec![b, b % 6])?;
+        let price = |row| vec![row % 12, row / 12 % 6, row / 72, row % 97];
+        star.table("p (k int, m int, h int, z numeric(6, 2)) DISTRIBUTED REPLICATED", 12 * 6 * 24, price)?;
+        let tag = |row| vec![row % 200, row / 200, row % 7, row % 500];
+        star.table("tags (b int, tag int, w numeric(6, 2), least int) DISTRIBUTED REPLICATED", 2000, tag)?;
+        star.client.execute("SET merge_limit_terms = 5000; SET long_scan_terms = 5000")?;
+        Ok(star)
+    }
+
+    fn table(&mut self, definition: &str, rows: u64, row: impl Fn(u64) -> Vec<u64>) -> Result<()> {
+        self.client.execute(&format!("CREATE TABLE {definition}"))?;
+        let line = |number| row(number).iter().map(u64::to_string).collect::<Vec<_>>().join(",") + "\n";
+        let name = definition.split(' ').next().context("no name")?;
+        self.client.copy(name, (0..rows).map(line).collect::<String>().as_bytes())??;
+        Ok(())
+    }
+
+    /// Captures the query as `c`, and tells how many terms each level has, the finest first.
+    fn capture(&mut self, query: &str, allow: &str) -> Result<Vec<u64>> {
+        self.client.notices.clear();
+        self.client.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({allow})"))?;
+        Ok(self.client.notices.iter().filter_map(|notice| notice.split_once(" terms for ")?.0.parse().ok()).collect())
+    }
+
+    /// Holds the capture's answer to the query's on the changed tables, and gives the first lines of its explanation.
+    fn ask(&mut self, query: &str, statements: &str) -> Result<String> {
+        let scenario = format!("WHAT IF ({statements}) SELECT * FROM c");
+        let rerun = self.client.execute(&format!("WHAT IF ({statements}) {query}"))?;
+        let answer = self.client.execute(&scenario)?;
+        assert!(answer.equals(&rerun, false), "{statements}\n{answer}\n{rerun}");
+        let explained = self.client.execute(&format!("EXPLAIN {scenario}"))?.to_string();
+        Ok(explained.split("Stage").next().unwrap_or_default().into())
+    }
+
+    fn is_corrected(&mut self, query: &str, statements: &str) -> Result<bool> {
+        Ok(self.ask(query, statements)?.contains("Corrected:"))
+    }
+}
+
+#[test]
+fn a_further_class_adds_terms_and_does_not_multiply_them() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let cycle = "SELECT k, sum(x * z) FROM f JOIN a USING (a) JOIN b USING (b) JOIN p USING (k, m, h) GROUP BY 1";
+    let chain = "SELECT tag, sum(round(x * w / 7, 2)) FROM f JOIN b USING (b) JOIN tags ON tags.b = m GROUP BY 1";
+    let rays = "SELECT k, tag, sum(round(x * w / 7, 2)) FROM f JOIN a USING (a) JOIN tags USING (b) GROUP BY 1, 2";
+    let any_row = ("DELETE FROM f", "DELETE FROM f WHERE id % 3 = 0");
+    let a = ("UPDATE a SET k", "UPDATE a SET k = 1 WHERE a < 99");
+    let b = ("UPDATE b SET m", "UPDATE b SET m = 2 WHERE b > 50");
+    let p = ("UPDATE p SET z", "UPDATE p SET z = z * 2 WHERE h < 9");
+    let tags = ("UPDATE tags SET w", "UPDATE tags SET w = 1 WHERE tag = 3");
+    for (query, classes) in
+        [(cycle, vec![p, a, b, any_row]), (chain, vec![tags, b, any_row]), (rays, vec![tags, a, any_row])]
+    {
+        for count in 1..=classes.len() {
+            let (allow, statements): (Vec<_>, Vec<_>) = classes[..count].iter().copied().unzip();
+            let levels = star.capture(query, &allow.join("; "))?;
+            assert!(levels[0] <= FACTS + 6000 && levels.iter().sum::<u64>() <= 2 * FACTS, "{levels:?} for {allow:?}");
+            star.ask(query, &statements.join("; "))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_join_that_multiplies_against_all_estimates_is_taken_apart() -> Result<()> {
+    let mut star = Star::on(1)?;
+    // Nearly every key is unique, but the one that all facts have is there 40 times.
+    star.table("skewed (key int, w int) DISTRIBUTED REPLICATED", 5000, |row| vec![row.saturating_sub(39), row])?;
+    let query = "SELECT sum(x % (w + 1)) FROM f JOIN skewed ON key = h / 24";
+    assert_eq!(star.capture(query, "UPDATE f SET x")?[0], FACTS + 5000);
+    star.ask(query, "UPDATE f SET x = 5 WHERE b < 50").map(drop)
+}
+
+#[test]
+fn a_join_that_multiplies_is_made_if_its_product_folds() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.table("twins (id int, side int) DISTRIBUTED REPLICATED", 4 * 5000, |row| vec![row / 4, row % 4])?;
+    let query = "SELECT side, sum(x * z) FROM f JOIN twins ON twins.id = f.id / 12 JOIN p ON (p.h, k, m) = (f.h, 0, 0) GROUP BY 1";
+    assert!(star.capture(query, "UPDATE p SET z")?[0] <= 4 * 24);
+    star.ask(query, "UPDATE p SET z = h").map(drop)
+}
+
+#[test]
+fn one_column_of_a_wide_class_has_a_small_level() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT tag, sum(x * w) FROM f JOIN tags USING (b) WHERE x >= least AND tag = 0 GROUP BY 1";
+    star.capture(query, "UPDATE tags SET w, least")?;
+    assert!(star.ask(query, "UPDATE tags SET w = w * 2")?.contains("for UPDATE tags SET w BY (b, tag, least)"));
+    assert!(star.ask(query, "UPDATE tags SET least = 3")?.contains("level 0"));
+
+    let query = "SELECT sum(x) FROM f";
+    star.capture(query, "DELETE FROM f")?;
+    assert!(star.ask(query, "DELETE FROM f WHERE h < 12")?.contains("for DELETE FROM f BY (b, h)"));
+    assert!(star.ask(query, "DELETE FROM f WHERE h < 12; DELETE FROM f WHERE x < 500")?.contains("level 0"));
+    Ok(())
+}
+
+#[test]
+fn a_window_that_no_live_column_feeds_is_computed_in_advance() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT k, sum(so_far * z) FROM (
+        SELECT k, z, sum(x) OVER (PARTITION BY a ORDER BY id) AS so_far FROM f JOIN a USING (a) JOIN p USING (k, h) WHERE m = 0
+    ) s GROUP BY 1";
+    assert!(star.capture(query, "UPDATE p SET z")?[0] <= 12 * 24);
+    star.ask(query, "UPDATE p SET z = z + k")?;
+    star.capture(query, "UPDATE p SET z; DELETE FROM p")?;
+    star.ask(query, "UPDATE p SET z = z + k; DELETE FROM p WHERE h = 3").map(drop)
+}
+
+#[test]
+fn variables_are_not_copied_and_still_cover_the_rows_that_the_query_drops() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.client.execute("SET shrink_thresholds = 10")?;
+    star.capture("SELECT sum(x) FROM f WHERE id < 100", "UPDATE f SET x; DELETE FROM f WHERE h < 12")?;
+    let bytes = star.client.execute("SELECT bytes FROM whatif.captures")?;
+    assert!(bytes.scalar().context("no capture")?.parse::<u64>()? < FACTS, "{bytes}");
+    star.client.execute("DROP TABLE f")?;
+    for (statement, code) in [
+        ("UPDATE f SET x = 1 / (id - 50000)", Err("22012")),
+        ("UPDATE f SET x = 1 / (2 * id - 50001)", Ok(())),
+        ("DELETE FROM f WHERE id > 50000", Err("WI001")),
+        ("DELETE FROM f WHERE h * h < 100", Ok(())),
+    ] {
+        let outcome = star.client.run(&format!("WHAT IF ({statement}) SELECT * FROM c"))?;
+        assert_eq!(outcome.as_ref().map(drop).map_err(|failure| failure.code.as_str()), code, "{statement}");
+    }
+    Ok(())
+}
+
+#[test]
+fn sums_are_corrected_through_any_operator_that_keeps_runs_apart() -> Result<()> {
+    let mut star = Star::on(1)?;
+    for query in [
+        "SELECT k, sum(x) FROM f JOIN a USING (a) GROUP BY 1",
+        "SELECT k, count(*), sum(least(total, 9000)) FROM (SELECT a, sum(x) total FROM f GROUP BY 1) t JOIN a USING (a) GROUP BY 1",
+        "SELECT k, sum(so_far) FROM (SELECT a, sum(x) OVER (PARTITION BY a ORDER BY id) so_far FROM f) t JOIN a USING (a) GROUP BY 1",
+        "SELECT k, count(*) FROM a WHERE EXISTS (SELECT FROM f WHERE f.a = a.a AND x > 950) GROUP BY 1",
+    ] {
+        star.capture(query, "UPDATE f SET x; DELETE FROM f; INSERT INTO f; UPDATE a SET k")?;
+        for statements in [
+            "UPDATE f SET x = 999 WHERE id IN (7, 4711)",
+            "INSERT INTO f VALUES (-1, 5, 5, 5, 5000); DELETE FROM f WHERE a = 9",
+            "UPDATE f SET x = 999 WHERE a = 9; UPDATE a SET k = 0 WHERE a IN (9, 10)",
+        ] {
+            assert!(star.is_corrected(query, statements)?, "{query}: {statements}");
+        }
+        assert!(!star.is_corrected(query, "UPDATE f SET x = 999 WHERE id > 100")?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_table_that_is_read_twice_is_corrected_for_on_both_ends() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT near.k, far.k AS far, sum(x) FROM f JOIN a near USING (a) LEFT JOIN a far ON far.a = f.id % 4000 GROUP BY 1, 2";
+    star.capture(query, "UPDATE a SET k; DELETE FROM a")?;
+    assert!(star.is_corrected(query, "DELETE FROM a WHERE a IN (1, 2, 3); UPDATE a SET k = 0 WHERE a = 4")?);
+    Ok(())
+}
+
+#[test]
+fn changed_runs_are_swapped_in_where_nothing_can_be_subtracted() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT a, max(x), count(DISTINCT h) FROM f GROUP BY 1 HAVING min(x) < 50";
+    star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
+    assert!(star.is_corrected(query, "UPDATE f SET x = 1 WHERE id IN (7, 4711); DELETE FROM f WHERE a = 1")?);
+    Ok(())
+}
+
+#[test]
+fn a_ranking_opens_the_changed_runs_and_the_best_of_the_others() -> Result<()> {
+    let mut star = Star::on(1)?;
+    for order in ["DESC", "ASC", "DESC NULLS LAST"] {
+        let query = format!(
+            "SELECT a, h, nullif(sum(x), 777) AS total FROM f GROUP BY 1, 2 ORDER BY 3 {order}, 1, 2 LIMIT 20 OFFSET 3"
+        );
+        star.capture(&query, "UPDATE f SET x; DELETE FROM f; INSERT INTO f")?;
+        let leaders = star.client.execute("SELECT a FROM c")?.golden_rows().concat().join(", ");
+        assert!(star.is_corrected(&query, &format!("DELETE FROM f WHERE a IN ({leaders})"))?);
+        assert!(star.is_corrected(&query, "INSERT INTO f VALUES (-1, NULL, 0, 0, 9999), (-2, 7, 0, 99, -5)")?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_corrected_sum_of_zero_is_left_to_a_scan_on_a_cluster_too() -> Result<()> {
+    let mut star = Star::on(3)?;
+    let query = "SELECT b, sum(x) FROM f GROUP BY 1";
+    star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
+    assert!(star.is_corrected(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
+    star.ask(query, "DELETE FROM f WHERE b = 7 AND id >= 0")?;
+    star.ask(query, "UPDATE f SET x = 0 WHERE b = 7").map(drop)
+}
