@@ -147,13 +147,18 @@ impl Registry {
     }
 
     fn expected_rows(&self, plan: &Plan, estimates: &Estimates) -> f64 {
-        match plan {
-            Plan::Keep { input, .. } | Plan::Extend { input, .. } => self.expected_rows(input, estimates),
-            Plan::Aggregate { input, keys, .. } => {
-                estimates.combinations(keys.iter().copied()).min(estimate_rows(input, &self.sources).max(1.0))
-            }
-            _ => estimate_rows(plan, &self.sources),
-        }
+        let (groups, input) = groups_and_input(plan, estimates);
+        groups.min(estimate_rows(input, &self.sources).max(1.0))
+    }
+
+    /// An estimate for a table that is yet to be stored, which trusts filters only halfway: values are seldom even.
+    pub fn rows_at_most(&self, id: u32) -> u64 {
+        let definition = &self.get(id).definition;
+        let (groups, input) = groups_and_input(definition, &Estimates::of(definition, self));
+        let largest = terms_in(input).map(|id| self.statistics(id).rows).max().unwrap_or(0) as f64;
+        let rows = estimate_rows(input, &self.sources);
+        let is_limited = input.contains(&|node| matches!(node, Plan::Limit { .. } | Plan::Aggregate { .. }));
+        groups.min(if is_limited { rows } else { rows.max((rows * largest).sqrt()) }).ceil() as u64
     }
 
     /// Has the sink store the tables of terms from `first` on, laid out to suit the residual that will read them.
@@ -285,4 +290,13 @@ impl Registry {
 /// The tables of terms that a plan reads.
 pub fn terms_in(plan: &Plan) -> impl Iterator<Item = u32> + use<> {
     plan.sources().into_iter().filter_map(|source| if let Source::Terms(id) = source { Some(id) } else { None })
+}
+
+/// The most groups that the plan's topmost aggregate can have, if it ends in one, and the rows that it groups.
+fn groups_and_input<'p>(plan: &'p Plan, estimates: &Estimates) -> (f64, &'p Plan) {
+    match plan {
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } => groups_and_input(input, estimates),
+        Plan::Aggregate { input, keys, .. } => (estimates.combinations(keys.iter().copied()), input),
+        _ => (f64::INFINITY, plan),
+    }
 }

@@ -5,7 +5,7 @@ use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
 use language::{Table, TableColumn};
-use tables::{Entry, Kind, Note, Relation, Transaction, decode, from_cluster};
+use tables::{Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster};
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -88,10 +88,12 @@ impl Views<'_> {
         let now = Transaction::new(self.cluster.clone(), "");
         for entry in now.entries().await? {
             let Some(origin) = entry.origin() else { continue };
-            let terms = entry.relations.iter().map(|relation| relation.statistics.rows).sum();
+            // The files of a table that it keeps for its variables take no more room than they did.
+            let own = || entry.relations.iter().filter(|relation| relation.format == Format::Terms);
+            let terms = own().map(|relation| relation.statistics.rows).sum();
             let mut row =
                 vec![text(&entry.table.name), text("committed"), text(&entry.owner), Value::Null, fraction(1.0)];
-            row.extend([terms, Relation::bytes_of(&entry.relations)].map(count));
+            row.extend([terms, Relation::bytes_of(own())].map(count));
             row.extend([
                 text(&origin.definition),
                 origin.captured_at.clone(),

@@ -28,7 +28,7 @@ const TABLE_ROWS_FEW: u64 = 1_000_000;
 /// How one capture was answered.
 pub(super) enum Method {
     /// From its terms, after these quicker strategies had declined.
-    Terms { route: Route, declined: Vec<(Strategy, Declined)> },
+    Terms { route: Box<Route>, declined: Vec<(Strategy, Declined)> },
     /// From its tables. Absent for `sources()`, or else the reason that the scenario is not declared.
     Rerun(Option<Error>),
 }
@@ -192,7 +192,7 @@ impl Question<'_> {
                 let (mut route, declined) = self.route(asked, valuation, most_aggressive)?;
                 let plan = route.plan.take();
                 strategy = strategy.max(route.strategy);
-                methods.push(Method::Terms { route, declined });
+                methods.push(Method::Terms { route: Box::new(route), declined });
                 let inputs = asked.capture.polynomials.inputs(asked.found, plan.sources());
                 (plan, inputs)
             };

@@ -186,16 +186,19 @@ impl Corrector<'_> {
     /// An estimate of the share of the rows that pass.
     fn share_passing(&self, rows: &Plan, conditions: &[Expr]) -> f64 {
         let count = |conditions: Vec<Expr>| estimate_rows(&rows.clone().filter(conditions), &self.registry.sources);
+        // Of a comparison with a computed value, such as `id % 2 = 0`, nothing is known.
+        let is_computed = |arg: &Expr| matches!(arg, Expr::Call { function, .. } if *function != Function::Cast);
+        let known = ignoring(conditions, &|function, part| {
+            (function.is_comparison() || matches!(function, Function::In(_))) && part.args().iter().any(is_computed)
+        });
         // Estimates take values to be spread evenly over their range. That holds for identifiers, and seldom otherwise,
-        // so such a range gets the geometric mean of its estimate and of no condition at all.
-        let mut forget_uneven = |part: &Expr| {
+        // so any other range gets the geometric mean of its estimate and of no condition at all.
+        let even = ignoring(&known, &|function, part| {
             use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
-            let is_range = matches!(part, Expr::Call { function: Less | LessOrEqual | Greater | GreaterOrEqual, .. });
-            (is_range && self.registry.folds(rows, &part.columns())).then(|| true.into())
-        };
-        let mut lenient = conditions.to_vec();
-        lenient.iter_mut().for_each(|condition| condition.replace(&mut forget_uneven));
-        (count(conditions.to_vec()) * count(lenient)).sqrt() / count(vec![])
+            matches!(function, Less | LessOrEqual | Greater | GreaterOrEqual)
+                && self.registry.folds(rows, &part.columns())
+        });
+        (count(known) * count(even)).sqrt() / count(vec![])
     }
 
     /// Whether work that costs this share of a scan is worth doing in its place.
@@ -208,6 +211,17 @@ impl Corrector<'_> {
         self.cost_terms += share * self.registry.terms_read(plan) as f64;
         self.has_spared = true;
     }
+}
+
+/// The conditions, with some of their calls taken to be true.
+fn ignoring(conditions: &[Expr], is_ignored: &dyn Fn(&Function, &Expr) -> bool) -> Vec<Expr> {
+    let mut conditions = conditions.to_vec();
+    for condition in &mut conditions {
+        condition.replace(&mut |part| {
+            matches!(part, Expr::Call { function, .. } if is_ignored(function, part)).then(|| true.into())
+        });
+    }
+    conditions
 }
 
 fn conjuncts(condition: Expr) -> Vec<Expr> {

@@ -23,7 +23,7 @@ use crate::classes::{Classes, Line, parameters_in, readable, settable};
 use crate::correct::Ranking;
 use crate::estimate::Estimates;
 use crate::footprint::Footprint;
-use crate::registry::Registry;
+use crate::registry::{Registry, terms_in};
 use crate::sink::TermSink;
 use crate::split::Cut;
 
@@ -292,7 +292,10 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
         let cut = Cut { keeps_sums, ..Cut::new(self.subject.declaration, &live.classes) };
-        let terms = levels[finer].cut(&live, cut, registry).map(|level| registry.terms_read(&level.residual));
+        let terms = levels[finer].cut(&live, cut, registry).map(|level| {
+            let rows = |id| if id < first { registry.statistics(id).rows } else { registry.rows_at_most(id) };
+            terms_in(&level.residual).map(rows).fold(0, u64::saturating_add)
+        });
         let folds = (first..registry.len()).any(|id| registry.get(id).definition.contains(&is_aggregate));
         let work = work_of(first, registry, self.subject.context.partitions);
         registry.truncate(first);
