@@ -12,6 +12,7 @@ use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table
 
 use crate::build::{is_null, is_true, name, not, same};
 use crate::classes::{on_table, readable, settable};
+use crate::implied::Picked;
 use crate::valuation::{Edited, Valuation};
 use crate::variables::{Holds, Variables};
 
@@ -95,18 +96,19 @@ impl<'a> Admission<'a> {
 
     /// What is known of a column of a change's table, just before that change.
     fn bounds_before(&self, index: usize, column: Column, variables: &Variables) -> Bounds {
-        let table = &self.changes[index].table;
-        let is_as_captured = |position| {
-            let mut earlier = self.changes[..index].iter().filter(|earlier| earlier.table == *table);
-            earlier.all(|earlier| match &earlier.edit {
-                Edit::Insert { .. } => false,
-                edit => !assigned(edit).contains(&position),
-            })
-        };
-        match variables.statistics(table, column.id as usize) {
-            Some(statistics) if is_as_captured(column.id as usize) => bounds_of(statistics),
+        match variables.statistics(&self.changes[index].table, column.id as usize) {
+            Some(statistics) if self.is_as_captured(index, column) => bounds_of(statistics),
             _ => Bounds::ANY,
         }
+    }
+
+    /// Whether no statement before a change can have put other values into a column of its table.
+    fn is_as_captured(&self, index: usize, column: Column) -> bool {
+        let mut earlier = self.changes[..index].iter().filter(|earlier| earlier.table == self.changes[index].table);
+        earlier.all(|earlier| match &earlier.edit {
+            Edit::Insert { .. } => false,
+            edit => !assigned(edit).contains(&(column.id as usize)),
+        })
     }
 
     /// Whether a change can neither leave its class nor fail, as most show without a plan. It errs towards no.
@@ -117,13 +119,19 @@ impl<'a> Admission<'a> {
             Edit::Insert { .. } => return true,
         };
         let class = &self.presumed.declaration.classes[self.candidates[index][0]];
-        let has_domain = match &class.action {
-            Action::Update(domains) => domains.iter().any(|(_, domain)| !matches!(domain, Domain::Any)),
-            _ => false,
-        };
         let bounds = |column| self.bounds_before(index, column, variables);
-        let can_fail = |expr: &Expr| expr.can_fail() && expr.bounds(&bounds).can_fail;
-        class.scope.is_none() && !has_domain && !can_fail(condition) && !set.iter().any(|(_, value)| can_fail(value))
+        let picked = Picked::by(condition, &bounds);
+        let is_in_scope = class.scope.as_ref().is_none_or(|scope| {
+            scope.columns().into_iter().all(|column| self.is_as_captured(index, column)) && picked.all_meet(scope)
+        });
+        let is_sound = |(position, value): &(usize, Expr)| {
+            let is_in_domain = match within(domain_of(class, *position), value.clone()) {
+                Ok(test) => test.is_none_or(|test| picked.all_meet(&test)),
+                Err(_) => false,
+            };
+            is_in_domain && !(value.can_fail() && picked.bounds(value).can_fail)
+        };
+        is_in_scope && !(condition.can_fail() && condition.bounds(&bounds).can_fail) && set.iter().all(is_sound)
     }
 
     /// One validation for the captured rows, and one for the rows of each `INSERT`.
@@ -247,13 +255,12 @@ fn breach(
     values: &[(usize, Column, Column)],
 ) -> Result<Option<Expr>> {
     let out_of_scope = scope.map(|scope| not(scope.into()));
-    let Action::Update(domains) = &class.action else {
+    if class.action == Action::Delete {
         return Ok(out_of_scope.map(|outside| Expr::all([picked.clone(), outside])));
-    };
+    }
     let mut breaches = vec![];
     for (position, old, new) in values {
-        let domain = domains.iter().find(|(at, _)| at == position).map_or(&Domain::Any, |(_, domain)| domain);
-        let outside = within(domain, (*new).into())?.map(|within| not(is_true(within)));
+        let outside = within(domain_of(class, *position), (*new).into())?.map(|within| not(is_true(within)));
         let reasons: Vec<Expr> = out_of_scope.iter().cloned().chain(outside).collect();
         if !reasons.is_empty() {
             breaches.push(Expr::all([not(identical(*old, *new)?), Expr::any(reasons)]));
@@ -267,6 +274,12 @@ fn breach(
 fn identical(old: Column, new: Column) -> Result<Expr> {
     let ty = if old.ty.has_synonyms() { Type::Text } else { old.ty };
     Ok(same(Expr::from(old).cast(ty)?, Expr::from(new).cast(ty)?))
+}
+
+/// The values that a class lets a column be given.
+fn domain_of(class: &Class, position: usize) -> &Domain {
+    let Action::Update(domains) = &class.action else { return &Domain::Any };
+    domains.iter().find(|(at, _)| *at == position).map_or(&Domain::Any, |(_, domain)| domain)
 }
 
 /// The condition that a value lies in a domain, unless all do.

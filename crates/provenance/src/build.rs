@@ -40,6 +40,14 @@ pub fn only_if(condition: Expr, value: Expr) -> Expr {
     choose(condition, value, null)
 }
 
+/// The conditions that are all true exactly where this one is.
+pub fn conjuncts(condition: Expr) -> Vec<Expr> {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
+        condition => vec![condition],
+    }
+}
+
 /// A copy of the expression with `with` in the place of `part`.
 pub fn substituted(expr: &Expr, part: &Expr, with: &Expr) -> Expr {
     let mut expr = expr.clone();

@@ -25,6 +25,7 @@ mod clustering;
 mod correct;
 mod estimate;
 mod footprint;
+mod implied;
 mod levels;
 mod lift;
 mod lineage;

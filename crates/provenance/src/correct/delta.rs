@@ -8,8 +8,8 @@ use algebra::{JoinKind, Plan, Vary};
 use exact::{Column, Expr, Result};
 
 use super::Corrector;
+use super::aggregates::can_be_taken_back;
 use super::runs::equal_columns;
-use super::sums::is_subtractable;
 use crate::build::name;
 use crate::classes::Line;
 
@@ -45,7 +45,7 @@ impl Corrector<'_> {
                 let Some(runs) = self.recomputed_runs(&by_partners, &keys, is_now)? else { return Ok(None) };
                 parts.extend(runs);
             }
-            Plan::Aggregate { aggregates, additive: true, .. } if is_subtractable(aggregates) => {}
+            Plan::Aggregate { aggregates, additive: true, .. } if can_be_taken_back(aggregates) => {}
             Plan::Aggregate { keys, .. } => return self.recomputed_runs(plan, keys, is_now),
             Plan::Window { window, .. } => return self.recomputed_runs(plan, &window.partition, is_now),
             _ => {}

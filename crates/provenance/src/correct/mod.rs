@@ -4,7 +4,8 @@
 //! stale, but mostly only in part, and then the cost should follow the part that changes. All rests on two facts about
 //! plans, and no operator has a rule of its own:
 //!
-//! - A *linear* operator, such as a filter or one side of a join, maps a change of its input to a change of its output.
+//! - A *linear* operator, such as a filter or one side of a join, maps a change of its input to a change of its output
+//!   (`delta`).
 //! - A *keyed* operator, such as an aggregate or a window, works on each **run** of rows with one key by itself. So the
 //!   runs in which something changes are recomputed whole, and the others are left alone (`runs`).
 //!
@@ -12,24 +13,25 @@
 //!
 //! | Result | Brought up to date by | Module |
 //! |---|---|---|
-//! | Sums | adding the changed rows as they are now, and subtracting them as they were | `sums`, `delta` |
+//! | Sums and extremes | merging in the changed rows as they are now, and taking out what they were | `aggregates` |
 //! | Any table of terms that has a run's key | swapping the changed runs' rows for recomputed ones | here |
 //! | The first rows of a ranking | recomputing the changed runs, and the few others that were best | `ranking` |
 //!
 //! The outcome is an ordinary plan. Estimates decide whether it is worth running; they never decide what it gives.
 
+mod aggregates;
 mod delta;
 mod ranking;
 mod runs;
-mod sums;
 
 use algebra::{Fresh, JoinKind, Plan, Source, Vary, estimate_rows};
 use exact::{Column, Expr, Function, Result};
 use language::Edit;
 
+pub(crate) use self::aggregates::outermost_correctable;
 pub(crate) use self::ranking::Ranking;
 pub(crate) use self::runs::sources_of;
-pub(crate) use self::sums::outermost_sums;
+use crate::build::conjuncts;
 use crate::classes::{Classes, Line, inserting};
 use crate::levels::Polynomials;
 use crate::registry::{Registry, terms_in};
@@ -101,8 +103,8 @@ impl Corrector<'_> {
             return Ok(plan);
         }
         let Plan::Scan { source: Source::Terms(id), columns } = &plan else {
-            return match self.corrected_sums(&plan)? {
-                Some(sums) => Ok(sums),
+            return match self.corrected_aggregate(&plan)? {
+                Some(corrected) => Ok(corrected),
                 None => plan.map_inputs(|input| self.up_to_date(input)),
             };
         };
@@ -222,13 +224,6 @@ fn ignoring(conditions: &[Expr], is_ignored: &dyn Fn(&Function, &Expr) -> bool) 
         });
     }
     conditions
-}
-
-fn conjuncts(condition: Expr) -> Vec<Expr> {
-    match condition {
-        Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
-        condition => vec![condition],
-    }
 }
 
 /// Whether the plan might give other rows each time that it is run, so that no part of it can be recomputed.

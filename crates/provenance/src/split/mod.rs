@@ -27,7 +27,7 @@ use exact::{Column, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
-use crate::correct::outermost_sums;
+use crate::correct::outermost_correctable;
 use crate::registry::{Registry, terms_in};
 use region::Region;
 
@@ -92,7 +92,7 @@ impl<'a> Splitter<'a> {
     fn new(cut: Cut<'a>, plan: &Plan, registry: &'a mut Registry, multiplies: bool) -> Splitter<'a> {
         let is_finest = terms_in(plan).next().is_none();
         let fresh = Fresh::after([plan]);
-        let kept_sums = if cut.keeps_sums { outermost_sums(plan) } else { vec![] };
+        let kept_sums = if cut.keeps_sums { outermost_correctable(plan) } else { vec![] };
         Splitter {
             cut,
             is_finest,
