@@ -152,7 +152,7 @@ impl Registry {
     }
 
     /// An estimate for a table that is yet to be stored, which trusts filters only halfway: values are seldom even.
-    pub fn rows_at_most(&self, id: u32) -> u64 {
+    pub fn pessimistic_rows(&self, id: u32) -> u64 {
         let definition = &self.get(id).definition;
         let (groups, input) = groups_and_input(definition, &Estimates::of(definition, self));
         let largest = terms_in(input).map(|id| self.statistics(id).rows).max().unwrap_or(0) as f64;

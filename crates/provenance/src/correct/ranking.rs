@@ -96,8 +96,10 @@ impl Corrector<'_> {
         if !self.is_cheap(changed.share) {
             return Ok(None);
         }
-        self.spend(changed.share, first.rows);
-        let opened = self.best_runs(ranking.bests, &first, key.ty, &changed)?.and(changed);
+        let runs = self.registry.statistics(ranking.bests).rows.max(1) as f64;
+        self.spend(changed.share + first.count as f64 / runs, first.rows);
+        self.cost_terms += runs;
+        let opened = self.best_runs(ranking.bests, &first, key.ty, &changed)?.union(changed);
         self.restrict(first.rows, key, &opened);
         Ok(Some(plan))
     }

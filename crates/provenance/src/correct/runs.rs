@@ -1,15 +1,16 @@
 //! Finding the runs that a scenario changes, and recomputing only those.
 //!
-//! A run is a plan's rows with one value in some column, its *key*. If no statement sets that column, and every
+//! A run is the rows with one value in some column, its *key*, and terms lie so that those are mostly together.
+//! If no statement sets that column, and every
 //! aggregate and window on its way up keeps its values apart, then each run is computed from the terms with that key
 //! alone. The keys of the changed runs are found from the changed terms, and a semi-join with them, placed right above
 //! the scans, leaves those runs and no others.
 
 use algebra::{Fresh, JoinKind, Plan, join_keys};
-use exact::{Column, Expr, Result};
+use exact::{Column, Expr, Function, Result, Type};
 
 use super::{Corrector, is_unrepeatable};
-use crate::build::same;
+use crate::build::{name, same};
 use crate::estimate::Estimates;
 use crate::registry::Registry;
 
@@ -33,20 +34,29 @@ impl Keys {
         Keys { plans: vec![distinct], share }
     }
 
-    pub fn and(mut self, other: Keys) -> Keys {
+    pub fn union(mut self, other: Keys) -> Keys {
         self.plans.extend(other.plans);
         Keys { plans: self.plans, share: (self.share + other.share).min(1.0) }
     }
 
     /// A semi-join or an anti-join of rows with these values.
     pub fn join(&self, rows: Plan, kind: JoinKind, key: Column, fresh: &mut Fresh) -> Plan {
-        let mut inputs: Vec<Plan> = self.plans.iter().map(|plan| plan.renumbered(fresh)).collect();
+        // Across a join, the values may have come from integers of another width.
+        let ty = self.plans.iter().map(|plan| plan.columns()[0].ty).fold(key.ty, Type::max);
+        let widened = |column: Column| Expr::from(column).cast(ty).expect("an integer fits a wider one");
+        let mut inputs = vec![];
+        for plan in &self.plans {
+            let mut plan = plan.renumbered(fresh);
+            let value = widened(plan.columns()[0]);
+            let value = name(&mut plan, value, fresh);
+            inputs.push(plan.keep(vec![value]));
+        }
         let values = match inputs.len() {
-            0 => Plan::Values { columns: vec![fresh.column(key.ty)], rows: vec![] },
+            0 => Plan::Values { columns: vec![fresh.column(ty)], rows: vec![] },
             1 => inputs.remove(0),
-            _ => Plan::Union { inputs, columns: vec![fresh.column(key.ty)] },
+            _ => Plan::Union { inputs, columns: vec![fresh.column(ty)] },
         };
-        let on = vec![same(key.into(), values.columns()[0].into())];
+        let on = vec![same(widened(key), values.columns()[0].into())];
         rows.join(kind, values, on)
     }
 }
@@ -72,18 +82,18 @@ impl Corrector<'_> {
         }
         let mut changed = Keys::default();
         for (index, column) in sources_of(plan, key)? {
-            changed = changed.and(self.changed_runs(plan.inputs()[index], column)?);
+            changed = changed.union(self.changed_runs(plan.inputs()[index], column)?);
         }
         match plan {
             Plan::Vary { input, vary } if self.acts_at(plan) => {
                 let conditions = self.picked(vary);
                 let read = conditions.iter().flat_map(Expr::columns);
                 let share = self.share_passing(input, &conditions) * self.picks_a_run(input, read, key);
-                Some(changed.and(Keys::of(self.as_before(input).filter(conditions), key, share)))
+                Some(changed.union(Keys::of(self.as_before(input).filter(conditions), key, share)))
             }
             Plan::Join { left, right, on, .. } => {
                 let (own, other) = if left.columns().contains(&key) { (left, right) } else { (right, left) };
-                Some(changed.and(self.runs_with_changed_partners(own, other, on, key)?))
+                Some(changed.union(self.runs_with_changed_partners(own, other, on, key)?))
             }
             _ => Some(changed),
         }
@@ -181,9 +191,12 @@ fn filtered_inputs(plan: &Plan, key: Column, registry: &Registry) -> Option<Vec<
 /// The columns of one side that a join's conditions set equal to the other side's, each with that one.
 pub(super) fn equal_columns(side: &Plan, on: &[Expr]) -> Vec<(Column, Column)> {
     let (keys, _) = join_keys(on, &side.columns());
-    let plain = |key: algebra::JoinKey| match (key.left, key.right) {
-        (Expr::Column(ours), Expr::Column(theirs)) => Some((ours, theirs)),
+    let plain = |key: &Expr| match (key, key.args()) {
+        (Expr::Column(column), _) => Some(*column),
+        (Expr::Call { function: Function::Cast, ty, .. }, [Expr::Column(column)]) => {
+            (column.ty.is_integer() && ty.is_integer() && column.ty <= *ty).then_some(*column)
+        }
         _ => None,
     };
-    keys.into_iter().filter_map(plain).collect()
+    keys.iter().filter_map(|key| plain(&key.left).zip(plain(&key.right))).collect()
 }

@@ -293,7 +293,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let first = registry.len();
         let cut = Cut { keeps_sums, ..Cut::new(self.subject.declaration, &live.classes) };
         let terms = levels[finer].cut(&live, cut, registry).map(|level| {
-            let rows = |id| if id < first { registry.statistics(id).rows } else { registry.rows_at_most(id) };
+            let rows = |id| if id < first { registry.statistics(id).rows } else { registry.pessimistic_rows(id) };
             terms_in(&level.residual).map(rows).fold(0, u64::saturating_add)
         });
         let folds = (first..registry.len()).any(|id| registry.get(id).definition.contains(&is_aggregate));

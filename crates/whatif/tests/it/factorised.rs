@@ -29,7 +29,7 @@ impl Star {
             vec![id, a, b, h, x + 1]
         };
         star.table("f (id int, a int, b int, h int, x int) DISTRIBUTED BY (a)", FACTS, fact)?;
-        star.table("a (a int, k int) DISTRIBUTED BY (a)", 3000, |a| vec![a, a % 12])?;
+        star.table("a (a bigint, k int) DISTRIBUTED BY (a)", 3000, |a| vec![a, a % 12])?;
         star.table("b (b int, m int) DISTRIBUTED REPLICATED", 200, |b| vec![b, b % 6])?;
         let price = |row| vec![row % 12, row / 12 % 6, row / 72, row % 97];
         star.table("p (k int, m int, h int, z numeric(6, 2)) DISTRIBUTED REPLICATED", 12 * 6 * 24, price)?;
@@ -140,6 +140,26 @@ fn a_window_that_no_live_column_feeds_is_computed_in_advance() -> Result<()> {
 }
 
 #[test]
+fn a_parameter_in_whole_days_or_units_tells_apart_only_those() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.client.execute(
+        "CREATE TABLE t (at timestamp, n numeric(4, 2)) DISTRIBUTED REPLICATED;
+         INSERT INTO t VALUES ('1969-12-30 23:59:59.999999', -2.01), ('1969-12-31', -2), ('1969-12-31 00:00:00.000001', -1.99),
+           ('1969-12-31 12:00', -1.5), ('1970-01-01', -1), (NULL, NULL)",
+    )?;
+    for comparison in ["<", "<=", ">", ">="] {
+        let query = format!(
+            "SELECT count(*) FILTER (WHERE at {comparison} $day) a, count(*) FILTER (WHERE n {comparison} $n) b FROM t"
+        );
+        star.capture(&query, "SET $day date DEFAULT '2000-01-01'; SET $n integer DEFAULT 0")?;
+        let answer = star.client.execute("WHAT IF (SET $day = DATE '1969-12-31'; SET $n = -2) SELECT * FROM c")?;
+        let rerun = star.client.execute(&query.replace("$day", "DATE '1969-12-31'").replace("$n", "-2"))?;
+        assert!(answer.equals(&rerun, true), "{comparison}: {answer}");
+    }
+    Ok(())
+}
+
+#[test]
 fn variables_are_not_copied_and_still_cover_the_rows_that_the_query_drops() -> Result<()> {
     let mut star = Star::on(1)?;
     star.client.execute("SET shrink_thresholds = 10")?;
@@ -178,6 +198,16 @@ fn sums_are_corrected_through_any_operator_that_keeps_runs_apart() -> Result<()>
         }
         assert!(!star.is_corrected(query, "UPDATE f SET x = 999 WHERE id > 100")?);
     }
+    Ok(())
+}
+
+#[test]
+fn an_extreme_is_corrected_unless_it_is_taken_out() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT h, max(id + x), min(id), count(*) FROM f GROUP BY 1";
+    star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
+    assert!(star.is_corrected(query, "UPDATE f SET x = 99999 WHERE id = 4711; DELETE FROM f WHERE id = 5000")?);
+    assert!(!star.is_corrected(query, "DELETE FROM f WHERE id = 0")?);
     Ok(())
 }
 
