@@ -16,6 +16,12 @@
 //! **levels** (`levels`), each computed from a finer one's terms. Since a level remembers how, a scenario that needs
 //! the finest terms can recompute the next level's from them and go on from there, which is the polynomial in Horner's
 //! form (`route`), or recompute only the part that it changes (`correct`).
+//!
+//! | When | Modules |
+//! |---|---|
+//! | Capturing | `vary` and `lift` mark where scenarios act; `split` cuts; `levels` chooses; `variables` keeps what statements read |
+//! | Storing | `registry` lists the tables of terms, `estimate` and `clustering` describe them, and a [`TermSink`] runs their queries |
+//! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `route` and `correct` make its plan |
 
 mod admit;
 mod apart;
