@@ -155,7 +155,9 @@ impl Registry {
     pub fn pessimistic_rows(&self, id: u32) -> u64 {
         let definition = &self.get(id).definition;
         let (groups, input) = groups_and_input(definition, &Estimates::of(definition, self));
-        let largest = terms_in(input).map(|id| self.statistics(id).rows).max().unwrap_or(0) as f64;
+        let sources = input.sources();
+        let largest =
+            sources.iter().filter_map(|source| Some(self.sources.get(source)?.rows)).max().unwrap_or(0) as f64;
         let rows = estimate_rows(input, &self.sources);
         let is_limited = input.contains(&|node| matches!(node, Plan::Limit { .. } | Plan::Aggregate { .. }));
         groups.min(if is_limited { rows } else { rows.max((rows * largest).sqrt()) }).ceil() as u64
@@ -197,8 +199,9 @@ impl Registry {
             Some(residual) => Clustering::of(id, columns, residual, context.thresholds.shrink(CACHED_GROUPS_MAX)),
             None => Clustering::all_together(columns.len()),
         };
-        let replicated = self.statistics(id).rows <= context.merge_limit_terms;
-        Ok(TermQuery { id, plan, clustering, replicated, terms_max: u64::MAX })
+        let replicated = self.pessimistic_rows(id) <= context.merge_limit_terms;
+        let expected_terms = self.statistics(id).rows;
+        Ok(TermQuery { id, plan, clustering, expected_terms, replicated, terms_max: u64::MAX })
     }
 
     /// Takes note of what a query gave, and has the terms replicated if they have turned out to be few.
@@ -214,7 +217,10 @@ impl Registry {
         // The estimate is much better now that the keys' distinct values have been counted.
         let plan = self.merging(id);
         let is_small = self.expected_rows(&plan, &Estimates::of(&plan, self)) <= context.merge_limit_terms as f64;
-        if is_small && self.statistics(id).distribution != Distribution::Replicated {
+        // Terms that were made along with a larger table's are still in their partitions.
+        let is_as_expected =
+            query.replicated && self.statistics(id).rows <= context.merge_limit_terms.saturating_mul(2);
+        if (is_small || is_as_expected) && self.statistics(id).distribution != Distribution::Replicated {
             self.set_statistics(
                 id,
                 sink.store(TermQuery { plan, replicated: true, terms_max: u64::MAX, ..query }).await?,

@@ -95,10 +95,10 @@ impl Polynomials {
         let plan = match strategy {
             Strategy::Direct => return self.direct_route(valuation).map(Ok),
             _ if self.terms(level) < context.long_scan_terms => Err(Declined::FewTerms),
-            Strategy::Factorised => self.factorised(level, valuation, context)?,
-            Strategy::Corrected => self.corrected(level, valuation, context)?,
+            Strategy::Factorised => self.factorised(level, valuation, context)?.map(|plan| (level, plan)),
+            Strategy::Corrected => self.corrected(self.terms(level), valuation, context)?,
         };
-        Ok(plan.map(|plan| self.starting_at(level, strategy, plan)))
+        Ok(plan.map(|(level, plan)| self.starting_at(level, strategy, plan)))
     }
 
     fn starting_at(&self, level: usize, strategy: Strategy, plan: Plan) -> Route {

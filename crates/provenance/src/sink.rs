@@ -20,6 +20,8 @@ pub struct TermQuery {
     pub plan: Plan,
     /// How its rows had best be laid out.
     pub clustering: Clustering,
+    /// An estimate of its rows.
+    pub expected_terms: u64,
     /// Whether its rows are likely to be so few that one node should be able to read them all.
     pub replicated: bool,
     /// With more rows than this it is not wanted, and storing it ends in `Code::DECLINED`.

@@ -31,11 +31,13 @@ struct Printer {
 }
 
 impl Printer {
-    fn print(&mut self, TermQuery { id, plan, clustering, replicated, .. }: TermQuery) -> Statistics {
-        let rows = estimate_rows(&plan, &self.sources) as u64;
+    fn print(
+        &mut self,
+        TermQuery { id, plan, clustering, expected_terms: rows, replicated, .. }: TermQuery,
+    ) -> Statistics {
         let column = |column| {
             let distinct = estimate_rows(&plan.clone().aggregate(vec![column], vec![]), &self.sources) as u64;
-            ColumnStatistics { distinct, nullable: false, range: None }
+            ColumnStatistics { distinct: distinct.min(rows), nullable: false, range: None }
         };
         let columns = plan.columns().into_iter().map(column).collect();
         let statistics = Statistics { rows, distribution: distribution(replicated), columns };

@@ -263,11 +263,6 @@ impl Settings {
         self.amount("merge_limit_terms", COUNT_UNITS)
     }
 
-    /// How the sizes are scaled at which the code changes its ways.
-    pub fn thresholds(&self) -> algebra::Thresholds {
-        algebra::Thresholds::shrunk_by(self.amount("shrink_thresholds", COUNT_UNITS))
-    }
-
     /// From how many terms on a scenario looks for a way around reading them as they are.
     pub fn long_scan_terms(&self) -> u64 {
         self.amount("long_scan_terms", COUNT_UNITS)

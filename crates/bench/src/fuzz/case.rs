@@ -18,7 +18,6 @@ const SWEEP_POINTS: usize = 8;
 const SETTINGS: &[(u32, &[&str])] = &[
     (50, &["SET merge_limit_terms = 0", "SET merge_limit_terms = 4", "SET merge_limit_terms = 20"]),
     (65, &["SET long_scan_terms = 0", "SET long_scan_terms = 0", "SET long_scan_terms = 10"]),
-    (70, &["SET shrink_thresholds = 1000", "SET shrink_thresholds = 20000", "SET shrink_thresholds = 1000000"]),
     (15, &["SET fast_paths = off"]),
     (65, &[REFUSING]),
     (15, &["SET gather_limit_rows = 0", "SET gather_limit_rows = 5"]),

@@ -59,14 +59,15 @@ struct Corrector<'a> {
 }
 
 impl Polynomials {
-    /// A plan that avoids reading all of the level `start`, which is in the roll-up chain.
+    /// A plan that costs far less than reading so many terms, and the level of the roll-up chain that it starts from.
     pub(crate) fn corrected(
         &self,
-        start: usize,
+        scan_terms: u64,
         valuation: &Valuation,
         context: CostContext,
-    ) -> Result<Result<Plan, Declined>> {
-        let touched = valuation.footprint().within(&self.levels[start].live.classes);
+    ) -> Result<Result<(usize, Plan), Declined>> {
+        let touched = valuation.footprint().within(&self.levels[0].live.classes);
+        let start = self.levels.iter().rposition(|level| level.in_chain && level.live.covers(&touched)).unwrap_or(0);
         let chain = std::iter::successors(Some(start), |level| self.next_in_chain(*level, &touched));
         let mut reason = Declined::NoCoarserLevel;
         for coarse in Vec::from_iter(chain.skip(1)).into_iter().rev().map(|level| &self.levels[level]) {
@@ -86,8 +87,8 @@ impl Polynomials {
                 has_spared: false,
             };
             let plan = corrector.up_to_date(coarse.residual.clone())?;
-            if corrector.has_spared && corrector.is_cheap(corrector.cost_terms / self.terms(start).max(1) as f64) {
-                return valuation.apply(plan).map(Ok);
+            if corrector.has_spared && corrector.is_cheap(corrector.cost_terms / scan_terms.max(1) as f64) {
+                return Ok(Ok((start, valuation.apply(plan)?)));
             }
             reason = Declined::ManyTermsChange;
         }

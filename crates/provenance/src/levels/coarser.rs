@@ -239,6 +239,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
             let shrunk = READ_VALUES_MAX.map(|values| self.subject.context.thresholds.shrink(values));
             let mut footprints: Vec<_> = [u64::MAX].into_iter().chain(shrunk).map(reading_up_to).collect();
             footprints.dedup();
+            footprints.retain(|footprint| !footprint.accesses.is_empty());
             footprints
         };
         match class.action {

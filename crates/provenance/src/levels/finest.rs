@@ -71,7 +71,8 @@ impl<'a> Subject<'a> {
         for plan in questions {
             let plan = optimize(plan, self.tables)?;
             let clustering = Clustering::default();
-            let repeats = TermQuery { id: 0, plan, clustering, replicated: false, terms_max: u64::MAX };
+            let repeats =
+                TermQuery { id: 0, plan, clustering, expected_terms: 0, replicated: false, terms_max: u64::MAX };
             answers.push(sink.store(repeats).await?.rows == 0);
         }
         let mut answers = answers.into_iter();

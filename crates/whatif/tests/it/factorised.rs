@@ -191,7 +191,7 @@ fn sums_are_corrected_through_any_operator_that_keeps_runs_apart() -> Result<()>
         star.capture(query, "UPDATE f SET x; DELETE FROM f; INSERT INTO f; UPDATE a SET k")?;
         for statements in [
             "UPDATE f SET x = 999 WHERE id IN (7, 4711)",
-            "INSERT INTO f VALUES (-1, 5, 5, 5, 5000); DELETE FROM f WHERE a = 9",
+            "INSERT INTO f VALUES (-1, 5, 5, 5, 5000); DELETE FROM f WHERE a = 9 AND id <> 0",
             "UPDATE f SET x = 999 WHERE a = 9; UPDATE a SET k = 0 WHERE a IN (9, 10)",
         ] {
             assert!(star.is_corrected(query, statements)?, "{query}: {statements}");

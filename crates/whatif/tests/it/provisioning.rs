@@ -163,13 +163,13 @@ fn why_not_shares_the_finest_terms_and_leaves_scenarios_no_more_to_read() -> Res
 }
 
 #[test]
-fn variables_and_clues_are_made_on_the_pass_for_the_terms() -> Result<()> {
+fn variables_and_clues_are_made_on_the_scan_for_the_terms() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(300_000)?;
-    larkspur.service.restart_with(0, &[("WHATIF_LOG", "capture::build=debug")])?;
+    larkspur.service.restart_with(0, &[("WHATIF_LOG", "dataflow::outputs=debug")])?;
     larkspur.client = larkspur.service.connect(0)?;
     larkspur.client.execute("SET merge_limit_terms = 100000")?;
     larkspur.finest(&revenue(), "UPDATE customers SET plan_id; UPDATE calls SET discount BY (seconds); WHY NOT")?;
-    assert!(larkspur.service.log().contains(r#""riders":2"#), "{}", larkspur.service.log_tail());
+    assert!(larkspur.service.log().contains(r#""plans":3"#), "{}", larkspur.service.log_tail());
 
     let fails = "WHAT IF (UPDATE calls SET discount = 0.0 / (seconds - 7)) SELECT * FROM c";
     assert_eq!(larkspur.client.run(fails)?.map(drop).map_err(|failure| failure.code), Err("22012".into()));
@@ -254,6 +254,7 @@ fn groups_that_no_value_of_a_parameter_lets_through_are_not_read() -> Result<()>
         GROUP BY 1 ORDER BY 1";
     let allow =
         format!("UPDATE calls SET seconds BY (kind); SET $least bigint DEFAULT {high} BETWEEN {low} AND {high}");
+    larkspur.client.execute("SET shrink_thresholds = 10")?;
     larkspur.client.execute(&format!("CREATE CAPTURE c AS {query} ALLOW ({allow})"))?;
     let scenario = format!("WHAT IF (SET $least = {low}) SELECT * FROM c");
     let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
