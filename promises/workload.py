@@ -153,6 +153,22 @@ def scenario(table, count, rng):
     return facts, f"WHAT IF ({'; '.join(statements)}) " if statements else ""
 
 
+def is_aside(call, capture):
+    """Whether a scenario changes a sales table that the capture does not read.
+
+    That happens when the capture was replaced by one of another table.
+    """
+    return call.facts.get("table", capture.facts["table"]) != capture.facts["table"]
+
+
+def changes_felt(call, capture):
+    """A statement on a table that the capture does not read is run, and has no effect on it."""
+    changes = call.facts["changes"]
+    if is_aside(call, capture):
+        return [change for change in changes if call.facts["table"] not in change.split()]
+    return changes
+
+
 def what_if(name, table, rng):
     facts, prefix = scenario(table, rng.choice([0, 1, 1, 1, 2, 3]), rng)
     return Call("what if", name, f"{prefix}SELECT * FROM {name}", facts)

@@ -20,5 +20,5 @@ def judge(folder, oracle_dsn):
             verdict.figures["explained scenarios, by the nodes that they read"][int(nodes)] += 1
     answers.check(history, oracle_dsn, verdict)
     listings.check(history, verdict)
-    service.check(calls, events, verdict)
+    service.check(history, events, verdict)
     return verdict

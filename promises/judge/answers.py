@@ -22,17 +22,15 @@ def check(history, oracle_dsn, verdict):
     for call in history.calls:
         if call.outcome == "42P01":
             table = call.facts["table"] if call.kind == "create capture" else call.name
-            kept = history.may_be_absent(table, call)
+            kept = history.may_be_absent(table, call) or _may_name_a_dropped_table(history, call)
             verdict.hold(DURABLE, kept, call, f"{table} was acknowledged, and is unknown")
         elif call.outcome == "WI001":
-            tables = {capture.facts["table"] for capture in history.present(call.name, call)}
-            kept = "table" in call.facts and bool(tables - {call.facts["table"]})
-            verdict.hold(HONEST_ERRORS, kept, call, "a declared scenario was called undeclared")
+            verdict.hold(HONEST_ERRORS, False, call, "a declared scenario was called undeclared")
         elif call.ok and call.kind == "scan":
             kept = bool(history.present(call.name, call))
             verdict.hold(DURABLE, kept, call, "a dropped table answered")
             if _check_loads(history, call.name, loads_in(call), call, verdict):
-                reruns[call.name, loads_in(call)].append((call, call.sql))
+                reruns[call.name, loads_in(call)].append((call, [], call.sql))
         elif call.ok and call.kind == "what if":
             _place_scenario(history, call, reruns, verdict)
         elif call.ok and call.kind == "why not":
@@ -43,14 +41,27 @@ def check(history, oracle_dsn, verdict):
         with oracle.connection:
             for (table, numbers), calls in list(reruns.items())[share::CONNECTIONS]:
                 with oracle.holding(table, numbers):
-                    for call, sql in calls:
-                        _compare(oracle, call, sql, verdict)
+                    for call, changes, sql in calls:
+                        _compare(oracle, call, changes, sql, verdict)
             for call in questions[share::CONNECTIONS]:
                 _check_question(history, oracle, call, verdict)
 
     if reruns:
         with ThreadPoolExecutor(CONNECTIONS) as pool:
             list(pool.map(work, range(CONNECTIONS)))
+
+
+def _may_name_a_dropped_table(history, call):
+    """A capture needs none of its own tables, but a statement on any other needs that table."""
+    return (
+        call.kind != "create capture"
+        and any(workload.is_aside(call, capture) for capture in history.present(call.name, call))
+        and history.may_be_absent(call.facts["table"], call)
+    )
+
+
+def _finds_its_tables(history, call, capture):
+    return not workload.is_aside(call, capture) or bool(history.present(call.facts["table"], call))
 
 
 def _check_loads(history, table, numbers, read, verdict):
@@ -75,14 +86,15 @@ def _place_scenario(history, call, reruns, verdict):
     complaint = f"version {capture.facts['version']} answered after it was replaced or dropped"
     verdict.hold(DURABLE, capture in candidates, call, complaint)
     table, numbers = capture.facts["table"], history.snapshots[capture]
-    if call.facts.get("table", table) != table:
-        verdict.hold(EXACT, False, call, "a change to a table that it does not read was accepted")
+    if not _finds_its_tables(history, call, capture):
+        verdict.hold(DURABLE, False, call, "a change to a dropped table was accepted")
     elif numbers <= history.loads[table].keys():
-        reruns[table, numbers].append((call, workload.query(capture.facts, call.facts["least"])))
+        sql = workload.query(capture.facts, call.facts["least"])
+        reruns[table, numbers].append((call, workload.changes_felt(call, capture), sql))
 
 
-def _compare(oracle, call, sql, verdict):
-    with oracle.after(call.facts.get("changes", [])):
+def _compare(oracle, call, changes, sql, verdict):
+    with oracle.after(changes):
         columns, right = oracle.rows(sql)
     _, given = bag(call.columns, call.numeric, call.rows)
     kept = columns == call.columns and right == given
@@ -94,11 +106,11 @@ def _check_question(history, oracle, call, verdict):
     """A why-not answer does not tell its version, so it has to be right for one that is allowed."""
     complaints = []
     for capture in reversed(history.present(call.name, call)):
-        table = capture.facts["table"]
-        if call.facts.get("table", table) != table:
+        if not _finds_its_tables(history, call, capture):
             continue
+        changes = workload.changes_felt(call, capture)
         for numbers in _possible_snapshots(history, capture):
-            with oracle.holding(table, numbers), oracle.after(call.facts["changes"]):
+            with oracle.holding(capture.facts["table"], numbers), oracle.after(changes):
                 complaints.append(_fault_in_explanations(oracle, capture, call))
             if not complaints[-1]:
                 verdict.hold(EXPLAINED, True, call, "")

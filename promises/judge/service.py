@@ -2,6 +2,7 @@
 
 import bisect
 
+from .. import workload
 from ..record import ANSWERING, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
 from .verdict import AVAILABLE, DURABLE, HONEST_ERRORS, RECOVERS, TIMELY
 
@@ -15,7 +16,8 @@ REFUSALS = {"WI002", UNSENT, LOST, SILENT}
 CONFLICT, SENT_AWAY = "40001", "57P01"
 
 
-def check(calls, events, verdict):
+def check(history, events, verdict):
+    calls = history.calls
     phases = [event for event in events if event.kind == "phase"]
     starts = [phase.time for phase in phases]
     waits = {duty: [] for duty in DUTIES}
@@ -28,7 +30,7 @@ def check(calls, events, verdict):
         _check_refusal(call, duty, calls, verdict)
         if call.kind == "what if" and call.ok:
             waits[duty].append(call)
-    _check_waits(waits, verdict)
+    _check_waits(history, waits, verdict)
     for event in events:
         if event.kind == "breach" or (event.kind == "phase" and event.duty == CALM):
             verdict.hold(RECOVERS, event.kind != "breach", None, event.what)
@@ -70,7 +72,7 @@ def _had_a_rival(write, calls):
     )
 
 
-def _check_waits(waits, verdict):
+def _check_waits(history, waits, verdict):
     titles = {
         CALM: "all up",
         PROMPT: "one or two down",
@@ -86,6 +88,13 @@ def _check_waits(waits, verdict):
                 p99_ms=ms[len(ms) * 99 // 100],
                 worst_ms=ms[-1],
             )
-    bound_s = max((call.wait_s for call in waits[CALM]), default=0) + EXTRA_WAIT_S
+    # A statement on another table may scan it. That is held to the bound, but must not loosen it.
+    usual = [call for call in waits[CALM] if not _is_aside(history, call)]
+    bound_s = max((call.wait_s for call in usual), default=0) + EXTRA_WAIT_S
     for call in waits[PROMPT]:
         verdict.hold(TIMELY, call.wait_s <= bound_s, call, f"waited more than {bound_s:.2f} s")
+
+
+def _is_aside(history, call):
+    capture = history.version_in(call)
+    return capture is not None and workload.is_aside(call, capture)
