@@ -13,6 +13,7 @@ from .oracle import Oracle, bag
 from .verdict import ATOMIC, DURABLE, EXACT, EXPLAINED, HONEST_ERRORS
 
 CONNECTIONS = 3
+QUESTIONS = {"what if", "why not", "explain"}
 
 
 def check(history, oracle_dsn, verdict):
@@ -54,7 +55,8 @@ def check(history, oracle_dsn, verdict):
 def _may_name_a_dropped_table(history, call):
     """A capture needs none of its own tables, but a statement on any other needs that table."""
     return (
-        call.kind != "create capture"
+        call.kind in QUESTIONS
+        and f'"{call.facts.get("table")}"' in call.message.splitlines()[0]
         and any(workload.is_aside(call, capture) for capture in history.present(call.name, call))
         and history.may_be_absent(call.facts["table"], call)
     )
@@ -77,7 +79,8 @@ def _place_scenario(history, call, reruns, verdict):
     capture = history.version_in(call)
     if not call.rows:
         # Only a capture of a table that was still empty has no marked row to show.
-        kept = any(not history.bounds(c.facts["table"], c)[0] for c in candidates)
+        possible = [c for c in candidates if _finds_its_tables(history, call, c)]
+        kept = any(not history.bounds(c.facts["table"], c)[0] for c in possible)
         verdict.hold(EXACT, kept, call, "the answer is empty")
         return
     shown = capture is not None and history.may_show(capture, call)
