@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import day, merging, render, wide
+from .costs import run as costs
 from .measure import on_free_cores
 from .suites import all_suites
 from .workload import CACHE, ROOT
@@ -108,6 +109,16 @@ def main():
     command.add_argument("--calls", type=int, default=3_000_000)
     command.add_argument("--padding-bytes", type=int, default=5000)
     command.set_defaults(action=wide.run)
+
+    command = commands.add_parser("costs", parents=[program], help="fuzz for captures and scenarios that cost too much")
+    command.add_argument("--seed", type=int, default=0, help="the first")
+    command.add_argument("--cases", type=int, default=100)
+    command.add_argument("--rows", type=int, default=2_000_000, help="of the largest table")
+    command.add_argument("--jobs", type=int, default=1, help="cases side by side; each takes a core")
+    command.add_argument("--shrink", action="store_true", help="make each finding as simple as it can be")
+    command.add_argument("--verbose", action="store_true", help="print every case")
+    command.add_argument("--findings", type=Path, default=ROOT / "target/findings/costs")
+    command.set_defaults(action=costs.run)
 
     args = parser.parse_args()
     args.action(args)
