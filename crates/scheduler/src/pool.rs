@@ -3,6 +3,10 @@
 //! A task that is woken gets an idle thread, or else a new one. So a pool has about as many threads as it ever had polls
 //! running at once, and the kernel shares the cores among them. Only when a pool is at its bound do tasks wait in line.
 //!
+//! Sharing a core is bad for *short* polls, though: each is preempted midway, and some then wait for dozens of others. So
+//! the interactive pool runs only one short poll for each core, and the other tasks wait in order of arrival. A poll that
+//! lasts past [`SHORT_POLL`] is no longer short, and the watchdog then lets the next task run beside it.
+//!
 //! A thread that *overruns*, by being demoted or staying in one poll for long, does not count towards that bound but towards a second
 //! one. A thread that has been demoted ends after its poll, since only root may make a thread less nice again.
 
@@ -12,6 +16,7 @@ use std::future::poll_fn;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
 use parking_lot::Mutex;
@@ -23,6 +28,8 @@ use crate::{CORES, Priority, watchdog};
 
 /// Statements and plans are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
+/// The longest that a task waits for one poll of another.
+pub(crate) const SHORT_POLL: Duration = Duration::from_millis(2);
 
 pub(crate) static POOLS: LazyLock<[Pool; 3]> = LazyLock::new(|| Priority::ALL.map(Pool::new));
 
@@ -35,6 +42,7 @@ thread_local! {
 pub(crate) struct Pool {
     pub priority: Priority,
     threads_max: usize,
+    short_polls_max: usize,
     /// How many more it may have for threads that overrun.
     pub overruns_max: usize,
     state: Mutex<State>,
@@ -49,6 +57,10 @@ struct State {
     /// Threads that have been asked for and are not yet among the workers.
     starting: usize,
     overruns: usize,
+    /// The workers that are in a short poll or about to begin one, each with when it began.
+    short: Vec<(Arc<Worker>, Instant)>,
+    /// Whether the watchdog knows that tasks wait for short polls to end.
+    is_watched: bool,
 }
 
 pub(crate) struct Worker {
@@ -107,6 +119,13 @@ pub(crate) fn show_to_watchdog(job: Option<Arc<Job>>) {
     WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().job, job)));
 }
 
+impl Worker {
+    fn wake(&self) {
+        self.is_idle.store(false, Release);
+        self.thread.unpark();
+    }
+}
+
 impl Pool {
     fn new(priority: Priority) -> Pool {
         let cores = *CORES;
@@ -114,7 +133,8 @@ impl Pool {
             Priority::Interactive => (cores + 15, cores + 31),
             Priority::Scan | Priority::Bulk => (2 * cores + 6, cores + 15),
         };
-        Pool { priority, threads_max, overruns_max, state: Mutex::default() }
+        let short_polls_max = if priority == Priority::Interactive { cores } else { usize::MAX };
+        Pool { priority, short_polls_max, threads_max, overruns_max, state: Mutex::default() }
     }
 
     fn has_this_thread(&self) -> bool {
@@ -126,10 +146,15 @@ impl Pool {
     fn push(&self, task: Runnable, runtime: Handle) {
         let mut state = self.state.lock();
         state.ready.push_back((task, runtime));
-        if let Some(worker) = state.idle.pop() {
+        if state.short.len() >= self.short_polls_max {
+            if !std::mem::replace(&mut state.is_watched, true) {
+                drop(state);
+                watchdog::wake();
+            }
+        } else if let Some(worker) = state.idle.pop() {
+            state.short.push((worker.clone(), Instant::now()));
             drop(state);
-            worker.is_idle.store(false, Release);
-            worker.thread.unpark();
+            worker.wake();
         } else if self.threads_wanted(&state) > 0 {
             drop(state);
             // A thread inherits the niceness of the one that starts it, so the watchdog starts them all.
@@ -137,9 +162,26 @@ impl Pool {
         }
     }
 
+    /// Lets tasks run beside the polls that are no longer short. Says whether any still waits.
+    pub fn pass_long_polls(&self) -> bool {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.short.retain(|(_, began)| now < *began + SHORT_POLL);
+        let count = state.ready.len().min(self.short_polls_max.saturating_sub(state.short.len())).min(state.idle.len());
+        let first = state.idle.len() - count;
+        let woken = state.idle.split_off(first);
+        state.short.extend(woken.iter().map(|worker| (worker.clone(), now)));
+        state.is_watched = !state.ready.is_empty();
+        let is_watched = state.is_watched;
+        drop(state);
+        woken.iter().for_each(|worker| worker.wake());
+        is_watched
+    }
+
     fn threads_wanted(&self, state: &State) -> usize {
         let room = (self.threads_max + state.overruns).saturating_sub(state.workers.len() + state.starting);
-        if state.idle.is_empty() { state.ready.len().saturating_sub(state.starting).min(room) } else { 0 }
+        let may_run = state.ready.len().min(self.short_polls_max.saturating_sub(state.short.len()));
+        if state.idle.is_empty() { may_run.saturating_sub(state.starting).min(room) } else { 0 }
     }
 
     pub fn workers(&self) -> Vec<Arc<Worker>> {
@@ -200,12 +242,16 @@ impl Pool {
         let is_demoted = worker.running.lock().priority != self.priority;
         loop {
             let mut state = self.state.lock();
+            state.short.retain(|(other, _)| !Arc::ptr_eq(other, worker));
             let is_surplus = state.ready.is_empty() && state.workers.len() > self.threads_max + state.overruns;
             if is_demoted || is_surplus {
                 state.workers.retain(|other| !Arc::ptr_eq(other, worker));
                 return None;
             }
-            if let Some(task) = state.ready.pop_front() {
+            if state.short.len() < self.short_polls_max
+                && let Some(task) = state.ready.pop_front()
+            {
+                state.short.push((worker.clone(), Instant::now()));
                 return Some(task);
             }
             worker.is_idle.store(true, Relaxed);

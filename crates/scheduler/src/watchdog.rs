@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use exact::{Code, Error};
 
-use crate::pool::{POOLS, Pool, Worker};
+use crate::pool::{POOLS, Pool, SHORT_POLL, Worker};
 use crate::{Account, Priority, memory};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -65,8 +65,11 @@ fn watch() {
                 last_work = last_tick;
             }
         }
+        let has_waiting_tasks = POOLS[Priority::Interactive as usize].pass_long_polls();
         POOLS.iter().for_each(Pool::start_threads);
-        if last_work.elapsed() < SLEEPS_AFTER {
+        if has_waiting_tasks {
+            std::thread::park_timeout(SHORT_POLL / 2);
+        } else if last_work.elapsed() < SLEEPS_AFTER {
             std::thread::park_timeout(TICK.saturating_sub(last_tick.elapsed()));
         } else {
             sleep_until_there_is_work();
