@@ -26,6 +26,8 @@ class Costs:
     terms: int = 0
     # For each scenario, its milliseconds and those of its rerun.
     scenarios: list = field(default_factory=list)
+    # How many of their answers could be held to the rerun's.
+    checked: int = 0
     # What is wrong, by kind.
     findings: dict = field(default_factory=dict)
 
@@ -49,6 +51,10 @@ def cost(node, sql):
     with heap_mib([node.process.pid]) as samples:
         took_ms, _ = cpu_ms(node, sql)
     return took_ms, max(samples)
+
+
+def what_if(statements):
+    return f"WHAT IF ({'; '.join(statements)}) SELECT * FROM report"
 
 
 def rerun(node, schema, case, statements):
@@ -84,17 +90,18 @@ def measure(binary, folder, core, schema, case):
             # So that no rerun can stand in.
             node.run(f"DROP TABLE {', '.join(tables)}")
             for statements, (rerun_ms, expected) in zip(scenarios, reruns):
-                what_if = f"WHAT IF ({'; '.join(statements)}) SELECT * FROM report"
-                # The first asking may also read the terms from the disk.
-                took_ms, rows = min((cpu_ms(node, what_if) for _ in range(2)), key=lambda asked: asked[0])
+                asked = what_if(statements)
+                # The first asking may also read the terms from the disk, as the query before it did the tables.
+                took_ms, rows = min((cpu_ms(node, asked) for _ in range(2)), key=lambda outcome: outcome[0])
                 costs.scenarios.append((took_ms, rerun_ms))
+                costs.checked += expected is not None
                 if expected is not None and Counter(rows) != Counter(expected):
-                    costs.findings["wrong answer"] = what_if
+                    costs.findings["wrong answer"] = asked
                 if took_ms > NOISE * rerun_ms:
-                    costs.findings["slow scenario"] = f"{took_ms:.0f} ms against {rerun_ms:.0f}: {what_if}"
+                    costs.findings["slow scenario"] = f"{took_ms:.0f} ms against {rerun_ms:.0f}: {asked}"
         except psycopg.Error as error:
             costs.findings[f"failed {step}"] = f"{error.sqlstate} {error}".splitlines()[0]
-    if costs.terms:
+    if costs.capture_ms:
         judge_capture(costs)
     return costs
 
