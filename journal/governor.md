@@ -70,3 +70,26 @@ A lone node on one core with 15 million calls, in the same runs:
 - DataFusion's tasks first shared their parent's scope. One that outlived its parent could then not be stopped.
 - Checking a user's rights at each statement was not enough: `ALTER USER` read the account and wrote it back over a `DROP` that had come
   between. It is now a compare-and-swap.
+
+## Short polls wait in line
+
+Giving every woken task a thread made the slowest 1% five times slower on a saturated core: up to 16 threads were runnable, the
+kernel preempted requests midway, and some then waited for dozens of others. The median *improved*, which is how it hid.
+Now the interactive pool runs one short poll for each core, and a poll that passes 2 ms gives up its place.
+
+One core of an EPYC, the load on a second core, two machines, three alternating rounds on each, 4 s a run. The ranges are over all six.
+
+    whatif-bench setup … --calls 300000 --copies 1 --only revenue
+    whatif-bench load … --only revenue.cut_prices --checks 0 --seconds 4 --flat-out --analysts 8
+
+| ms | 7c01512 | A thread for each task | One short poll a core |
+|---|---|---|---|
+| Eight clients flat out: median | 1.5–1.8 | 1.0–1.3 | 1.4–2.6 |
+| … slowest 1% | 2.9–3.9 | 12.8–18.1 | 1.9–7.2 |
+| … thousands of requests | 17–22 | 15–21 | 11–23 |
+| One client: slowest 1% | 0.5–0.7 | 0.5–0.8 | 0.5–1.4 |
+| Bursts of forty: the longest of 160 | 12–18 | 15–48 | 9–42 |
+
+The longest wait in a burst is still worse than it was in half of the runs, and we have not found why. The price of the line is
+that forty *heavy* statements that arrive together hold a cheap one behind them up by 2 ms each. That was not measured, and
+the benchmark of hostile statements has not been run again since.

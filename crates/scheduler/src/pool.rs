@@ -5,7 +5,8 @@
 //!
 //! Sharing a core is bad for *short* polls, though: each is preempted midway, and some then wait for dozens of others. So
 //! the interactive pool runs only one short poll for each core, and the other tasks wait in order of arrival. A poll that
-//! lasts past [`SHORT_POLL`] is no longer short, and the watchdog then lets the next task run beside it.
+//! lasts past [`SHORT_POLL`] is no longer short, and the watchdog then lets the next task run beside it. So a task
+//! waits for that long at most for each task ahead of it.
 //!
 //! A thread that *overruns*, by being demoted or staying in one poll for long, does not count towards that bound but towards a second
 //! one. A thread that has been demoted ends after its poll, since only root may make a thread less nice again.
@@ -256,7 +257,11 @@ impl Pool {
             }
             worker.is_idle.store(true, Relaxed);
             state.idle.push(worker.clone());
+            let needs_watching = !state.ready.is_empty() && !std::mem::replace(&mut state.is_watched, true);
             drop(state);
+            if needs_watching {
+                watchdog::wake();
+            }
             while worker.is_idle.load(Acquire) {
                 std::thread::park();
             }

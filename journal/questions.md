@@ -1,0 +1,54 @@
+# Statements that read other tables, reruns, and answers as relations
+
+## The problem
+
+An analyst met a refusal within the first hour: a price sheet (`UPDATE … FROM`), a list of customers (`IN (SELECT …)`), a
+change that nobody had declared, or two answers side by side. The contract asks that the first two stay on the fast paths,
+and that the capture keep nothing more for them.
+
+## Subqueries become constants
+
+Everything below the binder knows an edit as a function of one row: corrections, levels and validation queries all look
+inside its expressions.
+
+| Option | Verdict |
+|---|---|
+| Let an edit hold a plan, and replace `Vary` by real joins | Not built. Every part of `provenance` that reads an edit would need a second case, and so would the real `UPDATE`. It is the only option under which a list of many millions could stay in its shards. |
+| Run the statement on each distinct combination of the columns that it reads, and make one lookup of the result | Built, as the fallback. It is right for any statement, but reads the changed table, which may be dropped or have billions of rows. |
+| Read the other side of each join by itself, and make the join a list or a lookup | Built, and tried first. It costs what the other tables do. It declines for a join on more than equal keys. |
+
+So the only thing new below the binder is `Function::Lookup`. The price is that the constants travel with the plan, and are
+bounded: four million rows, and the node's memory for results.
+
+The same crate gives real `UPDATE`s and `DELETE`s their meaning, and reruns theirs: a table "after the scenario" is a scan
+with the edits on top, and is never stored.
+
+## One function chooses
+
+Before, retries were in two places: one loop went to a plainer strategy, and its caller ran again if validation disagreed. A
+rerun would have been a third. `ask/strategy.rs` now has them all in one loop.
+
+A rerun must raise a statement's error also on rows that the query never reads. It does so by one more scan for each statement
+that can fail. Counting changed rows is the same scan, so `count_changes` came free. On the fast path it is off by default,
+since it would cost a scan of the table for a scenario of a millisecond.
+
+## What the fuzzer and the reviewer found
+
+- **A scenario of 30,000 statements overflowed the stack and ended the node,** as it had all along. Scenarios now have a limit.
+- **A NULL in an `IN` list counts for PostgreSQL's cost of a conjunct,** and so decides which error is seen. We left it out.
+- Whether `a * b > 1 AND k NOT IN (SELECT …)` overflows depends on whether PostgreSQL hashes the subquery. The fuzzer therefore
+  puts no arithmetic beside a subquery.
+- A wrong guess: that pushing a `SELECT`'s conditions into a capture could not change an outcome. It hides the errors of the groups
+  that are filtered out. PostgreSQL pushes them too, so it is right, but a test had relied on the error.
+
+## Sweeps
+
+`IN (10, 15)` and `IN (10, 12.5)` gave different rows at 10, since a list had one type and `10 / 100` is 0. Making every input a
+numeric would give analysts the 135 that they expect, but breaks `date + $days` and differs from writing the literal. So each
+value keeps its own type, and a mixed list gets a notice. The first version took the result's types from the first point, and
+would have sent a numeric as an integer; the reviewer saw that.
+
+## Lineage
+
+`sources()` picks among the table's own rows with a semi join, because the rewritten query repeats a row once for each row that it fed,
+and two rows may be the same. The conditions that reach the scan inside are copied to the scan outside, so that both skip files.
