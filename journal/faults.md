@@ -292,6 +292,9 @@ latter for ever, and `five_nodes_with_two_lost_only_answer_until_one_returns_or_
 back on an old disk, together with the two that had been replaced. Those three were a quorum of the *old* membership. They asked the seeds and each other,
 heard of nothing newer, and resumed after twenty seconds. The two new voters were alive and asked them for reports all the while, but a question did not carry what the asker knew.
 
-**Fix.** It does now, and a stopped voter takes a newer membership from whoever asks it. But a node is told only if
-somebody asks it, and voters that have a leader ask only each other. So a whole quorum of voters that were replaced while away, or that have old disks, can still resume if
-none of them is a current voter and no seed that answers knows better. Having the leader call on the seeds now and then would narrow that, and is not built.
+**Fix.** It does now, and a stopped voter takes a newer membership from whoever asks it. At first a node was told only if
+somebody had a reason to ask it, and voters that have a leader ask only each other. So three former voters still resumed *beside* their three
+successors, as a test on eight nodes showed. Now every running voter calls on the seeds and on the nodes that are down, every two seconds. Having only the leader call
+would have missed the case where the successors have no quorum, or where the leader alone is cut off from those that return.
+
+What remains is three that hear from no later voter at all. They cannot tell themselves from three current voters whose two fellows are lost.

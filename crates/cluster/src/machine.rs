@@ -96,6 +96,7 @@ impl Machine {
         node.context.spawn(tend_space(machine.store.clone()));
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
+            node.context.spawn(voter.clone().announce());
         }
         let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
         let others = Vec::from_iter(seeds.filter(|seed| **seed != node.context.settings.address));

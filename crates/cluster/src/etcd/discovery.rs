@@ -1,22 +1,28 @@
 //! How a node keeps up with who the voters are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::membership::{MEMBERSHIP_FILE, Membership, Question, Report};
+use super::membership::{MEMBERSHIP_FILE, Membership, Question, Report, VoterState};
 use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter};
 use crate::Result;
-use crate::catalog::record;
+use crate::catalog::{FORGETS_AFTER, record};
 use crate::disk::blocking;
 use crate::disk::folder::replace_file;
 use crate::encoding::encode;
 use crate::placement::{voters_for_a_change, voters_wanted};
 
 const FIRST_NODES_ASKED: usize = 8;
+/// Voters are drawn from the first nodes of the map, so the former ones are among those.
+const DOWN_NODES_TOLD: usize = 32;
+/// Several times within the wait of a stopped voter for silent ones.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(FORGETS_AFTER.as_secs() / 8);
 
 impl Voter {
     /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
@@ -58,6 +64,25 @@ impl Voter {
         };
         let path = self.folder.join(MEMBERSHIP_FILE);
         blocking(move || Ok(replace_file(&path, &content)?)).await
+    }
+
+    /// While this node's voter runs, tells the membership to every node that might return with an older one: the seeds,
+    /// and those that are down. A former voter has never heard of its successors, so it cannot ask them.
+    pub async fn announce(self: Arc<Self>) {
+        loop {
+            sleep(ANNOUNCE_EVERY).await;
+            let absent: BTreeSet<_> = {
+                let known = self.known.lock();
+                if !matches!(known.state, VoterState::Running { .. }) {
+                    continue;
+                }
+                let nodes = known.map.iter().flat_map(|map| map.members.values());
+                let down = nodes.filter(|node| !node.is_up()).map(|node| &node.address).take(DOWN_NODES_TOLD);
+                let is_member = |address: &String| known.membership.members.iter().any(|it| it.address == *address);
+                down.chain(&self.peering.seeds).filter(|address| !is_member(address)).cloned().collect()
+            };
+            self.reports(absent.into_iter().collect()).await;
+        }
     }
 
     /// Gets the membership from one voter, always the same, and tells whether that worked. It spares the others.

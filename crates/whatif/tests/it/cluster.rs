@@ -277,6 +277,38 @@ fn replaced_voters_and_an_old_disk_do_not_bring_back_an_old_catalog() -> Result<
     Ok(())
 }
 
+/// The voters on 5, 6 and 7 have a leader, so they have nothing to ask of the three that return, who have never heard of them.
+#[test]
+fn former_voters_that_return_together_do_not_resume_beside_their_successors() -> Result<()> {
+    let mut service = start(WHATIF, 8)?;
+    await_health(&service, 5)?;
+    ensure!(voters(&service, 5)? == [0, 1, 2, 3, 4]);
+    let backup = service.folder().join("backup");
+    service.pause(1)?;
+    ensure!(Command::new("cp").arg("-a").arg(service.data(1)).arg(&backup).status()?.success());
+    service.resume(1)?;
+    for (lost, successors) in [(&[2, 4][..], "2"), (&[1], "3")] {
+        lost.iter().try_for_each(|node| service.kill(*node))?;
+        let new = service.addresses()[5..].join("', '");
+        let query = format!("SELECT count(*) FROM whatif.nodes WHERE voter AND sql IN ('{new}')");
+        await_answer(&service, 5, &query, successors)?;
+    }
+    service.connect(5)?.execute("CREATE TABLE later (n bigint)")?;
+
+    [0, 3].into_iter().try_for_each(|node| service.kill(node))?;
+    // Until they have elected a leader, the successors ask the seeds anyway.
+    std::thread::sleep(Duration::from_secs(10));
+    service.wipe(1)?;
+    fs::rename(backup, service.data(1))?;
+    [1, 2, 4].into_iter().try_for_each(|node| service.restart(node))?;
+    // Longer than silent voters are waited for.
+    std::thread::sleep(Duration::from_secs(30));
+    assert!(!service.log().contains("resumes from its disk"), "{}", service.log_tail());
+    [0, 3].into_iter().try_for_each(|node| service.restart(node))?;
+    await_health(&service, 2)?;
+    (0..8).try_for_each(|node| service.connect(node)?.execute("SELECT * FROM later").map(drop))
+}
+
 #[test]
 fn damaged_copies_are_never_read_and_are_made_again() -> Result<()> {
     let service = start(WHATIF, 5)?;
