@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::signature::floats;
-use crate::{Code, Error, Expr, Result, Type};
+use crate::{Accumulator, Code, Error, Expr, Result, Type, Vector, kernel};
 
 /// How many more digits a sum has room for than its values. No query gets through 10^15 rows.
 const SUM_DIGITS: u32 = 15;
@@ -44,6 +44,35 @@ impl Aggregate {
 
     pub fn count_rows() -> Aggregate {
         Aggregate { fold: Fold::Count, argument: true.into(), distinct: false, ty: Type::Int8 }
+    }
+
+    /// Its result for each run of its argument's values. `ends` has the row after each run's last. Not for `DISTINCT`.
+    pub fn of_runs(&self, values: &Vector, ends: &[u32]) -> Result<Vector> {
+        match self.fold {
+            Fold::Count => {}
+            _ if ends.len() == values.len => return values.cast(self.ty),
+            _ if let Some(folded) = kernel::fold_runs(self.fold, values, ends) => return folded.cast(self.ty),
+            _ => {}
+        }
+        let mut accumulator = Accumulator::new(self);
+        accumulator.update_runs(values, ends, &Vec::from_iter(0..ends.len() as u32), ends.len())?;
+        accumulator.take(ends.len())
+    }
+
+    /// Likewise, but a run is `width` groups, whose values take turns.
+    pub fn of_cycles(&self, values: &Vector, width: usize, ends: &[u32]) -> Result<Vector> {
+        if let Some(folded) = kernel::fold_lines(self.fold, values, width, ends) {
+            return folded.cast(self.ty);
+        }
+        let mut groups = Vec::with_capacity(values.len);
+        for (end, first) in ends.iter().zip((0..).step_by(width)) {
+            while groups.len() < *end as usize {
+                groups.extend(first..first + width as u32);
+            }
+        }
+        let mut accumulator = Accumulator::new(self);
+        accumulator.update(values, &groups, ends.len() * width)?;
+        accumulator.take(ends.len() * width)
     }
 
     /// The aggregate that makes the whole from this one's results on parts of the rows. It has the same type, but

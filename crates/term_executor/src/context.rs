@@ -6,6 +6,7 @@ use algebra::{Fresh, Plan};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::frame::{Clusters, Frame};
 use crate::table::{Columns, Table};
 
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
@@ -36,6 +37,8 @@ pub struct Trace {
     pub packed_sums: u64,
     /// Terms that were added up a run at a time.
     pub terms_added_by_run: u64,
+    /// Rows whose groups or windows were computed a chunk at a time, with no table of all of them.
+    pub terms_streamed: u64,
     /// Aggregates whose argument was computed row by row.
     pub general_aggregates: u64,
     /// Rows that had to be written to memory between operators.
@@ -54,6 +57,7 @@ impl fmt::Display for Trace {
             (self.constant_partners, "partners as constants"),
             (self.packed_sums, "packed sums"),
             (self.terms_added_by_run, "terms added by run"),
+            (self.terms_streamed, "terms streamed"),
             (self.general_aggregates, "general aggregates"),
             (self.rows_materialised, "rows materialised"),
         ];
@@ -96,6 +100,13 @@ impl Context {
     pub fn hold(&mut self, table: Table, tables: &mut Vec<Table>) -> Result<()> {
         self.held_bytes += table.rows * (table.columns.len() + table.dimensions.len()).max(1) * VALUE_BYTES;
         tables.push(table);
+        self.claim(0, 0)
+    }
+
+    /// Likewise a frame that has these clusters.
+    pub fn hold_frame(&mut self, frame: (Frame, Clusters), frames: &mut Vec<(Frame, Clusters)>) -> Result<()> {
+        self.held_bytes += frame.0.values_held() * VALUE_BYTES;
+        frames.push(frame);
         self.claim(0, 0)
     }
 

@@ -2,8 +2,11 @@
 //!
 //! Every join begins by giving the left side a column with each row's first partner. That is looked up in the smallest
 //! table that has the left keys, and only if there is none row by row. A join that only asks for a match is then a
-//! filter. Where each row has one partner at most, the right side becomes a dimension beside that column. Any other
-//! join lists its pairs, and has both sides as dimensions.
+//! filter. Where each row has one partner at most, the right side becomes a dimension beside that column.
+//!
+//! Other conditions, such as the bounds of a price band, are tested once for each combination of the values that they
+//! read, if those lie in dimensions. Where that leaves some rows with a second partner, the frame goes on once more,
+//! with those rows only. Any other join lists its pairs, and has both sides as dimensions.
 
 use std::sync::Arc;
 
@@ -16,11 +19,15 @@ use crate::frame::Frame;
 use crate::index::Index;
 use crate::integers::Integers;
 use crate::ranks::ABSENT;
-use crate::table::{Classes, Columns, Table, set_rows};
+use crate::run::Sink;
+use crate::table::{Columns, Table, set_rows};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
 const PAIRS_TESTED_MAX: usize = 1 << 13;
+/// Each further partner takes the frame through the rest of the plan once more.
+const LAYERS_MAX: usize = 8;
 
+/// A join whose right side is at hand.
 pub struct Join<'a> {
     kind: JoinKind,
     keys: &'a [JoinKey],
@@ -48,7 +55,8 @@ impl<'a> Join<'a> {
         Ok(Join { kind, keys, rest, left_columns, right, index: Arc::new(index), right_unique })
     }
 
-    pub fn apply(&self, mut left: Frame, context: &mut Context) -> Result<Frame> {
+    /// Joins a frame of the left side.
+    pub fn apply(&self, mut left: Frame, context: &mut Context, sink: Sink) -> Result<()> {
         let keys: Vec<_> = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
         let drops_unmatched = matches!(self.kind, JoinKind::Inner | JoinKind::Semi);
         if drops_unmatched {
@@ -59,11 +67,17 @@ impl<'a> Join<'a> {
         if drops_unmatched {
             left.filter(&std::mem::replace(&mut matched, true.into()), context);
         }
+        let is_lookup = match self.kind {
+            JoinKind::Inner => self.right_unique,
+            JoinKind::Left => self.right_unique && self.rest.is_empty(),
+            _ => self.rest.is_empty(),
+        };
+        if !is_lookup && let Some(layers) = self.layers(&mut left, partner, context)? {
+            return self.join_layers(left, &layers, context, sink);
+        }
         let needed = &self.left_columns | &Columns::from([partner]);
         match self.kind {
-            JoinKind::Inner | JoinKind::Left
-                if self.right_unique && (self.kind == JoinKind::Inner || self.rest.is_empty()) =>
-            {
+            JoinKind::Inner | JoinKind::Left if is_lookup => {
                 if let Some(index) = left.dimension_of(partner) {
                     self.attach(&mut left.dimensions[index].1, partner);
                 } else if !self.right.is_bare() {
@@ -72,19 +86,11 @@ impl<'a> Join<'a> {
                     left = table.into();
                 }
                 self.rest.iter().for_each(|condition| left.filter(condition, context));
-                return Ok(left);
+                return sink(left, context);
             }
             JoinKind::Inner | JoinKind::Left | JoinKind::Full => {
-                let mut table = left.settle(&needed, context)?;
-                let Some(only) = self.only_partners(&mut table, partner, context)? else {
-                    return Ok(self.pairs(table, partner, context)?.into());
-                };
-                self.attach(&mut table, only);
-                left = table.into();
-                if self.kind == JoinKind::Inner {
-                    left.filter(&is_found(only)?, context);
-                }
-                return Ok(left);
+                let table = left.settle(&needed, context)?;
+                return sink(self.pairs(table, partner, context)?.into(), context);
             }
             _ if self.rest.is_empty() => {}
             _ => {
@@ -94,6 +100,11 @@ impl<'a> Join<'a> {
                 (left, matched) = (table.into(), found.into());
             }
         }
+        sink(self.with_matches(left, matched, context)?, context)
+    }
+
+    /// For a join that only asks whether there is a match.
+    fn with_matches(&self, mut left: Frame, matched: Expr, context: &mut Context) -> Result<Frame> {
         match self.kind {
             JoinKind::Mark(column) => left.extend(column, &matched, context),
             JoinKind::Anti => left.filter(&Expr::call(Function::Not, vec![matched])?, context),
@@ -113,37 +124,62 @@ impl<'a> Join<'a> {
         home.attach(lanes::map(&partners, move |row| row.min(last)), right);
     }
 
-    /// A column with each row's one partner, if the other conditions leave none with two, as a table of price bands does.
-    /// They are tested once for each combination of the values that they read, so those must lie in dimensions.
-    fn only_partners(&self, left: &mut Table, first: Column, context: &mut Context) -> Result<Option<Column>> {
-        let mut read: Columns = self.rest.iter().flat_map(Expr::columns).filter(|column| left.has(*column)).collect();
-        let has_many_values = left.columns.iter().any(|(column, _)| read.contains(column));
-        if self.kind == JoinKind::Full
-            || self.rest.is_empty()
-            || has_many_values
-            || self.rest.iter().any(Expr::can_fail)
-        {
+    /// Columns of one dimension with each row's first partner that meets all conditions, its second, and so on. None
+    /// unless the conditions read only dimensions, and leave few partners to a row.
+    fn layers(&self, left: &mut Frame, first: Column, context: &mut Context) -> Result<Option<Vec<Column>>> {
+        if self.kind == JoinKind::Full || self.rest.iter().any(Expr::can_fail) {
             return Ok(None);
         }
-        read.insert(first);
-        let Classes { ids: Some(ids), keys } = left.classes(&read) else { return Ok(None) };
-        let (mut only, mut has_two) = (vec![i64::from(ABSENT); keys.rows], false);
-        if keys.rows * 2 > left.rows {
+        let mut read: Columns = self.rest.iter().flat_map(Expr::columns).filter(|own| !self.right.has(*own)).collect();
+        read.extend((!self.keys.is_empty()).then_some(first));
+        let read = Vec::from_iter(read);
+        let Some((dimension, names)) = left.unite(&read, context) else { return Ok(None) };
+        let classes = left.dimensions[dimension].1.classes(&names.iter().copied().collect());
+        if classes.keys.rows * 2 > left.live_rows() {
             return Ok(None);
         }
-        self.each_pair(&keys, (&partners(&keys, first), usize::MAX), context, |classes, rows, _| {
+        let own_name = |name| names.iter().zip(&read).filter(|(own, _)| **own == name).map(|(_, own)| *own).collect();
+        let values = classes.keys.renamed(&own_name);
+        let firsts = if self.keys.is_empty() { self.index.firsts(values.rows, &[]) } else { partners(&values, first) };
+
+        let lists_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Left);
+        let mut layers = vec![vec![i64::from(ABSENT); values.rows]];
+        let mut counts = vec![0; values.rows];
+        let tries = if lists_pairs && self.rest.is_empty() { LAYERS_MAX + 1 } else { usize::MAX };
+        self.each_pair(&values, (&firsts, tries), context, |classes, rows, _| {
             for (&class, &row) in classes.iter().zip(rows) {
-                has_two |= std::mem::replace(&mut only[class as usize], row.into()) != i64::from(ABSENT);
+                let layer = counts[class as usize];
+                counts[class as usize] = LAYERS_MAX.min(layer + usize::from(lists_pairs));
+                layers.resize_with(layers.len().max(layer + 1), || vec![i64::from(ABSENT); values.rows]);
+                layers[layer][class as usize] = row.into();
             }
             Ok(())
         })?;
-        if has_two {
+        if layers.len() > LAYERS_MAX {
             return Ok(None);
         }
-        let column = context.fresh.column(Type::Int8);
-        left.attach(ids, Table::flat(keys.rows, [(column, Vector::narrow(only.into(), column.ty, None))]));
+        let name = |rows: Vec<i64>| (context.fresh.column(Type::Int8), Vector::narrow(rows.into(), Type::Int8, None));
+        let layers = Table::flat(values.rows, layers.into_iter().map(name));
+        let columns = layers.columns.iter().map(|(column, _)| *column).collect();
+        left.dimensions[dimension].1.attach(classes.all_ids(), layers);
         context.trace.dimension_joins += 1;
-        Ok(Some(column))
+        Ok(Some(columns))
+    }
+
+    fn join_layers(&self, left: Frame, layers: &[Column], context: &mut Context, sink: Sink) -> Result<()> {
+        if !matches!(self.kind, JoinKind::Inner | JoinKind::Left) {
+            return sink(self.with_matches(left, is_found(layers[0])?, context)?, context);
+        }
+        for &partner in layers {
+            let mut layer = left.clone();
+            let dimension = layer.dimension_of(partner).expect("layers lie in a dimension");
+            self.attach(&mut layer.dimensions[dimension].1, partner);
+            if self.kind == JoinKind::Inner || partner != layers[0] {
+                layer.filter(&is_found(partner)?, context);
+            }
+            sink(layer, context)?;
+        }
+        Ok(())
     }
 
     /// Whether each left row is in some pair. Each round tries twice as many partners as the last, so a row tries at

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use algebra::{JoinKind, Plan, Source, join_keys};
+use algebra::{JoinKind, Plan, SortKey, Source, Window, join_keys};
 
 use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
@@ -12,14 +12,17 @@ use crate::aggregate::Aggregation;
 use crate::context::{Context, Limits, Trace};
 use crate::frame::Frame;
 use crate::join::Join;
-use crate::sort::sort;
+use crate::separate::separate;
+use crate::sort::{Contenders, sort};
 use crate::table::{Columns, Table};
 use crate::{Batch, Terms};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
 const FEW_ROWS: usize = 2048;
-/// A product with more rows than this lists its pairs, since each row takes a frame through the rest of the plan.
+/// The most rows of a product's small side that are taken as constants, since each takes a frame through the rest of the plan.
 const CONSTANT_ROWS_MAX: usize = 8;
+/// The most pairs that one frame of a product stands for.
+const PRODUCT_ROWS_MAX: usize = 1 << 26;
 
 /// A series is handed on in frames of this many rows.
 const SERIES_ROWS_A_FRAME: usize = 1 << 16;
@@ -74,7 +77,7 @@ fn constant(expr: &Expr) -> Result<Value> {
 }
 
 /// Takes an operator's frames.
-type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
+pub type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
 
 impl Run<'_> {
     /// Yields the plan's rows, with at least the `needed` columns.
@@ -107,18 +110,7 @@ impl Run<'_> {
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
                 let aggregation = Aggregation::new(keys, aggregates, &mut self.context.fresh);
-                let mut parts = vec![];
-                self.frames(input, &plan.reads(), &mut |frame, context| {
-                    let part = aggregation.part(frame, context)?;
-                    if *additive && aggregation.parts_are_rows() {
-                        return sink(part.into(), context);
-                    }
-                    context.hold(part, &mut parts)
-                })?;
-                if parts.is_empty() {
-                    return Ok(());
-                }
-                aggregation.merge(parts, &mut self.context)?
+                return self.aggregate(input, &aggregation, *additive, &plan.reads(), sink);
             }
             Plan::Values { columns, rows } => {
                 let vector = |(index, column): (usize, &Column)| {
@@ -127,12 +119,7 @@ impl Run<'_> {
                 };
                 Table::flat(rows.len(), columns.iter().enumerate().map(vector).collect::<Result<Vec<_>>>()?)
             }
-            Plan::Window { input, window } => {
-                let sorted = sort(&self.table(input, &within(&and_reads(), input))?, &window.sort_keys(), None)?;
-                self.context.claim(sorted.rows, window.calls.len())?;
-                let values = window.evaluate(sorted.rows, &|column| sorted.vector(column))?;
-                with_columns(sorted, plan.defines().into_iter().zip(values))
-            }
+            Plan::Window { input, window } => return self.window(input, window, &within(&and_reads(), input), sink),
             Plan::Series { input, column, series } => {
                 let rows = self.table(input, &within(&and_reads(), input))?;
                 let mut cursor = series.begin(rows.rows, &|column| rows.vector(column))?;
@@ -143,13 +130,13 @@ impl Run<'_> {
                 // There has to be a frame, even if there is no value.
                 with_columns(rows.take(&[]), [(*column, Vector::from_values(&[], column.ty))])
             }
-            Plan::Sort { input, keys } => sort(&self.table(input, &and_reads())?, keys, None)?,
+            Plan::Sort { input, keys } => sort(&self.table(input, &and_reads())?, keys)?,
             Plan::Limit { input, offset, count } => {
                 let offset = row_count(offset, "OFFSET", b"2201X")?.unwrap_or(0);
                 let end = row_count(count, "LIMIT", b"2201W")?.map(|count| count.saturating_add(offset));
                 let table = match &**input {
-                    Plan::Sort { input: unsorted, keys } => {
-                        sort(&self.table(unsorted, &(needed | &input.reads()))?, keys, end)?
+                    Plan::Sort { input: unsorted, keys } if let (Some(leading), Some(end)) = (keys.first(), end) => {
+                        sort(&self.contenders(unsorted, *leading, end, &(needed | &input.reads()))?, keys)?
                     }
                     _ => self.table(input, needed)?,
                 };
@@ -179,6 +166,67 @@ impl Run<'_> {
             frame.settle(needed, context).and_then(|table| context.hold(table, &mut picked))
         })?;
         if picked.is_empty() { Ok(()) } else { sink(self.context.concat(picked, needed)?.into(), &mut self.context) }
+    }
+
+    fn aggregate(
+        &mut self,
+        input: &Plan,
+        aggregation: &Aggregation,
+        additive: bool,
+        read: &Columns,
+        sink: Sink,
+    ) -> Result<()> {
+        let mut streamed = vec![];
+        let mut parts = vec![];
+        self.frames(input, read, &mut |mut frame, context| match aggregation.clusters(&mut frame) {
+            Some(clusters) if additive => sink(aggregation.stream(frame, &clusters, context), context),
+            Some(clusters) => context.hold_frame((frame, clusters), &mut streamed),
+            None if additive && aggregation.parts_are_rows() => sink(aggregation.part(frame, context)?.into(), context),
+            None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut parts)),
+        })?;
+        let context = &mut self.context;
+        for (frame, clusters) in
+            separate(streamed, &mut parts, context, |frame, context| aggregation.part(frame, context))?
+        {
+            context.for_segment(|context| sink(aggregation.stream(frame, &clusters, context), context))?;
+        }
+        if parts.is_empty() { Ok(()) } else { sink(aggregation.merge(parts, context)?.into(), context) }
+    }
+
+    fn window(&mut self, input: &Plan, window: &Window, read: &Columns, sink: Sink) -> Result<()> {
+        // Partitions are told apart by value, and clusters by identity.
+        let keys = window.partition.iter().copied().filter(|key| !key.ty.has_synonyms()).collect();
+        let mut streamed = vec![];
+        let mut tables = vec![];
+        self.frames(input, read, &mut |mut frame, context| match frame.clusters(&keys) {
+            Some(clusters) => context.hold_frame((frame, clusters), &mut streamed),
+            None => frame.settle(read, context).and_then(|table| context.hold(table, &mut tables)),
+        })?;
+        let context = &mut self.context;
+        for (mut frame, clusters) in
+            separate(streamed, &mut tables, context, |frame, context| frame.settle(read, context))?
+        {
+            frame.window(&clusters, window, context);
+            context.for_segment(|context| sink(frame, context))?;
+        }
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let sorted = sort(&context.concat(tables, read)?, &window.sort_keys())?;
+        context.claim(sorted.rows, window.calls.len())?;
+        let values = window.evaluate(sorted.rows, &|column| sorted.vector(column))?;
+        sink(with_columns(sorted, window.calls.iter().map(|(column, _)| *column).zip(values)).into(), context)
+    }
+
+    /// The rows that may be among the first so many, going by one key.
+    fn contenders(&mut self, plan: &Plan, key: SortKey, count: usize, needed: &Columns) -> Result<Table> {
+        let mut contenders = Contenders::new(key, count);
+        let mut tables = vec![];
+        self.frames(plan, needed, &mut |frame, context| {
+            let table = frame.settle_some(needed, context, |chunk| contenders.sift(chunk))?;
+            context.hold(table, &mut tables)
+        })?;
+        self.context.concat(tables, needed)
     }
 
     fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {
@@ -223,11 +271,14 @@ impl Run<'_> {
         let with = |exprs: &[Expr]| needed.iter().copied().chain(exprs.iter().flat_map(Expr::columns)).collect();
         let (read, kept): (Columns, Columns) = (with(on), with(&rest));
         let table = self.table(right, &within(&read, right))?;
-        if kind == JoinKind::Inner && on.is_empty() && (1..=CONSTANT_ROWS_MAX).contains(&table.rows) {
-            return self.product(left, &table, needed, sink);
+        if kind == JoinKind::Inner && keys.is_empty() && (table.rows == 1 || (on.is_empty() && table.rows > 0)) {
+            return self.product(left, &table, &read, &mut |mut frame, context| {
+                on.iter().for_each(|condition| frame.filter(condition, context));
+                sink(frame, context)
+            });
         }
         let join = Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?;
-        let mut apply = |frame, context: &mut Context| sink(join.apply(frame, context)?, context);
+        let mut apply = |frame, context: &mut Context| join.apply(frame, context, sink);
         match kind {
             // Which right rows have no partner can be told only from all left rows together.
             JoinKind::Full => apply(self.table(left, &within(&read, left))?.into(), &mut self.context),
@@ -235,11 +286,11 @@ impl Run<'_> {
         }
     }
 
-    /// Pairs all rows with each of a few, whose values are then constants. So no pairs are listed.
+    /// Pairs all rows with each of some others, and lists no pairs. The values of a few are constants.
     fn product(&mut self, many: &Plan, few: &Table, needed: &Columns, sink: Sink) -> Result<()> {
         let own = within(needed, many);
         let others: Vec<_> = needed.difference(&own).map(|column| (*column, few.vector(*column))).collect();
-        let mut pair = |mut frame: Frame, row: usize, context: &mut Context| {
+        let pair = |mut frame: Frame, row: usize, context: &mut Context, sink: Sink| {
             for (column, values) in &others {
                 frame.extend(*column, &Expr::Literal(values.value(row), column.ty), context);
             }
@@ -248,10 +299,19 @@ impl Run<'_> {
         };
         self.frames(many, &own, &mut |frame, context| {
             if few.rows == 1 {
-                return pair(frame, 0, context);
+                return pair(frame, 0, context, sink);
             }
             let table = frame.settle(&own, context)?;
-            (0..few.rows).try_for_each(|row| pair(table.clone().into(), row, context))
+            if few.rows <= CONSTANT_ROWS_MAX || table.rows == 0 {
+                let rows = if table.rows == 0 { 1 } else { few.rows };
+                return (0..rows).try_for_each(|row| pair(table.clone().into(), row, context, sink));
+            }
+            let step = (PRODUCT_ROWS_MAX / few.rows).max(1);
+            (0..table.rows).step_by(step).try_for_each(|start| {
+                let rows = Vec::from_iter(start as u32..table.rows.min(start + step) as u32);
+                let some = if rows.len() == table.rows { table.clone() } else { table.take(&rows) };
+                sink(Frame::product(some, few.clone()), context)
+            })
         })
     }
 

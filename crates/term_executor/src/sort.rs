@@ -1,82 +1,127 @@
 //! Sorting, often for only the first few rows.
+//!
+//! Each key is first turned into *ordinals*: integers that order as its values do. Those of several keys are packed into
+//! one word, so that the sort itself compares nothing else.
 
 use std::cmp::Ordering;
+use std::ops::{BitOr, Shl};
 
 use algebra::SortKey;
-use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices};
-use exact::{Column, Error, Expr, Function, Result, Type, Vector, lanes};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::{SortOptions, sort_to_indices};
+use exact::{Column, Error, Expr, Function, Result, Vector, lanes};
 
-use crate::integers::Integers;
+use crate::frame::Chunk;
+use crate::integers::{Integers, fixed};
 use crate::numbering::{Keys, Numbered};
-use crate::table::{Table, compose};
+use crate::table::Table;
 
 /// So few are compared as values sooner than their keys are made ready for a fast sort.
 const FEW_ROWS: usize = 12;
 
-/// The rows in order. With `first`, those after so many may be missing.
-pub fn sort(table: &Table, keys: &[SortKey], first: Option<usize>) -> Result<Table> {
-    let Some(leading) = keys.first() else { return Ok(table.clone()) };
-    let contenders = first.and_then(|first| contenders(table, leading, first)).map(|rows| table.take(&rows));
-    let table = contenders.as_ref().unwrap_or(table);
+/// For each row, an integer that is less than another's exactly if the row sorts before it.
+pub type Ordinals = ScalarBuffer<i64>;
+
+/// The rows in order.
+pub fn sort(table: &Table, keys: &[SortKey]) -> Result<Table> {
+    if keys.is_empty() {
+        return Ok(table.clone());
+    }
     if table.rows <= FEW_ROWS {
         return Ok(table.take(&order_of_few(table, keys)));
     }
-    let column = |key: &SortKey| sort_column(&table.vector(key.column), key);
-    let columns: Vec<_> = keys.iter().map(column).collect::<Result<_>>()?;
-    Ok(table.take(lexsort_to_indices(&columns, None).map_err(Error::internal)?.values()))
+    let ordinals = keys.iter().map(|key| table.ordinals(key)).collect::<Result<Vec<_>>>()?;
+    Ok(table.take(&order(table.rows, &ordinals)))
 }
 
-/// The one value that stands for all values equal to each.
-fn canonical(vector: &Vector) -> Result<Vector> {
-    if !vector.ty.has_synonyms() {
-        return Ok(vector.clone());
+impl Table {
+    /// Those of a key, worked out in the table where it lives.
+    pub fn ordinals(&self, key: &SortKey) -> Result<Ordinals> {
+        let (vector, places) = self.locate(key.column);
+        let ordinals = ordinals(vector, key)?;
+        Ok(places.map_or_else(|| ordinals.clone(), |places| lanes::take(&ordinals, &places, 0)))
     }
-    let argument = Expr::Column(Column { id: 0, ty: vector.ty });
-    Expr::Call { function: Function::Canonical, args: vec![argument], ty: vector.ty }
-        .evaluate(vector.len, &|_| vector.clone())
 }
 
-fn sort_column(vector: &Vector, &SortKey { descending, nulls_first, .. }: &SortKey) -> Result<SortColumn> {
-    let mut vector = canonical(vector)?;
-    if let Some(Integers { values, nulls }) = Integers::of(&vector) {
-        vector = Vector::narrow(values, Type::Int8, nulls);
+/// Of a key's values. They can be compared only with each other.
+pub fn ordinals(vector: &Vector, key: &SortKey) -> Result<Ordinals> {
+    if let (None, Some(Integers { values, .. })) = (vector.validity(), Integers::of(fixed(vector))) {
+        return Ok(if key.descending { lanes::map(&values, |value| !value) } else { values });
     }
-    Ok(SortColumn { values: vector.to_arrow(), options: Some(SortOptions { descending, nulls_first }) })
-}
-
-/// Each row's rank among a key's different values, and how many those are. Only they are compared.
-pub fn ranks(table: &Table, key: &SortKey) -> Result<(Vec<u32>, usize)> {
-    let (vector, places) = table.locate(key.column);
+    let mut vector = vector.clone();
+    if vector.ty.has_synonyms() {
+        let argument = Expr::Column(Column { id: 0, ty: vector.ty });
+        let canonical = Expr::Call { function: Function::Canonical, args: vec![argument], ty: vector.ty };
+        vector = canonical.evaluate(vector.len, &|_| vector.clone())?;
+    }
+    // Only the different values are compared.
     let mut values = Keys::new(vector.len);
-    values.push_vector(&canonical(vector)?);
+    values.push_vector(&vector);
     let Numbered { ids, firsts } = values.number();
-    let order = lexsort_to_indices(&[sort_column(&vector.take(&firsts), key)?], None).map_err(Error::internal)?;
+    let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
+    let order = sort_to_indices(&vector.take(&firsts).to_arrow(), Some(options), None).map_err(Error::internal)?;
     let mut by_id = vec![0; firsts.len()];
     (0..).zip(order.values()).for_each(|(rank, id)| by_id[*id as usize] = rank);
-    let ranks = compose(&by_id, &ids);
-    Ok((places.map_or(ranks.clone(), |places| compose(&ranks, &places)).into(), firsts.len()))
+    Ok(lanes::take(&by_id, &ids, 0))
 }
 
-/// So many rows in the order of their [`ranks`] by some keys. It is a counting sort for each key, from the last.
-pub fn order_by_ranks(rows: usize, keys: impl DoubleEndedIterator<Item = (Vec<u32>, usize)>) -> Vec<u32> {
+/// A key's ordinals, the least of them, and how many bits their distances from that have.
+struct Digit<'a> {
+    ordinals: &'a [i64],
+    least: i64,
+    bits: u32,
+}
+
+/// So many rows in the order of some keys. Rows that tie keep their order.
+pub fn order(rows: usize, keys: &[Ordinals]) -> Vec<u32> {
+    let mut digits = vec![];
+    for ordinals in keys {
+        let (least, most) = lanes::extremes(ordinals);
+        digits.push(Digit { ordinals, least, bits: u64::BITS - most.abs_diff(least).leading_zeros() });
+    }
+    digits.retain(|digit| digit.bits > 0);
+    let place_bits = usize::BITS - rows.leading_zeros();
     let mut order: Vec<u32> = (0..rows as u32).collect();
-    for (ranks, count) in keys.rev() {
-        let mut next = vec![0; count + 1];
-        ranks.iter().for_each(|rank| next[*rank as usize + 1] += 1);
-        (1..count).for_each(|rank| next[rank] += next[rank - 1]);
-        for row in std::mem::replace(&mut order, vec![0; rows]) {
-            let place = &mut next[ranks[row as usize] as usize];
-            order[*place as usize] = row;
-            *place += 1_u32;
+    // If one word cannot hold them all, the last keys go first, as in a radix sort.
+    while !digits.is_empty() {
+        let mut bits = place_bits;
+        let mut first = digits.len();
+        while first > 0 && bits + digits[first - 1].bits <= u128::BITS {
+            first -= 1;
+            bits += digits[first].bits;
         }
+        let digits = digits.split_off(first);
+        order = match bits {
+            ..=u64::BITS => sort_words(&order, &digits, place_bits, |word: u64| word as u32),
+            _ => sort_words(&order, &digits, place_bits, |word: u128| word as u32),
+        };
     }
     order
+}
+
+/// Sorts words that hold each row's digits, and below them its place among the `rows`.
+fn sort_words<W>(rows: &[u32], digits: &[Digit], place_bits: u32, low_bits: impl Fn(W) -> u32) -> Vec<u32>
+where
+    W: Copy + Ord + From<u64> + Shl<u32, Output = W> + BitOr<Output = W>,
+{
+    let mut words: Vec<W> = (0..rows.len() as u64).map(W::from).collect();
+    let mut shift = place_bits;
+    for Digit { ordinals, least, bits } in digits.iter().rev() {
+        for (word, row) in words.iter_mut().zip(rows) {
+            *word = *word | W::from(ordinals[*row as usize].abs_diff(*least)) << shift;
+        }
+        shift += bits;
+    }
+    words.sort_unstable();
+    let mask = ((1_u64 << place_bits) - 1) as u32;
+    words.into_iter().map(|word| rows[(low_bits(word) & mask) as usize]).collect()
 }
 
 fn order_of_few(table: &Table, keys: &[SortKey]) -> Vec<u32> {
     let keys: Vec<_> = keys.iter().map(|key| (key, table.vector(key.column))).collect();
     let compare = |(key, vector): &(&SortKey, Vector), a: u32, b: u32| {
-        let (a, b) = (vector.value(a as usize), vector.value(b as usize));
+        let a = vector.value(a as usize);
+        let b = vector.value(b as usize);
         let is_reversed = if a.is_null() || b.is_null() { key.nulls_first } else { key.descending };
         if is_reversed { b.compare(&a) } else { a.compare(&b) }
     };
@@ -85,11 +130,41 @@ fn order_of_few(table: &Table, keys: &[SortKey]) -> Vec<u32> {
     rows
 }
 
-/// The rows that could be among the `first`, going by one key.
-fn contenders(table: &Table, key: &SortKey, first: usize) -> Option<Vec<u32>> {
-    let Integers { values, nulls: None } = Integers::of(&table.vector(key.column))? else { return None };
-    let flip = if key.descending { -1 } else { 0 };
-    let values = lanes::map(&values, move |value| value ^ flip);
-    let last = (first < values.len()).then(|| *values.to_vec().select_nth_unstable(first).1)?;
-    Some(lanes::test(&values, move |value| value <= last).set_indices_u32().collect())
+/// Drops the rows that cannot be among the first so many, going by one key and the rows that it has seen.
+pub struct Contenders {
+    key: SortKey,
+    count: usize,
+    /// The best scores so far, and the worst of those once there are `count`.
+    best: Vec<f64>,
+    threshold: f64,
+}
+
+impl Contenders {
+    /// For the first `count` rows by a leading key.
+    pub fn new(key: SortKey, count: usize) -> Contenders {
+        Contenders { key, count: count.max(1), best: vec![], threshold: f64::INFINITY }
+    }
+
+    /// Takes note of a chunk's rows, and drops those that are out.
+    pub fn sift(&mut self, chunk: &mut Chunk) {
+        let Some(scores) = self.scores(&chunk.vector(self.key.column)) else { return };
+        let threshold = self.threshold;
+        self.best.extend(lanes::test(&scores, move |score| score < threshold).set_indices().map(|row| scores[row]));
+        if self.best.len() >= self.count.saturating_mul(2) {
+            self.threshold = *self.best.select_nth_unstable_by(self.count - 1, f64::total_cmp).1;
+            self.best.truncate(self.count);
+        }
+        // A score is only near its value, since chunks may hold their digits at different scales.
+        let limit = self.threshold + self.threshold.abs().min(f64::MAX) * 1e-9;
+        chunk.keep(&lanes::test(&scores, move |score| score <= limit));
+    }
+
+    /// Floats that order about as the values do, the least first.
+    fn scores(&self, values: &Vector) -> Option<ScalarBuffer<f64>> {
+        let sign = if self.key.descending { -1.0 } else { 1.0 };
+        let null = if self.key.nulls_first { f64::NEG_INFINITY } else { f64::INFINITY };
+        let floats = exact::Floats::of(values).filter(|floats| floats.scale() < 100)?;
+        let unit = sign * 0.1_f64.powi(floats.scale().into());
+        Some(lanes::map(floats.digits(), move |digits| if digits.is_nan() { null } else { digits * unit }))
+    }
 }

@@ -12,6 +12,9 @@ use exact::{Column, Data, Expr, Result, Value, Vector, lanes};
 use crate::numbering::{Keys, Numbered};
 
 const WIDE_COLUMNS: usize = 4;
+/// The ranges in which it is worth counting how many values occur.
+const FEW_VALUES: usize = 32;
+const COUNTED_SPAN_MAX: usize = 1 << 14;
 
 pub type Columns = BTreeSet<Column>;
 
@@ -76,6 +79,17 @@ pub fn push_set_rows(rows: &mut Vec<u32>, mut word: u64, start: u32) {
         word &= word - 1;
         start + bit
     }));
+}
+
+/// At most how many different values there are. Where their range is small, they are counted.
+fn distinct_max(values: &[i64], min: i64, max: i64) -> usize {
+    let span = usize::try_from(max.abs_diff(min)).unwrap_or(usize::MAX).saturating_add(1);
+    if !(FEW_VALUES..COUNTED_SPAN_MAX.min(values.len() * 8)).contains(&span) {
+        return span;
+    }
+    let mut is_used = vec![false; span];
+    values.iter().for_each(|value| is_used[value.abs_diff(min) as usize] = true);
+    is_used.into_iter().filter(|is_used| *is_used).count()
 }
 
 impl Table {
@@ -257,15 +271,13 @@ impl Table {
         Ok(column)
     }
 
-    /// At most how many [classes](Table::classes) these keys make. It looks at no row.
+    /// At most how many [classes](Table::classes) these keys make. It costs far less than making them.
     pub fn combinations_max(&self, keys: &Columns) -> usize {
         let own = self.columns.iter().filter(|(column, _)| keys.contains(column)).map(|(_, vector)| {
             let values = match vector.data {
                 Data::Constant(_) => 1,
                 Data::Bool(_) => 2,
-                Data::Narrow { min, max, .. } => {
-                    usize::try_from(max.abs_diff(min)).unwrap_or(usize::MAX).saturating_add(1)
-                }
+                Data::Narrow { ref values, min, max } => distinct_max(values, min, max),
                 _ => self.rows,
             };
             values.saturating_add(vector.nulls.iter().len())

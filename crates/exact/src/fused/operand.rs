@@ -17,12 +17,14 @@ pub enum Operand<'a> {
     Coded(Arc<Floats>, &'a [u32]),
     /// Some values, and for each run of rows its place among them and the row after its last.
     Runs(Arc<Floats>, &'a [u32], &'a [u32]),
+    /// Some values in turn, over and over, after so many rows of that have gone by.
+    Cycle(Arc<Floats>, usize),
 }
 
 /// A vector's values as floats, to be looked up by the rows of many batches.
 pub struct Floats {
     vector: Vector,
-    pub(super) scale: u16,
+    scale: u16,
     /// The digits, which are NaN for NULL, and the places.
     parts: [(ScalarBuffer<f64>, Bounded); 2],
 }
@@ -64,6 +66,16 @@ impl Floats {
         };
         Some(Floats { vector: vector.clone(), scale: number.scale, parts: [(digits, bounded), places] })
     }
+
+    /// The nearest float to each value's digits, and NaN for NULL.
+    pub fn digits(&self) -> &[f64] {
+        &self.parts[0].0
+    }
+
+    /// How many of the digits lie after the point.
+    pub fn scale(&self) -> u16 {
+        self.scale
+    }
 }
 
 /// An operand, ready to be read a tile at a time.
@@ -73,6 +85,7 @@ pub(super) enum Loader<'a> {
     Each(Floats),
     Coded(Arc<Floats>, &'a [u32]),
     Runs(Arc<Floats>, &'a [u32], &'a [u32]),
+    Cycle(Arc<Floats>, usize),
 }
 
 impl<'a> Loader<'a> {
@@ -90,6 +103,7 @@ impl<'a> Loader<'a> {
             },
             Operand::Coded(floats, codes) => Loader::Coded(floats, codes),
             Operand::Runs(floats, codes, ends) => Loader::Runs(floats, codes, ends),
+            Operand::Cycle(floats, skipped) => Loader::Cycle(floats, skipped),
         })
     }
 
@@ -101,7 +115,7 @@ impl<'a> Loader<'a> {
                 return ([*bounded, Bounded::of_integers((scale.into(), scale.into()))], scale);
             }
             Loader::Each(floats) => floats,
-            Loader::Coded(floats, _) | Loader::Runs(floats, ..) => floats,
+            Loader::Coded(floats, _) | Loader::Runs(floats, ..) | Loader::Cycle(floats, _) => floats,
         };
         (floats.parts.each_ref().map(|(_, bounded)| *bounded), floats.scale)
     }
@@ -111,6 +125,10 @@ impl<'a> Loader<'a> {
         match self {
             Loader::Narrow(vector, ..) | Loader::Each(Floats { vector, .. }) => vector.take(rows),
             Loader::Coded(floats, codes) => floats.vector.take(&lanes::take(codes, rows, 0)),
+            Loader::Cycle(floats, skipped) => {
+                let vector = &floats.vector;
+                vector.take(&rows.iter().map(|row| ((skipped + *row as usize) % vector.len) as u32).collect::<Vec<_>>())
+            }
             Loader::Runs(floats, codes, ends) => {
                 let code = |row: &u32| codes[ends.partition_point(|end| end <= row)];
                 floats.vector.take(&rows.iter().map(code).collect::<Vec<_>>())
@@ -125,6 +143,7 @@ impl<'a> Loader<'a> {
             Loader::Each(floats) => Reader::Each(&floats.parts[part as usize].0),
             Loader::Coded(floats, codes) => Reader::Coded(&floats.parts[part as usize].0, codes),
             Loader::Runs(floats, codes, ends) => Reader::of_runs(&floats.parts[part as usize].0, codes, ends),
+            Loader::Cycle(floats, skipped) => Reader::Cycle(&floats.parts[part as usize].0, *skipped),
         }
     }
 }
@@ -135,6 +154,7 @@ pub(super) enum Reader<'a> {
     Each(&'a [f64]),
     Coded(&'a [f64], &'a [u32]),
     Runs { values: Vec<f64>, ends: Vec<u32>, next: usize },
+    Cycle(&'a [f64], usize),
 }
 
 impl Reader<'_> {
@@ -160,6 +180,15 @@ impl Reader<'_> {
         match self {
             Reader::Narrow(digits) => convert(tile, &digits[start..]),
             Reader::Each(values) => tile.copy_from_slice(&values[start..][..tile.len()]),
+            Reader::Cycle(values, skipped) => {
+                let mut next = &values[(*skipped + start) % values.len()..];
+                let mut rest = tile;
+                while !rest.is_empty() {
+                    let len = next.len().min(rest.len());
+                    rest.split_off_mut(..len).expect("it has so many").copy_from_slice(&next[..len]);
+                    next = values;
+                }
+            }
             Reader::Coded(table, codes) => look_up(tile, &codes[start..], table),
             Reader::Runs { values, ends, next } => {
                 *next += lanes::repeat(&values[*next..], &ends[*next..], start, tile)

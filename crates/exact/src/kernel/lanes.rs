@@ -107,7 +107,8 @@ vectorised! {
         BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
     }
 
-    fn test_pairs<T: Copy>(a: &[T], b: &[T], f: impl Fn(T, T) -> bool) -> BooleanBuffer {
+    /// Of two slices of one length.
+    pub fn test_pairs<T: Copy>(a: &[T], b: &[T], f: impl Fn(T, T) -> bool) -> BooleanBuffer {
         let ((chunks, rest), (others, other_rest)) = (a.as_chunks::<WORD>(), b.as_chunks::<WORD>());
         let mut words = Vec::with_capacity(chunks.len() + 1);
         for (chunk, other) in chunks.iter().zip(others) {
@@ -235,6 +236,24 @@ vectorised! {
                 result = combine(result, *value);
             }
             reduced.push(result);
+            start = end as usize;
+        }
+        reduced
+    }
+
+    /// Takes each run of values as lines of `width`, and combines them into one line.
+    pub(crate) fn reduce_lines<T: Copy>(values: &[T], width: usize, ends: &[u32], combine: impl Fn(T, T) -> T) -> Vec<T> {
+        let mut reduced = Vec::with_capacity(ends.len() * width);
+        let mut start = 0;
+        for &end in ends {
+            let (first, others) = values[start..end as usize].split_at(width);
+            let before = reduced.len();
+            reduced.extend_from_slice(first);
+            for line in others.chunks_exact(width) {
+                for (result, value) in reduced[before..].iter_mut().zip(line) {
+                    *result = combine(*result, *value);
+                }
+            }
             start = end as usize;
         }
         reduced

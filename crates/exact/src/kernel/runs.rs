@@ -3,7 +3,10 @@
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use super::{Digits, Number, lanes};
-use crate::{Fold, Type, Vector};
+use crate::{Data, Fold, Type, Vector};
+
+/// So many rows are summed at a time, so that their running totals stay in the first-level cache.
+const SUMMED_ROWS: usize = 1024;
 
 /// The sum, least or greatest of each run, which is NULL if all its values are. `ends` has the row after each run's
 /// last, and no run is empty. A sum's type has no precision.
@@ -41,12 +44,37 @@ fn sums(digits: &Digits, ends: &[u32]) -> Option<Digits> {
     if digits.magnitude() * values.len() as u128 > i64::MAX as u128 {
         return None;
     }
-    let mut sums = Vec::with_capacity(ends.len());
-    lanes::sum_runs(values, None, ends, 0, &mut vec![], &mut sums);
+    let mut sums = vec![0; ends.len()];
+    let mut totals = vec![];
+    let mut parts = vec![];
+    let mut first = 0;
+    for (values, start) in values.chunks(SUMMED_ROWS).zip((0..).step_by(SUMMED_ROWS)) {
+        lanes::sum_runs(values, None, &ends[first..], start, &mut totals, &mut parts);
+        sums[first..].iter_mut().zip(&parts).for_each(|(sum, part)| *sum += part);
+        first += parts.len() - 1;
+        first += usize::from(ends[first] as usize == start + values.len());
+    }
     Some(Digits::from_narrow(sums.into()))
 }
 
 fn extremes(values: &[i64], ends: &[u32], better: impl Fn(i64, i64) -> i64 + Copy) -> Digits {
     let folded: ScalarBuffer<i64> = lanes::reduce_runs(values, ends, better).into();
     Digits::from_narrow(folded)
+}
+
+/// Likewise of each column, where each run is lines of `width` values.
+pub(crate) fn fold_lines(fold: Fold, values: &Vector, width: usize, ends: &[u32]) -> Option<Vector> {
+    let Data::Narrow { values: digits, min, max } = &values.data else { return None };
+    let has_room =
+        u128::from(min.unsigned_abs().max(max.unsigned_abs())) * (values.len / width) as u128 <= i64::MAX as u128;
+    let (folded, ty) = match fold {
+        _ if values.nulls.is_some() => return None,
+        Fold::Sum if has_room => {
+            (lanes::reduce_lines(digits, width, ends, i64::wrapping_add), Type::decimal(None, values.ty.scale()))
+        }
+        Fold::Min => (lanes::reduce_lines(digits, width, ends, i64::min), values.ty),
+        Fold::Max => (lanes::reduce_lines(digits, width, ends, i64::max), values.ty),
+        _ => return None,
+    };
+    Some(Vector::narrow(folded.into(), ty, None))
 }

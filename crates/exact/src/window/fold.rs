@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use arrow::buffer::NullBuffer;
 
-use super::frame::{Comparer, Frames};
-use super::pick;
-use crate::kernel::{Digits, Number};
-use crate::{Fold, Function, Result, Type, Value, Vector, scalar};
+use super::frame::{Comparer, Exclusion, FrameBound, FrameUnit, Frames, WindowFrame};
+use super::{SortedRows, pick};
+use crate::kernel::{Digits, Number, lanes};
+use crate::{Data, Fold, Function, Result, Type, Value, Vector, scalar};
 
 /// Values that combine, in the order of their rows, into another of their kind.
 trait Semigroup {
@@ -57,6 +57,47 @@ pub(super) fn fold(fold: Fold, frames: &Frames, values: &Vector, ty: Type) -> Re
             }
         },
     }
+}
+
+/// Sums and counts from the partition's start, which are differences between the totals of all rows so far. None for any
+/// other frame, or unless there are no NULLs and 64 bits will do.
+pub(super) fn running(fold: Fold, frame: &WindowFrame, rows: &SortedRows, values: &Vector) -> Option<Vector> {
+    let is_plain = frame.start == FrameBound::Unbounded && frame.exclusion == Exclusion::NoOthers;
+    (is_plain && values.validity().is_none()).then_some(())?;
+    let last_rows = match (&frame.end, frame.unit) {
+        (FrameBound::Unbounded, _) => Some(&rows.partitions),
+        (FrameBound::CurrentRow, FrameUnit::Rows) => None,
+        (FrameBound::CurrentRow, _) => Some(&rows.peers).filter(|peers| peers.len() <= values.len),
+        _ => return None,
+    };
+    let (totals, ty) = match (fold, &values.data) {
+        (Fold::Count, _) => (Vec::from_iter(1..=values.len as i64), Type::Int8),
+        (Fold::Sum, Data::Narrow { values: digits, min, max }) if values.ty.is_number() => {
+            i64::try_from(min.unsigned_abs().max(max.unsigned_abs())).ok()?.checked_mul(values.len as i64)?;
+            let mut totals = digits.to_vec();
+            let mut total = 0;
+            for slot in &mut totals {
+                total += *slot;
+                *slot = total;
+            }
+            (totals, Type::decimal(None, values.ty.scale()))
+        }
+        _ => return None,
+    };
+    // For each row, the total just before one of the boundaries of its range.
+    let spread = |before: &[u32], ends: &[u32]| {
+        let mut by_row = vec![0; values.len];
+        let own = lanes::take(&totals, &lanes::map(before, |row| row.wrapping_sub(1)), 0);
+        lanes::repeat(&own, ends, 0, &mut by_row);
+        by_row
+    };
+    let at_start = spread(&rows.partitions, &rows.partitions[1..]);
+    let at_end = last_rows.map(|boundaries| spread(&boundaries[1..], &boundaries[1..]));
+    Some(Vector::narrow(
+        lanes::map_pairs(at_end.as_ref().unwrap_or(&totals), &at_start, |end, start| end - start),
+        ty,
+        None,
+    ))
 }
 
 /// The fold of each frame. None where it has no value but NULL.

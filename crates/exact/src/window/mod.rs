@@ -88,6 +88,12 @@ impl SortedRows {
         })
     }
 
+    /// For a caller that has found the boundaries itself. Each list is as from [`SortedRows::boundaries`]. The order's
+    /// first key comes with whether it descends.
+    pub fn with_boundaries(partitions: Vec<u32>, peers: Vec<u32>, leading_key: Option<(Vector, bool)>) -> SortedRows {
+        SortedRows { partitions, peers, leading_key }
+    }
+
     /// The first row of each run of rows with equal keys, and lastly the number of rows.
     pub fn boundaries(rows: usize, keys: &[Vector]) -> Result<Vec<u32>> {
         let mut starts = vec![0];
@@ -215,6 +221,9 @@ impl WindowCall {
                 pick(&arguments[0], (0..rows.len()).map(|row| frames.rows(row).next_back()))
             }
             NthValue => nth_value(&self.frame.of(rows)?, &arguments[0], &arguments[1])?,
+            Fold(fold) if let Some(totals) = fold::running(fold, &self.frame, rows, &arguments[0]) => {
+                totals.cast(self.ty)?
+            }
             Fold(fold) => fold::fold(fold, &self.frame.of(rows)?, &arguments[0], self.ty)?,
             StringAgg => {
                 let frames = self.frame.of(rows)?;

@@ -5,7 +5,7 @@
 //! where nobody looks than to take it out of every column.
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Result, Vector, lanes};
+use exact::{Column, Result, Vector, lanes};
 
 use crate::context::Context;
 use crate::frame::{Block, Frame};
@@ -52,6 +52,13 @@ impl Groups {
         let dimension = frame.add_dimension(classes.all_ids().into(), Table::new(classes.keys.rows));
         let (count, digit) = (classes.keys.rows, Digit { dimension, radix: 1, offsets: None, keys: classes.keys });
         Ok((frame, Groups { digits: vec![digit], count, constants: Table::new(1) }))
+    }
+
+    /// At most how many slots a frame's groups need. None if some key lies in no dimension.
+    pub fn slots_max(frame: &Frame, keys: &Columns) -> Option<usize> {
+        let has_digit = |key: &Column| frame.dimension_of(*key).is_some() || frame.constant(*key).is_some();
+        let classes = frame.dimensions.iter().map(|(_, table)| table.combinations_max(keys));
+        keys.iter().all(has_digit).then(|| classes.fold(1, usize::saturating_mul))
     }
 
     fn from_dimensions(frame: &Frame, keys: &Columns) -> Option<Groups> {

@@ -20,12 +20,21 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
-use crate::frame::Frame;
+use crate::frame::{Clusters, Frame, Scan};
 use crate::integers::{self, Bounds, Integers};
 use crate::table::{Columns, Table};
 use groups::Groups;
 use linear::Packing;
 use pass::add_up;
+
+/// An array of more slots than this leaves the cache.
+const CACHED_SLOTS_MAX: usize = 1 << 15;
+/// Groups are computed a cluster at a time if a cluster has no more rows than this on average, and a slot no more than this.
+const STREAMED_CLUSTER_ROWS_MAX: usize = 1 << 14;
+const STREAMED_SLOT_ROWS_MAX: usize = 64;
+/// Each chunk is aggregated by itself first, if that leaves one row in this many, in a frame of at least so many rows.
+const CHUNK_GAIN_MIN: usize = 8;
+const CHUNKED_ROWS_MIN: usize = 1 << 16;
 
 type Aggregates = [(Column, Aggregate)];
 /// The slots that some row reached, and their packed sums.
@@ -62,9 +71,42 @@ impl<'a> Aggregation<'a> {
         self.distinct.is_empty()
     }
 
+    /// The frame's clusters, if it has so many groups that they are best [streamed](Aggregation::stream).
+    pub fn clusters(&self, frame: &mut Frame) -> Option<Clusters> {
+        let rows = frame.live_rows();
+        let is_one_dimension = frame.dimensions.iter().any(|(_, table)| table.has_all(&self.keys));
+        let are_few = |slots: usize| slots <= CACHED_SLOTS_MAX.min(rows / 2).max(rows / STREAMED_SLOT_ROWS_MAX);
+        if !self.parts_are_rows() || is_one_dimension || Groups::slots_max(frame, &self.keys).is_some_and(are_few) {
+            return None;
+        }
+        frame.clusters(&self.keys).filter(|clusters| clusters.count() * STREAMED_CLUSTER_ROWS_MAX >= rows)
+    }
+
+    /// The frame's groups, as a step of its own.
+    pub fn stream(&self, mut frame: Frame, clusters: &Clusters, context: &mut Context) -> Frame {
+        frame.group(Some(clusters), &self.keys, &self.ordinary, context);
+        frame
+    }
+
+    /// The frame's groups, in memory.
     pub fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
         self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
-        fold(frame, &self.part_keys, &self.ordinary, context)
+        if frame.live_rows() < CHUNKED_ROWS_MIN || Groups::slots_max(&frame, &self.part_keys).is_some() {
+            return fold(frame, &self.part_keys, &self.ordinary, context);
+        }
+        // With keys that are computed for each row, all rows would be written to memory to be numbered.
+        let rename = |(column, aggregate): &(Column, Aggregate)| (context.fresh.column(column.ty), aggregate.clone());
+        let by_chunk: Vec<_> = self.ordinary.iter().map(rename).collect();
+        let mut grouped = frame.clone();
+        grouped.group(None, &self.part_keys, &by_chunk, context);
+        let first_rows = |frame: &Frame| Scan::new(frame.clone()).chunk(0).map(|chunk| chunk.rows());
+        if first_rows(&grouped)?.max(1) * CHUNK_GAIN_MIN > first_rows(&frame)? {
+            return fold(frame, &self.part_keys, &self.ordinary, context);
+        }
+        let columns = self.ordinary.iter().map(|(column, _)| *column);
+        let merges: Vec<_> =
+            columns.zip(&by_chunk).map(|(column, (part, own))| (column, own.merge((*part).into()))).collect();
+        fold(grouped, &self.part_keys, &merges, context)
     }
 
     pub fn merge(&self, mut parts: Vec<Table>, context: &mut Context) -> Result<Table> {

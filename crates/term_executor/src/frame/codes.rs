@@ -20,6 +20,8 @@ pub(super) enum Digit {
     Stored(Packed),
     Memory(ScalarBuffer<u32>),
     Runs(Runs),
+    /// Each code below this in turn, over and over: the small side of a product.
+    Cycle(u32),
     /// What the table has at another dimension's code.
     Recoded(Codes, ScalarBuffer<u32>),
     /// 1 where the test holds, and otherwise 0.
@@ -78,7 +80,7 @@ impl Codes {
             Digit::Stored(codes) => vec![codes],
             Digit::Test(test) => vec![test.values()],
             Digit::Recoded(codes, _) => codes.packed(),
-            Digit::Memory(_) | Digit::Runs(_) | Digit::Truth(_) => vec![],
+            Digit::Memory(_) | Digit::Runs(_) | Digit::Cycle(_) | Digit::Truth(_) => vec![],
         });
         packed.collect()
     }
@@ -86,7 +88,7 @@ impl Codes {
     /// Whether it reads no plain column, and so can be [taken](Codes::take).
     pub(super) fn stands_alone(&self) -> bool {
         self.0.iter().all(|(digit, _)| match digit {
-            Digit::Stored(_) | Digit::Memory(_) | Digit::Runs(_) => true,
+            Digit::Stored(_) | Digit::Memory(_) | Digit::Runs(_) | Digit::Cycle(_) => true,
             Digit::Recoded(codes, _) => codes.stands_alone(),
             Digit::Test(_) | Digit::Truth(_) => false,
         })
@@ -100,6 +102,7 @@ impl Codes {
                 Digit::Stored(digits) => lanes::map(&digits.take(rows), |digit| digit as u32),
                 Digit::Memory(digits) => compose(digits, rows),
                 Digit::Runs(runs) => runs.take(rows),
+                Digit::Cycle(count) => rows.iter().map(|row| row % count).collect(),
                 Digit::Recoded(codes, new) => compose(new, &codes.take(rows)),
                 Digit::Test(_) | Digit::Truth(_) => unreachable!("computed codes cannot be taken"),
             };
@@ -132,6 +135,14 @@ impl Digit {
                 let first = runs.run_at(rows.start, 0);
                 digits.resize(rows.len(), 0);
                 lanes::repeat(&runs.codes[first..], &runs.ends[first..], rows.start, digits);
+            }
+            Digit::Cycle(count) => {
+                let first = rows.start as u32 % count;
+                digits.clear();
+                digits.extend((first..*count).chain(0..first).take(rows.len()));
+                while digits.len() < rows.len() {
+                    digits.extend_from_within(..digits.len().min(rows.len() - digits.len()));
+                }
             }
             Digit::Recoded(codes, new) => {
                 codes.read(frame, rows, digits);

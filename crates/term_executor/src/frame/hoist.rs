@@ -16,6 +16,7 @@
 //! A dimension may hold rows that no term reaches, or that a `CASE` would have spared. So where computing fails, the
 //! expression is not hoisted: the rows that really reach it then decide whether there is an error.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Column, Expr, Function, Type, Value, Vector};
@@ -131,7 +132,10 @@ impl Frame {
         match (&dimensions[..], &digits[..]) {
             ([_], []) | ([], [(Digit::Test(_), _)]) => {}
             ([], _) => return None,
-            _ => self.make_crossable(&mut dimensions, &mut [&mut expr], truths, context)?,
+            _ => {
+                let names = self.make_crossable(&mut dimensions, &expr.columns(), truths, context)?;
+                rename(&mut expr, &names);
+            }
         }
         for (condition, (digit, values)) in conditions.into_iter().zip(digits) {
             let column = context.fresh.column(Type::Bool);
@@ -147,18 +151,33 @@ impl Frame {
         Some(column)
     }
 
+    /// Brings columns that lie in dimensions into one, if that has few rows. Gives it, and their names there.
+    pub fn unite(&mut self, columns: &[Column], context: &mut Context) -> Option<(usize, Vec<Column>)> {
+        let dimensions: BTreeSet<usize> =
+            columns.iter().map(|column| self.dimension_of(*column)).collect::<Option<_>>()?;
+        let mut dimensions = Vec::from_iter(dimensions);
+        if dimensions.len() < 2 {
+            return Some((*dimensions.first()?, columns.to_vec()));
+        }
+        let names = self.make_crossable(&mut dimensions, &columns.iter().copied().collect(), 1, context)?;
+        let columns = columns.iter().map(|column| *names.get(column).unwrap_or(column)).collect();
+        Some((self.cross_all(dimensions, context), columns))
+    }
+
     /// Projects some of the dimensions, if all can then be crossed with each other and with a table of so many rows.
-    /// The expressions are made to read the projections.
+    /// Gives the new names of those of the columns `read` that are then in a projection.
     fn make_crossable(
         &mut self,
         dimensions: &mut [usize],
-        exprs: &mut [&mut Expr],
+        read: &Columns,
         rows: usize,
         context: &mut Context,
-    ) -> Option<()> {
-        let read: Columns = exprs.iter().flat_map(|expr| expr.columns()).collect();
-        let size = |dimension: usize| self.dimensions[dimension].1.rows;
-        let projected_size = |dimension: usize| self.dimensions[dimension].1.combinations_max(&read);
+    ) -> Option<BTreeMap<Column, Column>> {
+        let tables = &self.dimensions;
+        let size = |dimension: usize| tables[dimension].1.rows;
+        let projected_sizes: BTreeMap<usize, LazyCell<usize, _>> =
+            dimensions.iter().map(|&own| (own, LazyCell::new(move || tables[own].1.combinations_max(read)))).collect();
+        let projected_size = |dimension: usize| *projected_sizes[&dimension];
         let mut to_project: Vec<usize> = dimensions.iter().copied().filter(|own| self.runs(*own).is_some()).collect();
         loop {
             let sizes =
@@ -169,17 +188,19 @@ impl Frame {
             let others = dimensions.iter().copied().filter(|own| !to_project.contains(own));
             to_project.push(others.max_by_key(|own| size(*own) / projected_size(*own).max(1))?);
         }
+        drop(projected_sizes);
+        let mut all_names = BTreeMap::new();
         for dimension in dimensions.iter_mut().filter(|own| to_project.contains(own)) {
             let (codes, table) = &self.dimensions[*dimension];
             let own = read.iter().filter(|column| table.has(**column));
             let names: BTreeMap<Column, Column> =
                 own.map(|column| (*column, context.fresh.column(column.ty))).collect();
-            let Classes { ids, keys } = table.classes(&read);
+            let Classes { ids, keys } = table.classes(read);
             let codes = ids.map_or_else(|| codes.clone(), |ids| codes.recoded(ids));
             *dimension = self.add_dimension(codes, keys.renamed(&|column| vec![names[&column]]));
-            exprs.iter_mut().for_each(|expr| rename(expr, &names));
+            all_names.extend(names);
         }
-        Some(())
+        Some(all_names)
     }
 
     /// Makes one of some dimensions, and tells which it is.

@@ -5,15 +5,17 @@
 //! a chunk at a time, so their results never leave the cache.
 
 mod block;
+mod chunk;
 mod codes;
 mod hoist;
+mod partitions;
 mod pick;
 mod ranges;
 mod scan;
 
 use std::sync::Arc;
 
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
@@ -23,9 +25,12 @@ use crate::runs::{RowRanges, Runs};
 use crate::segment::{LoadOrdered, Packed, StoredColumn};
 use crate::table::{Columns, Table};
 pub use block::{Block, Reads};
+pub use chunk::Chunk;
 pub use codes::Codes;
 use codes::Digit;
-pub use scan::{Chunk, Scan};
+pub use partitions::Clusters;
+use partitions::{Grouping, Windowing};
+pub use scan::Scan;
 
 /// Some rows on their way through a plan. Cheap to clone.
 #[derive(Clone)]
@@ -34,6 +39,8 @@ pub struct Frame {
     pub rows: usize,
     /// The rows that are left, if a filter has skipped some runs. The others' codes mean nothing.
     ranges: Option<RowRanges>,
+    /// The only rows before which a chunk may end, if some step needs whole clusters.
+    cuts: Option<ScalarBuffer<u32>>,
     /// Whether its rows are a segment's terms.
     pub is_stored: bool,
     plain: Vec<(Column, Plain)>,
@@ -66,6 +73,8 @@ enum Step {
     Sift(Arc<Index>, Column),
     /// A column with the first row that the index has for these keys.
     LookUp(Column, Arc<Index>, Vec<Column>),
+    Group(Arc<Grouping>),
+    Window(Arc<Windowing>),
 }
 
 impl From<Table> for Frame {
@@ -85,7 +94,16 @@ impl From<Table> for Frame {
 
 impl Step {
     fn can_fail(&self) -> bool {
-        matches!(self, Step::Extend(_, expr) | Step::Filter(expr) if expr.can_fail())
+        match self {
+            Step::Extend(_, expr) | Step::Filter(expr) => expr.can_fail(),
+            Step::Group(grouping) => grouping.aggregates.iter().any(|(_, aggregate)| aggregate.argument.can_fail()),
+            Step::Sift(..) | Step::LookUp(..) | Step::Window(_) => false,
+        }
+    }
+
+    /// Whether what it makes of a row depends on the others, so that no filter may move past it.
+    fn reads_neighbours(&self) -> bool {
+        matches!(self, Step::Group(_) | Step::Window(_))
     }
 }
 
@@ -99,6 +117,7 @@ impl Frame {
         Frame {
             rows,
             ranges: None,
+            cuts: None,
             is_stored: false,
             plain: vec![],
             dimensions: vec![],
@@ -106,6 +125,22 @@ impl Frame {
             hoisted: vec![],
             totals: vec![],
         }
+    }
+
+    /// Each row of `many` with each of `few`, none of which are listed. There must be some, and fewer than 2^32.
+    pub fn product(many: Table, few: Table) -> Frame {
+        let mut frame = Frame::new(many.rows * few.rows);
+        let ends = (1..=many.rows).map(|row| (row * few.rows) as u32).collect();
+        frame.add_dimension(Runs { codes: (0..many.rows as u32).collect(), ends }.into(), many);
+        frame.add_dimension(Digit::Cycle(few.rows as u32).into(), few);
+        frame
+    }
+
+    /// About how many values it keeps in memory.
+    pub fn values_held(&self) -> usize {
+        let columns = self.plain.iter().filter(|(_, plain)| matches!(plain, Plain::Memory(_))).count();
+        let codes = self.dimensions.iter().filter(|(codes, _)| matches!(codes.digit(), Some(Digit::Memory(_)))).count();
+        self.rows * (columns + codes) + self.dimensions.iter().map(|(_, table)| table.rows).sum::<usize>()
     }
 
     /// How many rows a scan will read.
@@ -225,7 +260,9 @@ impl Frame {
 
     /// A column with each row's first partner in the index.
     pub fn look_up(&mut self, index: &Arc<Index>, keys: Vec<Column>, context: &mut Context) -> Column {
-        let (partner, set) = (context.fresh.column(Type::Int8), keys.iter().copied().collect());
+        let partner = context.fresh.column(Type::Int8);
+        let keys = self.unite(&keys, context).map_or(keys, |(_, names)| names);
+        let set = keys.iter().copied().collect();
         if let Some((_, dimension)) = self.dimensions.iter_mut().find(|(_, table)| table.has_all(&set)) {
             let home = dimension.home(&set);
             home.columns.push((partner, first_rows(index, home.rows, &keys, |key| home.vector(key))));
@@ -282,7 +319,8 @@ impl Frame {
                 filters.push((dimension, passing));
                 self.steps.remove(index);
             } else {
-                (is_guard, rejected_rows_cost) = (is_guard || self.steps[index].can_fail(), true);
+                (is_guard, rejected_rows_cost) =
+                    (is_guard || self.steps[index].can_fail() || self.steps[index].reads_neighbours(), true);
             }
         }
         filters
@@ -290,9 +328,19 @@ impl Frame {
 
     /// Runs the steps, and writes what is needed of the rows that pass to memory.
     pub fn settle(self, needed: &Columns, context: &mut Context) -> Result<Table> {
-        if let Some(table) = self.as_table() {
-            return Ok(table.project(needed));
+        match self.as_table() {
+            Some(table) => Ok(table.project(needed)),
+            None => self.settle_some(needed, context, |_| {}),
         }
+    }
+
+    /// Likewise, but `sift` may first drop more rows of each chunk.
+    pub fn settle_some(
+        self,
+        needed: &Columns,
+        context: &mut Context,
+        mut sift: impl FnMut(&mut Chunk),
+    ) -> Result<Table> {
         let own: Vec<Column> = needed.iter().copied().filter(|column| self.dimension_of(*column).is_none()).collect();
         let dimensions = self.dimensions.iter().map(|(_, table)| table.project(needed)).enumerate();
         let mut dimensions: Vec<_> =
@@ -300,6 +348,10 @@ impl Frame {
         let (mut rows, mut parts) = (0, vec![vec![]; own.len()]);
 
         Scan::new(self).for_each(context, |chunk, context| {
+            sift(chunk);
+            if chunk.rows() == 0 {
+                return Ok(());
+            }
             rows += chunk.rows();
             parts.iter_mut().zip(&own).for_each(|(parts, column)| parts.push(chunk.vector(*column)));
             dimensions.iter_mut().for_each(|(index, _, codes)| codes.extend_from_slice(chunk.codes(*index)));

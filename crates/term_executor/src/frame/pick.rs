@@ -3,11 +3,13 @@
 //! A filter on runs leaves ranges of rows, which stay where they are. A filter that only scattered rows pass is worth
 //! applying at once only if they are few, since they must be copied out.
 
+use std::ops::Range;
+
 use arrow::buffer::BooleanBuffer;
 use exact::{Column, Expr, Vector, lanes};
 
 use super::ranges::RangeTest;
-use super::{Frame, Plain};
+use super::{Frame, Plain, Step};
 use crate::context::Context;
 use crate::runs::intersection;
 use crate::segment::{BLOCK_ROWS, Packed};
@@ -40,7 +42,9 @@ impl Frame {
     }
 
     pub(super) fn can_pick(&self) -> bool {
-        self.dimensions.iter().all(|(codes, _)| codes.stands_alone()) && self.can_filter_first()
+        self.dimensions.iter().all(|(codes, _)| codes.stands_alone())
+            && self.can_filter_first()
+            && !self.steps.iter().any(Step::reads_neighbours)
     }
 
     /// Skips the runs in which a column of their dimension is not true. False if it has not, and the filter is still to
@@ -51,6 +55,9 @@ impl Frame {
         let passing: BooleanBuffer =
             lanes::take_bits(&self.dimensions[dimension].1.vector(column).truths(), &runs.codes);
         let mut ranges = runs.ranges(&passing);
+        if !self.are_whole_clusters(&ranges) {
+            return false;
+        }
         if let Some(earlier) = &self.ranges {
             ranges = intersection(earlier, &ranges);
         }
@@ -68,6 +75,14 @@ impl Frame {
         }
         self.ranges = Some(ranges);
         true
+    }
+
+    /// Whether dropping all other rows first would change nothing that the steps make of these.
+    fn are_whole_clusters(&self, ranges: &[Range<usize>]) -> bool {
+        let is_cut =
+            |row: usize| row == 0 || self.cuts.as_ref().is_some_and(|cuts| cuts.binary_search(&(row as u32)).is_ok());
+        !self.steps.iter().any(Step::reads_neighbours)
+            || ranges.iter().all(|range| is_cut(range.start) && is_cut(range.end))
     }
 
     /// Keeps only these rows, which ascend. Large dimensions dissolve as the rows are copied out.

@@ -23,7 +23,7 @@ use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
 use super::load_order::LoadOrdered;
 use super::packed::{BLOCK_ROWS, Packed, Packer, pack_codes};
 use super::permutation::Permutation;
-use crate::sort::{order_by_ranks, ranks};
+use crate::sort::{Ordinals, order};
 use crate::table::Table;
 
 /// A term is sorted within its run as one word, with its place in these bits and its keys above them.
@@ -35,7 +35,7 @@ pub fn into_runs(mut terms: StoredTable, index: usize, keys: &[usize], types: &[
     let keys: Vec<Column> = keys.iter().map(|key| Column { id: *key as u32, ty: types[*key] }).collect();
     let decoded = decoded(&dimension, types);
     let (major, minor) = keys.split_at(keys.iter().take_while(|key| decoded.has(**key)).count());
-    let by_keys = order_by_ranks(decoded.rows, major.iter().map(|key| ascending_ranks(&decoded, *key)));
+    let by_keys = order(decoded.rows, &major.iter().map(|key| ordinals(&decoded, *key)).collect::<Vec<_>>());
     reorder_rows(&mut dimension, &by_keys);
 
     let mut next_rows = vec![0_u32; dimension.rows];
@@ -77,8 +77,8 @@ fn decoded(dimension: &StoredTable, types: &[Type]) -> Table {
     super::decode(dimension, types).expect("it was just made")
 }
 
-fn ascending_ranks(table: &Table, column: Column) -> (Vec<u32>, usize) {
-    ranks(table, &SortKey { column, descending: false, nulls_first: false }).expect("stored values can be ordered")
+fn ordinals(table: &Table, column: Column) -> Ordinals {
+    table.ordinals(&SortKey::ascending(column)).expect("stored values can be ordered")
 }
 
 /// Replaces each of a table's columns and codes. `make` is also told how to pack it.
@@ -103,7 +103,8 @@ struct Digit {
     /// Its values, or the codes of the dimension that it lies in.
     values: Packed,
     /// By code, if there are codes.
-    ranks: Option<Vec<u32>>,
+    ordinals: Option<Ordinals>,
+    least: i64,
     /// The low bits for which there was no room, and where the others lie.
     dropped_bits: u32,
     shift: u32,
@@ -116,19 +117,19 @@ fn digits<'a>(terms: &StoredTable, keys: impl Iterator<Item = &'a Column>, types
     for key in keys {
         let position = key.id as usize;
         let plain = terms.columns.iter().find(|(own, _)| *own == position);
-        let (values, ranks, span) = if let Some((_, StoredColumn { values, .. })) = plain {
-            (values, None, values.range().1.abs_diff(values.range().0))
+        let (values, ordinals, (least, most)) = if let Some((_, StoredColumn { values, .. })) = plain {
+            (values, None, values.range())
         } else if let Some((codes, dimension)) = terms.dimensions.iter().find(|(_, table)| table.has(position)) {
-            let (ranks, count) = ascending_ranks(&decoded(dimension, types), *key);
-            (codes, Some(ranks), count as u64 - 1)
+            let ordinals = ordinals(&decoded(dimension, types), *key);
+            (codes, Some(ordinals.clone()), lanes::extremes(&ordinals))
         } else {
             continue;
         };
-        let bits = u64::BITS - span.leading_zeros();
+        let bits = u64::BITS - most.abs_diff(least).leading_zeros();
         let kept_bits = bits.min(shift - PLACE_BITS);
         if kept_bits > 0 {
             shift -= kept_bits;
-            digits.push(Digit { values: values.clone(), ranks, dropped_bits: bits - kept_bits, shift });
+            digits.push(Digit { values: values.clone(), ordinals, least, dropped_bits: bits - kept_bits, shift });
         }
     }
     digits
@@ -148,10 +149,9 @@ fn sort_within_runs(
         rows.clear();
         by_codes(block, &mut rows);
         let mut words: Vec<u64> = (block as u64 * BLOCK_ROWS as u64..).take(rows.len()).collect();
-        for Digit { values, ranks, dropped_bits, shift } in digits {
-            let least = values.range().0;
+        for Digit { values, ordinals, least, dropped_bits, shift } in digits {
             for (word, value) in words.iter_mut().zip(values.read_block(block, &mut buffer)) {
-                let key = ranks.as_ref().map_or(value.abs_diff(least), |ranks| ranks[*value as usize].into());
+                let key = ordinals.as_ref().map_or(*value, |ordinals| ordinals[*value as usize]).abs_diff(*least);
                 *word |= key >> dropped_bits << shift;
             }
         }

@@ -87,11 +87,9 @@ fn a_join_on_a_range_is_made_once_for_each_value() {
     let [product, price] = [Type::Int8; 2].map(|ty| shop.fresh.column(ty));
     let prices = Plan::Scan { source: Source::Terms(1), columns: vec![(0, product), (1, price)] };
     // With the second pair of bounds, some orders have two partners.
-    for (kind, above, by_value) in [
-        (JoinKind::Inner, Function::Less, true),
-        (JoinKind::Left, Function::Less, true),
-        (JoinKind::Inner, Function::NotEqual, false),
-    ] {
+    for (kind, above) in
+        [(JoinKind::Inner, Function::Less), (JoinKind::Left, Function::Less), (JoinKind::Inner, Function::NotEqual)]
+    {
         let on = vec![
             call(Function::GreaterOrEqual, [product.into(), shop.product.into()]),
             call(Function::Less, [product.into(), shop.size.into()]),
@@ -99,7 +97,7 @@ fn a_join_on_a_range_is_made_once_for_each_value() {
         ];
         let plan = shop.sum_by_shop(shop.orders().join(kind, prices.clone(), on), price.into());
         let without_keys = 2;
-        assert_eq!(shop.check(&plan).unwrap().dimension_joins > without_keys, by_value);
+        assert_eq!(shop.check(&plan).unwrap().dimension_joins, without_keys + 2);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Random plans over random tables in random layouts, held equal to the twin.
 
-use algebra::{Fresh, JoinKind, Plan, SortKey, Source};
-use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value};
+use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Window};
+use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value, WindowCall, WindowFunction};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
 use term_executor::{Inputs, Layout, Part};
@@ -176,6 +176,29 @@ impl Maker {
         left.join(*kinds.choose(&mut self.rng).unwrap(), right, on)
     }
 
+    /// Breaks ties by every column, so that there is only one right answer.
+    fn window(&mut self, input: Plan) -> Plan {
+        let columns = input.columns();
+        let count = self.rng.random_range(0..4);
+        let mut partition = columns.iter().copied().choose_multiple(&mut self.rng, count);
+        let ordered = partition.pop_if(|_| self.rng.random());
+        let order = Vec::from_iter(
+            ordered.map(|column| SortKey { descending: self.rng.random(), ..SortKey::ascending(column) }),
+        );
+        let mut calls = vec![WindowCall::new(WindowFunction::RowNumber, vec![], Type::Int8)];
+        if let Some(column) = self.column(&columns, Type::is_number) {
+            let ty = Aggregate::new(Fold::Sum, column.into(), false).unwrap().ty;
+            calls.push(WindowCall::new(WindowFunction::Fold(Fold::Sum), vec![column.into()], ty));
+        }
+        let calls = calls.into_iter().map(|call| (self.fresh.column(call.ty), call)).collect();
+        input.window(Window {
+            partition,
+            order,
+            tie_breakers: columns.into_iter().map(SortKey::ascending).collect(),
+            calls,
+        })
+    }
+
     /// Sorts by every column, so that a limit has only one right answer.
     fn limit(&mut self, input: Plan) -> Plan {
         let key = |column| SortKey { column, descending: self.rng.random(), nulls_first: self.rng.random() };
@@ -191,7 +214,7 @@ impl Maker {
         let input = self.plan(source.clone(), depth - 1);
         let mut has_join = false;
         input.walk(&mut |node| has_join |= matches!(node, Plan::Join { .. }));
-        match self.rng.random_range(0..13) {
+        match self.rng.random_range(0..15) {
             0..3 => {
                 let conditions =
                     (0..self.rng.random_range(1..3)).map(|_| self.condition(&input.columns(), 2)).collect();
@@ -199,6 +222,7 @@ impl Maker {
             }
             3..6 if source == LARGE && !has_join => self.join(input),
             6..8 => self.aggregate(input),
+            13.. => self.window(input),
             8 => self.limit(input),
             9 => {
                 let columns = input.columns().iter().map(|column| self.fresh.column(column.ty)).collect();

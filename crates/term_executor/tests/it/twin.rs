@@ -45,10 +45,7 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
             groups.into_iter().map(result).collect::<Result<_>>()?
         }
         Plan::Sort { keys, .. } => {
-            let by = |key: &SortKey, a: &[Value], b: &[Value]| {
-                order(key, &a[place(&names, key.column)], &b[place(&names, key.column)])
-            };
-            rows.sort_by(|a, b| keys.iter().fold(Ordering::Equal, |order, key| order.then(by(key, a, b))));
+            sort(&mut rows, keys, &names);
             rows
         }
         Plan::Limit { offset, count, .. } => {
@@ -56,9 +53,26 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
                 |expr: &Expr, absent| if let Expr::Literal(Value::Int(n), _) = expr { *n as usize } else { absent };
             rows.into_iter().skip(number(offset, 0)).take(number(count, usize::MAX)).collect()
         }
-        Plan::Window { .. } | Plan::Series { .. } => unreachable!("the random plans have none"),
+        Plan::Window { window, .. } => {
+            sort(&mut rows, &window.sort_keys(), &names);
+            let input = |column: Column| {
+                let values: Vec<_> = rows.iter().map(|row| row[place(&names, column)].clone()).collect();
+                Vector::from_values(&values, column.ty)
+            };
+            let results = window.evaluate(rows.len(), &input)?;
+            (0..).zip(&mut rows).for_each(|(at, row)| row.extend(results.iter().map(|values| values.value(at))));
+            rows
+        }
+        Plan::Series { .. } => unreachable!("the random plans have none"),
         Plan::Vary { .. } => unreachable!("scenarios are filled in first"),
     })
+}
+
+fn sort(rows: &mut Rows, keys: &[SortKey], names: &[Column]) {
+    let by = |key: &SortKey, a: &[Value], b: &[Value]| {
+        order(key, &a[place(names, key.column)], &b[place(names, key.column)])
+    };
+    rows.sort_by(|a, b| keys.iter().fold(Ordering::Equal, |order, key| order.then_with(|| by(key, a, b))));
 }
 
 fn place(names: &[Column], column: Column) -> usize {
