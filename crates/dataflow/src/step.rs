@@ -208,7 +208,7 @@ impl Step {
             |plan: &Plan| plan.sources().iter().filter_map(|source| self.inputs.get(source)).any(is_sharded);
         let gathers = |plan: &Plan| match plan {
             Plan::Join { right, .. } => reads_shards(right),
-            Plan::Aggregate { input, additive: false, .. } => reads_shards(input),
+            Plan::Aggregate { input, additive: false, .. } | Plan::Window { input, .. } => reads_shards(input),
             _ => false,
         };
         let rows =

@@ -59,9 +59,9 @@ impl Aggregate {
         accumulator.take(ends.len())
     }
 
-    /// Likewise, but a run is `width` groups, whose values take turns.
-    pub fn of_cycles(&self, values: &Vector, width: usize, ends: &[u32]) -> Result<Vector> {
-        if let Some(folded) = kernel::fold_lines(self.fold, values, width, ends) {
+    /// Likewise, but a run is `width` groups, whose values are interleaved.
+    pub fn of_interleaved(&self, values: &Vector, width: usize, ends: &[u32]) -> Result<Vector> {
+        if let Some(folded) = kernel::fold_interleaved(self.fold, values, width, ends) {
             return folded.cast(self.ty);
         }
         let mut groups = Vec::with_capacity(values.len);

@@ -6,7 +6,7 @@ use algebra::{Fresh, Plan};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{Clusters, Frame};
+use crate::frame::{KeyRanges, Frame};
 use crate::table::{Columns, Table};
 
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
@@ -103,8 +103,8 @@ impl Context {
         self.claim(0, 0)
     }
 
-    /// Likewise a frame that has these clusters.
-    pub fn hold_frame(&mut self, frame: (Frame, Clusters), frames: &mut Vec<(Frame, Clusters)>) -> Result<()> {
+    /// Likewise a frame that has these key ranges.
+    pub fn hold_frame(&mut self, frame: (Frame, KeyRanges), frames: &mut Vec<(Frame, KeyRanges)>) -> Result<()> {
         self.held_bytes += frame.0.values_held() * VALUE_BYTES;
         frames.push(frame);
         self.claim(0, 0)

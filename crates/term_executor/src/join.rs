@@ -24,8 +24,8 @@ use crate::table::{Columns, Table, set_rows};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
 const PAIRS_TESTED_MAX: usize = 1 << 13;
-/// Each further partner takes the frame through the rest of the plan once more.
-const LAYERS_MAX: usize = 8;
+/// So many rows are given their layers at a time.
+const LAYERED_ROWS: usize = 1024;
 
 /// A join whose right side is at hand.
 pub struct Join<'a> {
@@ -95,7 +95,7 @@ impl<'a> Join<'a> {
             _ if self.rest.is_empty() => {}
             _ => {
                 let (mut table, found) = (left.settle(&needed, context)?, context.fresh.column(Type::Bool));
-                let founds = self.any_pair(&table, partner, context)?;
+                let founds = self.any_pair(&table, partners(&table, partner), context)?;
                 table.columns.push((found, Vector::booleans(founds.into(), None)));
                 (left, matched) = (table.into(), found.into());
             }
@@ -142,22 +142,15 @@ impl<'a> Join<'a> {
         let values = classes.keys.renamed(&own_name);
         let firsts = if self.keys.is_empty() { self.index.firsts(values.rows, &[]) } else { partners(&values, first) };
 
-        let lists_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Left);
-        let mut layers = vec![vec![i64::from(ABSENT); values.rows]];
-        let mut counts = vec![0; values.rows];
-        let tries = if lists_pairs && self.rest.is_empty() { LAYERS_MAX + 1 } else { usize::MAX };
-        self.each_pair(&values, (&firsts, tries), context, |classes, rows, _| {
-            for (&class, &row) in classes.iter().zip(rows) {
-                let layer = counts[class as usize];
-                counts[class as usize] = LAYERS_MAX.min(layer + usize::from(lists_pairs));
-                layers.resize_with(layers.len().max(layer + 1), || vec![i64::from(ABSENT); values.rows]);
-                layers[layer][class as usize] = row.into();
+        let layers = match self.kind {
+            JoinKind::Inner | JoinKind::Left => self.partners_by_layer(&values, &firsts, left.copies_max(), context)?,
+            // Only whether there is a partner matters, and not which.
+            _ => {
+                let founds = self.any_pair(&values, firsts, context)?;
+                Some(vec![founds.into_iter().map(|found| if found { 0 } else { ABSENT.into() }).collect()])
             }
-            Ok(())
-        })?;
-        if layers.len() > LAYERS_MAX {
-            return Ok(None);
-        }
+        };
+        let Some(layers) = layers else { return Ok(None) };
         let name = |rows: Vec<i64>| (context.fresh.column(Type::Int8), Vector::narrow(rows.into(), Type::Int8, None));
         let layers = Table::flat(values.rows, layers.into_iter().map(name));
         let columns = layers.columns.iter().map(|(column, _)| *column).collect();
@@ -166,12 +159,36 @@ impl<'a> Join<'a> {
         Ok(Some(columns))
     }
 
+    /// For each layer, each row's partner or [`ABSENT`]. None if there would be more than `most` layers.
+    fn partners_by_layer(&self, left: &Table, firsts: &[u32], most: usize, context: &mut Context) -> Result<Option<Vec<Vec<i64>>>> {
+        let mut layers = vec![vec![i64::from(ABSENT); left.rows]];
+        let tries = if self.rest.is_empty() { most + 1 } else { usize::MAX };
+        // A few rows at a time, so that too many partners are noticed soon.
+        for (firsts, start) in firsts.chunks(LAYERED_ROWS).zip((0..).step_by(LAYERED_ROWS)) {
+            let some = left.take(&Vec::from_iter(start as u32..(start + firsts.len()) as u32));
+            let mut counts = vec![0; firsts.len()];
+            self.each_pair(&some, (firsts, tries), context, |rows, partners, _| {
+                for (&row, &partner) in rows.iter().zip(partners) {
+                    let layer = counts[row as usize];
+                    counts[row as usize] = most.min(layer + 1);
+                    layers.resize_with(layers.len().max(layer + 1), || vec![i64::from(ABSENT); left.rows]);
+                    layers[layer][start + row as usize] = partner.into();
+                }
+                Ok(())
+            })?;
+            if layers.len() > most {
+                return Ok(None);
+            }
+        }
+        Ok(Some(layers))
+    }
+
     fn join_layers(&self, left: Frame, layers: &[Column], context: &mut Context, sink: Sink) -> Result<()> {
         if !matches!(self.kind, JoinKind::Inner | JoinKind::Left) {
             return sink(self.with_matches(left, is_found(layers[0])?, context)?, context);
         }
         for &partner in layers {
-            let mut layer = left.clone();
+            let mut layer = left.one_of_copies(layers.len());
             let dimension = layer.dimension_of(partner).expect("layers lie in a dimension");
             self.attach(&mut layer.dimensions[dimension].1, partner);
             if self.kind == JoinKind::Inner || partner != layers[0] {
@@ -184,8 +201,8 @@ impl<'a> Join<'a> {
 
     /// Whether each left row is in some pair. Each round tries twice as many partners as the last, so a row tries at
     /// most twice as many as come before its match.
-    fn any_pair(&self, left: &Table, partner: Column, context: &mut Context) -> Result<Vec<bool>> {
-        let (mut founds, mut untried) = (vec![false; left.rows], partners(left, partner));
+    fn any_pair(&self, left: &Table, mut untried: ScalarBuffer<u32>, context: &mut Context) -> Result<Vec<bool>> {
+        let mut founds = vec![false; left.rows];
         // Whether there is an error must not depend on the order of the partners.
         let mut tries = if self.rest.iter().any(Expr::can_fail) { usize::MAX } else { 1 };
         while untried.iter().any(|row| *row != ABSENT) {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use algebra::{JoinKind, Plan, SortKey, Source, Window, join_keys};
+use algebra::{JoinKind, Plan, SortKey, Source, join_keys};
 
 use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
@@ -12,9 +12,10 @@ use crate::aggregate::Aggregation;
 use crate::context::{Context, Limits, Trace};
 use crate::frame::Frame;
 use crate::join::Join;
-use crate::separate::separate;
+use crate::separate::{Gathered, Partitioned};
 use crate::sort::{Contenders, sort};
 use crate::table::{Columns, Table};
+use crate::window::WindowOperator;
 use crate::{Batch, Terms};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
@@ -119,7 +120,9 @@ impl Run<'_> {
                 };
                 Table::flat(rows.len(), columns.iter().enumerate().map(vector).collect::<Result<Vec<_>>>()?)
             }
-            Plan::Window { input, window } => return self.window(input, window, &within(&and_reads(), input), sink),
+            Plan::Window { input, window } => {
+                return self.window(input, &WindowOperator { window, read: within(&and_reads(), input) }, sink);
+            }
             Plan::Series { input, column, series } => {
                 let rows = self.table(input, &within(&and_reads(), input))?;
                 let mut cursor = series.begin(rows.rows, &|column| rows.vector(column))?;
@@ -176,46 +179,23 @@ impl Run<'_> {
         read: &Columns,
         sink: Sink,
     ) -> Result<()> {
-        let mut streamed = vec![];
-        let mut parts = vec![];
-        self.frames(input, read, &mut |mut frame, context| match aggregation.clusters(&mut frame) {
-            Some(clusters) if additive => sink(aggregation.stream(frame, &clusters, context), context),
-            Some(clusters) => context.hold_frame((frame, clusters), &mut streamed),
+        let mut all = Gathered::default();
+        self.frames(input, read, &mut |mut frame, context| match aggregation.key_ranges(&mut frame) {
+            Some(key_ranges) if additive => sink(aggregation.stream(frame, &key_ranges, context), context),
+            Some(key_ranges) => context.hold_frame((frame, key_ranges), &mut all.frames),
             None if additive && aggregation.parts_are_rows() => sink(aggregation.part(frame, context)?.into(), context),
-            None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut parts)),
+            None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
         })?;
-        let context = &mut self.context;
-        for (frame, clusters) in
-            separate(streamed, &mut parts, context, |frame, context| aggregation.part(frame, context))?
-        {
-            context.for_segment(|context| sink(aggregation.stream(frame, &clusters, context), context))?;
-        }
-        if parts.is_empty() { Ok(()) } else { sink(aggregation.merge(parts, context)?.into(), context) }
+        all.finish(aggregation, &mut self.context, sink)
     }
 
-    fn window(&mut self, input: &Plan, window: &Window, read: &Columns, sink: Sink) -> Result<()> {
-        // Partitions are told apart by value, and clusters by identity.
-        let keys = window.partition.iter().copied().filter(|key| !key.ty.has_synonyms()).collect();
-        let mut streamed = vec![];
-        let mut tables = vec![];
-        self.frames(input, read, &mut |mut frame, context| match frame.clusters(&keys) {
-            Some(clusters) => context.hold_frame((frame, clusters), &mut streamed),
-            None => frame.settle(read, context).and_then(|table| context.hold(table, &mut tables)),
+    fn window(&mut self, input: &Plan, window: &WindowOperator, sink: Sink) -> Result<()> {
+        let mut all = Gathered::default();
+        self.frames(input, &window.read, &mut |mut frame, context| match window.key_ranges(&mut frame) {
+            Some(key_ranges) => context.hold_frame((frame, key_ranges), &mut all.frames),
+            None => window.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
         })?;
-        let context = &mut self.context;
-        for (mut frame, clusters) in
-            separate(streamed, &mut tables, context, |frame, context| frame.settle(read, context))?
-        {
-            frame.window(&clusters, window, context);
-            context.for_segment(|context| sink(frame, context))?;
-        }
-        if tables.is_empty() {
-            return Ok(());
-        }
-        let sorted = sort(&context.concat(tables, read)?, &window.sort_keys())?;
-        context.claim(sorted.rows, window.calls.len())?;
-        let values = window.evaluate(sorted.rows, &|column| sorted.vector(column))?;
-        sink(with_columns(sorted, window.calls.iter().map(|(column, _)| *column).zip(values)).into(), context)
+        all.finish(window, &mut self.context, sink)
     }
 
     /// The rows that may be among the first so many, going by one key.

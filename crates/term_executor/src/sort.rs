@@ -18,6 +18,9 @@ use crate::table::Table;
 
 /// So few are compared as values sooner than their keys are made ready for a fast sort.
 const FEW_ROWS: usize = 12;
+/// Far more than the share of itself by which a score can be off, for values of no more places than this.
+const SCORE_ERROR: f64 = 1e-9;
+const SCORED_SCALE_MAX: u16 = 100;
 
 /// For each row, an integer that is less than another's exactly if the row sorts before it.
 pub type Ordinals = ScalarBuffer<i64>;
@@ -155,7 +158,7 @@ impl Contenders {
             self.best.truncate(self.count);
         }
         // A score is only near its value, since chunks may hold their digits at different scales.
-        let limit = self.threshold + self.threshold.abs().min(f64::MAX) * 1e-9;
+        let limit = self.threshold + self.threshold.abs().min(f64::MAX) * SCORE_ERROR;
         chunk.keep(&lanes::test(&scores, move |score| score <= limit));
     }
 
@@ -163,7 +166,7 @@ impl Contenders {
     fn scores(&self, values: &Vector) -> Option<ScalarBuffer<f64>> {
         let sign = if self.key.descending { -1.0 } else { 1.0 };
         let null = if self.key.nulls_first { f64::NEG_INFINITY } else { f64::INFINITY };
-        let floats = exact::Floats::of(values).filter(|floats| floats.scale() < 100)?;
+        let floats = exact::Floats::of(values).filter(|floats| floats.scale() <= SCORED_SCALE_MAX)?;
         let unit = sign * 0.1_f64.powi(floats.scale().into());
         Some(lanes::map(floats.digits(), move |digits| if digits.is_nan() { null } else { digits * unit }))
     }

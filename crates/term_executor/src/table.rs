@@ -12,9 +12,10 @@ use exact::{Column, Data, Expr, Result, Value, Vector, lanes};
 use crate::numbering::{Keys, Numbered};
 
 const WIDE_COLUMNS: usize = 4;
-/// The ranges in which it is worth counting how many values occur.
+/// How many different values a column has is counted only within these bounds.
 const FEW_VALUES: usize = 32;
-const COUNTED_SPAN_MAX: usize = 1 << 14;
+const COUNTED_SPAN_MAX: usize = 1 << 12;
+const COUNTED_ROWS_MAX: usize = 1 << 17;
 
 pub type Columns = BTreeSet<Column>;
 
@@ -61,35 +62,25 @@ pub fn compose(codes: &[u32], rows: &[u32]) -> ScalarBuffer<u32> {
 
 /// The places of the set bits.
 pub fn set_rows(truths: &BooleanBuffer) -> ScalarBuffer<u32> {
-    let mut rows = Vec::with_capacity(truths.count_set_bits());
-    for (word, start) in truths.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-        push_set_rows(&mut rows, word, start);
-    }
-    rows.into()
+    lanes::set_places(truths).into()
 }
 
-/// Those of one word, whose first bit has the place `start`.
-#[inline]
-pub fn push_set_rows(rows: &mut Vec<u32>, mut word: u64, start: u32) {
-    if word == u64::MAX {
-        return rows.extend(start..start + u64::BITS);
-    }
-    rows.extend((0..word.count_ones()).map(|_| {
-        let bit = word.trailing_zeros();
-        word &= word - 1;
-        start + bit
-    }));
-}
-
-/// At most how many different values there are. Where their range is small, they are counted.
+/// At most how many different values there are. Those near the least are counted exactly, and so is the greatest, which
+/// may stand for none.
 fn distinct_max(values: &[i64], min: i64, max: i64) -> usize {
     let span = usize::try_from(max.abs_diff(min)).unwrap_or(usize::MAX).saturating_add(1);
-    if !(FEW_VALUES..COUNTED_SPAN_MAX.min(values.len() * 8)).contains(&span) {
+    if span < FEW_VALUES || values.len() > COUNTED_ROWS_MAX {
         return span;
     }
-    let mut is_used = vec![false; span];
-    values.iter().for_each(|value| is_used[value.abs_diff(min) as usize] = true);
-    is_used.into_iter().filter(|is_used| *is_used).count()
+    let mut is_used = vec![false; span.min(COUNTED_SPAN_MAX)];
+    let mut others = 1;
+    for value in values {
+        match is_used.get_mut(value.abs_diff(min) as usize) {
+            Some(is_used) => *is_used = true,
+            None => others += usize::from(*value != max),
+        }
+    }
+    others - usize::from(span == is_used.len()) + is_used.into_iter().filter(|is_used| *is_used).count()
 }
 
 impl Table {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::buffer::ScalarBuffer;
 
 use super::bounded::Bounded;
+use super::program::TILE_ROWS;
 use crate::kernel::{Digits, Number, float, lanes};
 use crate::{Data, Type, Vector};
 
@@ -143,7 +144,14 @@ impl<'a> Loader<'a> {
             Loader::Each(floats) => Reader::Each(&floats.parts[part as usize].0),
             Loader::Coded(floats, codes) => Reader::Coded(&floats.parts[part as usize].0, codes),
             Loader::Runs(floats, codes, ends) => Reader::of_runs(&floats.parts[part as usize].0, codes, ends),
-            Loader::Cycle(floats, skipped) => Reader::Cycle(&floats.parts[part as usize].0, *skipped),
+            Loader::Cycle(floats, skipped) => {
+                let values = &floats.parts[part as usize].0;
+                Reader::Cycle {
+                    repeated: values.repeat(TILE_ROWS.div_ceil(values.len()) + 1),
+                    width: values.len(),
+                    skipped: *skipped,
+                }
+            }
         }
     }
 }
@@ -153,8 +161,17 @@ pub(super) enum Reader<'a> {
     Narrow(&'a [i64]),
     Each(&'a [f64]),
     Coded(&'a [f64], &'a [u32]),
-    Runs { values: Vec<f64>, ends: Vec<u32>, next: usize },
-    Cycle(&'a [f64], usize),
+    Runs {
+        values: Vec<f64>,
+        ends: Vec<u32>,
+        next: usize,
+    },
+    /// The values are repeated, so that a tile's lie side by side wherever it begins.
+    Cycle {
+        repeated: Vec<f64>,
+        width: usize,
+        skipped: usize,
+    },
 }
 
 impl Reader<'_> {
@@ -174,21 +191,22 @@ impl Reader<'_> {
         Reader::Runs { values, ends, next: 0 }
     }
 
-    /// Fills a tile with the rows from `start`.
+    /// The rows from `start` on, if they are at hand as floats and need no tile.
+    #[inline(always)]
+    pub fn in_place(&self, start: usize) -> Option<&[f64]> {
+        match self {
+            Reader::Each(values) => Some(&values[start..]),
+            Reader::Cycle { repeated, width, skipped } => Some(&repeated[(skipped + start) % width..]),
+            _ => None,
+        }
+    }
+
+    /// Fills a tile with the rows from `start`, unless they are [in place](Reader::in_place).
     #[inline(always)]
     pub fn read(&mut self, start: usize, tile: &mut [f64]) {
         match self {
             Reader::Narrow(digits) => convert(tile, &digits[start..]),
-            Reader::Each(values) => tile.copy_from_slice(&values[start..][..tile.len()]),
-            Reader::Cycle(values, skipped) => {
-                let mut next = &values[(*skipped + start) % values.len()..];
-                let mut rest = tile;
-                while !rest.is_empty() {
-                    let len = next.len().min(rest.len());
-                    rest.split_off_mut(..len).expect("it has so many").copy_from_slice(&next[..len]);
-                    next = values;
-                }
-            }
+            Reader::Each(_) | Reader::Cycle { .. } => {}
             Reader::Coded(table, codes) => look_up(tile, &codes[start..], table),
             Reader::Runs { values, ends, next } => {
                 *next += lanes::repeat(&values[*next..], &ends[*next..], start, tile)

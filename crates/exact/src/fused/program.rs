@@ -8,7 +8,7 @@ use crate::kernel::{lanes, whole};
 use crate::{Column, Rounding};
 
 /// Enough rows to dwarf the choosing of a step, and few enough for a program's tiles to fit the first-level cache.
-const TILE_ROWS: usize = 512;
+pub(super) const TILE_ROWS: usize = 512;
 
 /// What a step computes from its arguments a, b and c.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -70,7 +70,7 @@ pub(super) struct Step {
 pub(super) struct Program {
     /// Each with the tile that it writes. Its arguments are tiles too.
     steps: Vec<(Step, usize)>,
-    /// What each tile holds at first. Those of constants are never written.
+    /// What each tile holds at first. Those of constants are never written, and those of loads by no other step.
     tiles: Vec<f64>,
     outputs: Vec<(usize, Bounded)>,
 }
@@ -109,7 +109,9 @@ impl Program {
                 last_readers[index] = Some(usize::MAX);
                 continue;
             }
-            tile_of[index] = free.pop().unwrap_or_else(|| program.new_tile(0.0));
+            let is_load = matches!(operation, Operation::Load(..));
+            last_readers[index] = last_readers[index].map(|last| if is_load { usize::MAX } else { last });
+            tile_of[index] = free.pop_if(|_| !is_load).unwrap_or_else(|| program.new_tile(0.0));
             program
                 .steps
                 .push((Step { operation, args: args.iter().map(|arg| tile_of[*arg]).collect() }, tile_of[index]));
@@ -128,11 +130,12 @@ impl Program {
 
     /// The outputs, and the rows in which they are doubtful, which ascend.
     pub fn run(&self, operands: &[(Column, Loader)], rows: usize) -> (Vec<Output>, Vec<u32>) {
-        let reader = |(step, _): &(Step, usize)| match step.operation {
-            Operation::Load(operand, part) => Some(operands[operand].1.reader(part)),
-            _ => None,
-        };
-        let mut readers: Vec<_> = self.steps.iter().map(reader).collect();
+        let mut readers = Vec::from_iter(self.tiles.iter().map(|_| None));
+        for (step, tile) in &self.steps {
+            if let Operation::Load(operand, part) = step.operation {
+                readers[*tile] = Some(operands[operand].1.reader(part));
+            }
+        }
         let output = |(_, bounded): &(usize, Bounded)| Output {
             values: Vec::with_capacity(rows),
             range: (bounded.min as i64, bounded.max as i64),
@@ -147,27 +150,38 @@ impl Program {
 }
 
 lanes::vectorised! {
+    /// The readers are by tile.
     fn run_tiles(program: &Program, readers: &mut [Option<Reader>], rows: usize, outputs: &mut [Output]) -> Vec<u32> {
         let mut tiles: Vec<Tile> = program.tiles.iter().map(|value| Tile([*value; TILE_ROWS])).collect();
         let mut doubtful = vec![];
         for start in (0..rows).step_by(TILE_ROWS) {
             governor::checkpoint();
             let len = TILE_ROWS.min(rows - start);
-            for ((step, tile), reader) in program.steps.iter().zip(&mut *readers) {
-                let (out, args) = borrow(&mut tiles, *tile, &step.args, len);
-                if let Some(reader) = reader {
-                    reader.read(start, out);
-                } else if step.operation.apply(out, args) {
+            for (step, tile) in &program.steps {
+                if let Some(reader) = &mut readers[*tile] {
+                    reader.read(start, &mut tiles[*tile].0[..len]);
+                    continue;
+                }
+                let (out, mut args) = borrow(&mut tiles, *tile, &step.args, len);
+                for (values, arg) in args.iter_mut().zip(&step.args) {
+                    *values = in_place(readers, *arg, start).map_or(values, |own| &own[..len]);
+                }
+                if step.operation.apply(out, args) {
                     let is_doubtful = |row: &usize| step.operation.is_doubtful(args[0][*row]);
                     doubtful.extend((0..len).filter(is_doubtful).map(|row| (start + row) as u32));
                 }
             }
             for (output, (tile, _)) in outputs.iter_mut().zip(&program.outputs) {
-                output.append(&tiles[*tile].0[..len]);
+                output.append(&in_place(readers, *tile, start).unwrap_or(&tiles[*tile].0)[..len]);
             }
         }
         doubtful
     }
+}
+
+#[inline(always)]
+fn in_place<'a>(readers: &'a [Option<Reader>], tile: usize, start: usize) -> Option<&'a [f64]> {
+    readers[tile].as_ref()?.in_place(start)
 }
 
 /// The rows of one tile to write, and those of some others to read.

@@ -3,6 +3,8 @@
 //! Each is compiled once for each level of x86's vector instructions, with the closure inlined, and the best that the
 //! machine has is chosen at run time. A closure must be free of branches and panics for the loop to be vectorised.
 
+use std::mem::MaybeUninit;
+
 use arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
 use arrow::datatypes::ArrowNativeType;
 
@@ -31,6 +33,21 @@ const WORD: usize = 64;
 const COPIES: usize = 32;
 /// How many running totals [`sum_runs`] keeps.
 const STRIDE: usize = 8;
+
+/// For each byte, the places of its set bits.
+const PLACES_IN_BYTE: [[u8; 8]; 256] = {
+    let mut table = [[0; 8]; 256];
+    let mut byte = 0_usize;
+    while byte < table.len() {
+        let mut rest = byte;
+        while rest != 0 {
+            table[byte][(byte ^ rest).count_ones() as usize] = rest.trailing_zeros() as u8;
+            rest &= rest - 1;
+        }
+        byte += 1;
+    }
+    table
+};
 
 /// `collect`, which would not be inlined, and so would be compiled for the oldest machine.
 #[inline(always)]
@@ -241,8 +258,8 @@ vectorised! {
         reduced
     }
 
-    /// Takes each run of values as lines of `width`, and combines them into one line.
-    pub(crate) fn reduce_lines<T: Copy>(values: &[T], width: usize, ends: &[u32], combine: impl Fn(T, T) -> T) -> Vec<T> {
+    /// Takes each run of values as `width` interleaved series, and combines each series into one value.
+    pub(crate) fn reduce_interleaved<T: Copy>(values: &[T], width: usize, ends: &[u32], combine: impl Fn(T, T) -> T) -> Vec<T> {
         let mut reduced = Vec::with_capacity(ends.len() * width);
         let mut start = 0;
         for &end in ends {
@@ -257,6 +274,43 @@ vectorised! {
             start = end as usize;
         }
         reduced
+    }
+
+    /// The places of the set bits.
+    pub fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
+        let count = bits.count_set_bits();
+        let mut places = vec![0; count + 8];
+        let mut found = 0;
+        for (mut word, start) in bits.bit_chunks().iter_padded().zip((0_u32..).step_by(WORD)) {
+            if count * 8 < bits.len() || word == 0 {
+                while word != 0 {
+                    places[found] = start + word.trailing_zeros();
+                    found += 1;
+                    word &= word - 1;
+                }
+                continue;
+            }
+            // Eight places are written for each byte, and the next byte's overwrite those that were too many.
+            for (byte, start) in word.to_le_bytes().into_iter().zip((start..).step_by(8)) {
+                let own = PLACES_IN_BYTE[usize::from(byte)];
+                let slots = places[found..].first_chunk_mut::<8>().expect("there is room for eight more");
+                for place in 0..8 {
+                    slots[place] = start + u32::from(own[place]);
+                }
+                found += byte.count_ones() as usize;
+            }
+        }
+        places.truncate(count);
+        places
+    }
+
+    /// As [`take`], where every row is one of the values'.
+    fn gather_into<T: Copy>(out: &mut [MaybeUninit<T>], values: &[T], rows: &[u32]) {
+        // Clamping, unlike checking, lets the loop be vectorised.
+        let Some(last) = values.len().checked_sub(1) else { return };
+        for (out, row) in out.iter_mut().zip(rows) {
+            out.write(values[last.min(*row as usize)]);
+        }
     }
 
     /// For each of some ascending places, how many bits before it are set.
@@ -325,6 +379,13 @@ pub fn prefetch<T>(_values: &[T], _at: usize) {
 
 /// The values at these rows, and `absent` for a row past the end.
 pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
+    if size_of::<T>() <= size_of::<u64>() && rows.len() >= WORD && (extremes(rows).1 as usize) < values.len() {
+        let mut taken = Vec::with_capacity(rows.len());
+        gather_into(taken.spare_capacity_mut(), values, rows);
+        // SAFETY: there are values, so one was written for each row.
+        unsafe { taken.set_len(rows.len()) };
+        return taken.into();
+    }
     gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))
 }
 

@@ -62,18 +62,18 @@ fn extremes(values: &[i64], ends: &[u32], better: impl Fn(i64, i64) -> i64 + Cop
     Digits::from_narrow(folded)
 }
 
-/// Likewise of each column, where each run is lines of `width` values.
-pub(crate) fn fold_lines(fold: Fold, values: &Vector, width: usize, ends: &[u32]) -> Option<Vector> {
+/// Likewise of each series, where each run is `width` of them, interleaved.
+pub(crate) fn fold_interleaved(fold: Fold, values: &Vector, width: usize, ends: &[u32]) -> Option<Vector> {
     let Data::Narrow { values: digits, min, max } = &values.data else { return None };
     let has_room =
         u128::from(min.unsigned_abs().max(max.unsigned_abs())) * (values.len / width) as u128 <= i64::MAX as u128;
     let (folded, ty) = match fold {
         _ if values.nulls.is_some() => return None,
         Fold::Sum if has_room => {
-            (lanes::reduce_lines(digits, width, ends, i64::wrapping_add), Type::decimal(None, values.ty.scale()))
+            (lanes::reduce_interleaved(digits, width, ends, i64::wrapping_add), Type::decimal(None, values.ty.scale()))
         }
-        Fold::Min => (lanes::reduce_lines(digits, width, ends, i64::min), values.ty),
-        Fold::Max => (lanes::reduce_lines(digits, width, ends, i64::max), values.ty),
+        Fold::Min => (lanes::reduce_interleaved(digits, width, ends, i64::min), values.ty),
+        Fold::Max => (lanes::reduce_interleaved(digits, width, ends, i64::max), values.ty),
         _ => return None,
     };
     Some(Vector::narrow(folded.into(), ty, None))

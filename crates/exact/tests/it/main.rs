@@ -3,6 +3,7 @@
 mod foreign;
 mod generate;
 mod postgresql;
+mod running;
 mod stopping;
 mod ties;
 mod twin;

@@ -20,18 +20,18 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
-use crate::frame::{Clusters, Frame, Scan};
+use crate::frame::{KeyRanges, Frame, Scan};
 use crate::integers::{self, Bounds, Integers};
+use crate::separate::Partitioned;
 use crate::table::{Columns, Table};
 use groups::Groups;
 use linear::Packing;
 use pass::add_up;
 
-/// An array of more slots than this leaves the cache.
-const CACHED_SLOTS_MAX: usize = 1 << 15;
-/// Groups are computed a cluster at a time if a cluster has no more rows than this on average, and a slot no more than this.
-const STREAMED_CLUSTER_ROWS_MAX: usize = 1 << 14;
-const STREAMED_SLOT_ROWS_MAX: usize = 64;
+/// Groups are streamed if an array of slots would have fewer rows than this for each, and the key ranges on average no
+/// more rows than this.
+const ROWS_A_SLOT_MIN: usize = 6;
+const STREAMED_KEY_RANGE_ROWS_MAX: usize = 1 << 14;
 /// Each chunk is aggregated by itself first, if that leaves one row in this many, in a frame of at least so many rows.
 const CHUNK_GAIN_MIN: usize = 8;
 const CHUNKED_ROWS_MIN: usize = 1 << 16;
@@ -71,25 +71,40 @@ impl<'a> Aggregation<'a> {
         self.distinct.is_empty()
     }
 
-    /// The frame's clusters, if it has so many groups that they are best [streamed](Aggregation::stream).
-    pub fn clusters(&self, frame: &mut Frame) -> Option<Clusters> {
+    /// The frame's key ranges, if it has so many groups that they are best [streamed](Partitioned::stream).
+    pub fn key_ranges(&self, frame: &mut Frame) -> Option<KeyRanges> {
         let rows = frame.live_rows();
         let is_one_dimension = frame.dimensions.iter().any(|(_, table)| table.has_all(&self.keys));
-        let are_few = |slots: usize| slots <= CACHED_SLOTS_MAX.min(rows / 2).max(rows / STREAMED_SLOT_ROWS_MAX);
+        let are_few =
+            |slots: usize| slots.saturating_mul(ROWS_A_SLOT_MIN) <= rows && frame.cycle_rows(&self.keys).is_none();
         if !self.parts_are_rows() || is_one_dimension || Groups::slots_max(frame, &self.keys).is_some_and(are_few) {
             return None;
         }
-        frame.clusters(&self.keys).filter(|clusters| clusters.count() * STREAMED_CLUSTER_ROWS_MAX >= rows)
+        frame.key_ranges(&self.keys).filter(|key_ranges| key_ranges.count() * STREAMED_KEY_RANGE_ROWS_MAX >= rows)
     }
 
-    /// The frame's groups, as a step of its own.
-    pub fn stream(&self, mut frame: Frame, clusters: &Clusters, context: &mut Context) -> Frame {
-        frame.group(Some(clusters), &self.keys, &self.ordinary, context);
+    /// The value in the first row of each group that has it, and NULL in the others.
+    fn once_each(&self, table: &mut Table, value: Column, fresh: &mut Fresh) -> Result<Expr> {
+        let canonical = Expr::Call { function: Function::Canonical, args: vec![value.into()], ty: value.ty };
+        let key = if value.ty.has_synonyms() { table.compute(canonical, fresh)? } else { value };
+        let classes = table.classes(&(&self.keys | &Columns::from([key])));
+        let (ids, mut seen) = (classes.all_ids(), vec![false; classes.keys.rows]);
+        let firsts =
+            BooleanBuffer::collect_bool(table.rows, |row| !std::mem::replace(&mut seen[ids[row] as usize], true));
+        let first = fresh.column(Type::Bool);
+        table.columns.push((first, Vector::booleans(firsts, None)));
+        let args = vec![first.into(), value.into(), Expr::null(value.ty)];
+        Ok(Expr::Call { function: Function::Case, args, ty: value.ty })
+    }
+}
+
+impl Partitioned for Aggregation<'_> {
+    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Frame {
+        frame.group(Some(key_ranges), &self.keys, &self.ordinary, context);
         frame
     }
 
-    /// The frame's groups, in memory.
-    pub fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
+    fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
         self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
         if frame.live_rows() < CHUNKED_ROWS_MIN || Groups::slots_max(&frame, &self.part_keys).is_some() {
             return fold(frame, &self.part_keys, &self.ordinary, context);
@@ -109,7 +124,7 @@ impl<'a> Aggregation<'a> {
         fold(grouped, &self.part_keys, &merges, context)
     }
 
-    pub fn merge(&self, mut parts: Vec<Table>, context: &mut Context) -> Result<Table> {
+    fn merge(&self, mut parts: Vec<Table>, context: &mut Context) -> Result<Table> {
         if parts.len() == 1 && self.parts_are_rows() {
             return Ok(parts.remove(0));
         }
@@ -125,20 +140,6 @@ impl<'a> Aggregation<'a> {
             merges.push((*column, Aggregate { argument, distinct: false, ..aggregate.clone() }));
         }
         fold(all.into(), &self.keys, &merges, context)
-    }
-
-    /// The value in the first row of each group that has it, and NULL in the others.
-    fn once_each(&self, table: &mut Table, value: Column, fresh: &mut Fresh) -> Result<Expr> {
-        let canonical = Expr::Call { function: Function::Canonical, args: vec![value.into()], ty: value.ty };
-        let key = if value.ty.has_synonyms() { table.compute(canonical, fresh)? } else { value };
-        let classes = table.classes(&(&self.keys | &Columns::from([key])));
-        let (ids, mut seen) = (classes.all_ids(), vec![false; classes.keys.rows]);
-        let firsts =
-            BooleanBuffer::collect_bool(table.rows, |row| !std::mem::replace(&mut seen[ids[row] as usize], true));
-        let first = fresh.column(Type::Bool);
-        table.columns.push((first, Vector::booleans(firsts, None)));
-        let args = vec![first.into(), value.into(), Expr::null(value.ty)];
-        Ok(Expr::Call { function: Function::Case, args, ty: value.ty })
     }
 }
 

@@ -18,6 +18,8 @@ use crate::table::{compose, set_rows};
 
 /// The values of shorter runs are looked up for each row.
 const REPEATED_ROWS_MIN: usize = 4;
+/// And shorter runs than this are filtered a row at a time.
+const FILTERED_ROWS_MIN: usize = 16;
 
 /// Columns that were made on first use, each with how many selections had been made by then.
 #[derive(Default)]
@@ -188,12 +190,12 @@ impl<'a> Chunk<'a> {
         }
     }
 
-    /// Drops the rows in which a condition is not true.
-    pub(super) fn filter(&mut self, condition: &Expr) -> Result<()> {
-        let truths = match condition {
+    /// The rows in which a condition is true.
+    pub(super) fn truths(&self, condition: &Expr) -> Result<BooleanBuffer> {
+        Ok(match condition {
             Expr::Column(column)
                 if let Some(dimension) = self.scan.frame.dimension_of(*column)
-                    && let Some(runs) = self.runs(dimension).filter(|runs| runs.count() * 16 <= self.rows()) =>
+                    && let Some(runs) = self.runs(dimension).filter(|runs| runs.count() * FILTERED_ROWS_MIN <= self.rows()) =>
             {
                 let passing = self.scan.flattened(dimension, *column).take(&runs.codes).truths();
                 let mut truths = BooleanBufferBuilder::new(self.rows());
@@ -205,11 +207,7 @@ impl<'a> Chunk<'a> {
                 truths.finish()
             }
             _ => self.evaluate(condition)?.truths(),
-        };
-        if truths.count_set_bits() < truths.len() {
-            self.keep(&truths);
-        }
-        Ok(())
+        })
     }
 
     /// Drops the rows that are not true, and tells where the others were.

@@ -42,6 +42,9 @@ impl Frame {
     /// The same expression, with each largest part that a dimension can compute replaced by a column there.
     pub fn hoist(&mut self, expr: &Expr, context: &mut Context) -> Expr {
         let mut expr = expr.clone();
+        for (column, value) in &self.deferred {
+            expr.replace(&mut |part| (*part == Expr::Column(*column)).then(|| value.clone()));
+        }
         self.fold_constants(&mut expr);
         self.hoist_parts(&mut expr, false, context);
         self.fold_constants(&mut expr);

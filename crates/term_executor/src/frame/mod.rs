@@ -28,9 +28,12 @@ pub use block::{Block, Reads};
 pub use chunk::Chunk;
 pub use codes::Codes;
 use codes::Digit;
-pub use partitions::Clusters;
+pub use partitions::KeyRanges;
 use partitions::{Grouping, Windowing};
 pub use scan::Scan;
+
+/// The most copies of one frame that go through a plan.
+const COPIES_MAX: usize = 8;
 
 /// Some rows on their way through a plan. Cheap to clone.
 #[derive(Clone)]
@@ -39,13 +42,17 @@ pub struct Frame {
     pub rows: usize,
     /// The rows that are left, if a filter has skipped some runs. The others' codes mean nothing.
     ranges: Option<RowRanges>,
-    /// The only rows before which a chunk may end, if some step needs whole clusters.
+    /// The only rows before which a chunk may end, if some step needs whole key ranges.
     cuts: Option<ScalarBuffer<u32>>,
+    /// How many frames, this one included, go through the plan with the same rows and steps.
+    copies: usize,
     /// Whether its rows are a segment's terms.
     pub is_stored: bool,
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
     steps: Vec<Step>,
+    /// Columns that are quotients, and have no step yet. Written into an expression that rounds them, they cost far less.
+    deferred: Vec<(Column, Expr)>,
     /// Expressions that already have a column in some dimension.
     hoisted: Vec<(Expr, Column)>,
     /// As [`Table::totals`].
@@ -118,10 +125,12 @@ impl Frame {
             rows,
             ranges: None,
             cuts: None,
+            copies: 1,
             is_stored: false,
             plain: vec![],
             dimensions: vec![],
             steps: vec![],
+            deferred: vec![],
             hoisted: vec![],
             totals: vec![],
         }
@@ -134,6 +143,16 @@ impl Frame {
         frame.add_dimension(Runs { codes: (0..many.rows as u32).collect(), ends }.into(), many);
         frame.add_dimension(Digit::Cycle(few.rows as u32).into(), few);
         frame
+    }
+
+    /// Into how many copies it may yet be made. Each runs the steps so far once more, and mostly for all rows.
+    pub fn copies_max(&self) -> usize {
+        if self.steps.iter().any(Step::reads_neighbours) { 1 } else { (COPIES_MAX / self.copies).max(1) }
+    }
+
+    /// One of so many copies.
+    pub fn one_of_copies(&self, count: usize) -> Frame {
+        Frame { copies: self.copies * count, ..self.clone() }
     }
 
     /// About how many values it keeps in memory.
@@ -236,17 +255,24 @@ impl Frame {
             Expr::Column(same) if let Some(index) = self.dimension_of(same) => {
                 self.dimensions[index].1.alias(same, column)
             }
+            value if value.is_quotient() => self.deferred.push((column, value)),
             value => self.steps.push(Step::Extend(column, value)),
         }
     }
 
+    /// Gives steps to those of the columns that were deferred.
+    fn compute_deferred(&mut self, columns: &Columns) {
+        let wanted = self.deferred.extract_if(.., |(column, _)| columns.contains(column));
+        self.steps.extend(wanted.map(|(column, value)| Step::Extend(column, value)));
+    }
+
     /// A column with the expression's values.
     pub fn bind(&mut self, value: &Expr, context: &mut Context) -> Column {
-        if let Expr::Column(column) = value {
-            return *column;
+        let column = if let Expr::Column(column) = value { *column } else { context.fresh.column(value.ty()) };
+        if *value != column.into() {
+            self.extend(column, value, context);
         }
-        let column = context.fresh.column(value.ty());
-        self.extend(column, value, context);
+        self.compute_deferred(&[column].into());
         column
     }
 
@@ -280,7 +306,7 @@ impl Frame {
                 self.filter_each(condition, context);
                 continue;
             };
-            if self.steps.is_empty() && index + 1 == conditions.len() {
+            if self.steps.is_empty() && self.deferred.is_empty() && index + 1 == conditions.len() {
                 self.plain.retain(|(column, _)| needed.contains(column));
             }
             self.pick(rows, context);
@@ -298,7 +324,7 @@ impl Frame {
         match self.hoist(condition, context) {
             Expr::Literal(Value::Bool(true), _) => {}
             Expr::Literal(..) if self.can_pick() => self.pick(vec![], context),
-            Expr::Column(column) if self.skip_runs(column, context) => {}
+            Expr::Column(column) if self.can_filter_first() && self.skip_runs(column, self.rows / SPARED_ONE_IN, context) => {}
             Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(rows, context),
             condition => self.steps.push(Step::Filter(condition)),
         }
@@ -327,7 +353,8 @@ impl Frame {
     }
 
     /// Runs the steps, and writes what is needed of the rows that pass to memory.
-    pub fn settle(self, needed: &Columns, context: &mut Context) -> Result<Table> {
+    pub fn settle(mut self, needed: &Columns, context: &mut Context) -> Result<Table> {
+        self.compute_deferred(needed);
         match self.as_table() {
             Some(table) => Ok(table.project(needed)),
             None => self.settle_some(needed, context, |_| {}),
@@ -336,11 +363,12 @@ impl Frame {
 
     /// Likewise, but `sift` may first drop more rows of each chunk.
     pub fn settle_some(
-        self,
+        mut self,
         needed: &Columns,
         context: &mut Context,
         mut sift: impl FnMut(&mut Chunk),
     ) -> Result<Table> {
+        self.compute_deferred(needed);
         let own: Vec<Column> = needed.iter().copied().filter(|column| self.dimension_of(*column).is_none()).collect();
         let dimensions = self.dimensions.iter().map(|(_, table)| table.project(needed)).enumerate();
         let mut dimensions: Vec<_> =

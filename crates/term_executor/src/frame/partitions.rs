@@ -1,18 +1,18 @@
 //! Steps that need whole partitions of rows, and get them a chunk at a time.
 //!
-//! Terms that lie in runs by customer hold each customer's rows together: a *cluster*. If chunks are cut only between
-//! clusters, then a window or an aggregate whose keys include the customer finds all of a partition in one chunk. It
+//! Terms that lie in runs by customer hold each customer's rows together: a *key range*. If chunks are cut only between
+//! key ranges, then a window or an aggregate whose keys include the customer finds all of a partition in one chunk. It
 //! needs no table of all groups and no sort of all rows, and is a step like any other:
 //!
 //! ```text
-//! customer    1   1   1 │ 2   2          clusters
+//! customer    1   1   1 │ 2   2          key ranges
 //! day         3   3   4 │ 1   1          the other key
 //! seconds    10  20  30 │ 5   5
 //! sum             30 30 │    10          an aggregate keeps one row of each group, and gives it a column
 //! running    10  30  30 │ 5  10          a window keeps all
 //! ```
 //!
-//! The rows of a cluster are mostly sorted by the other keys already. That is checked, never assumed: a window sorts a
+//! The rows of a key range are mostly sorted by the other keys already. That is checked, never assumed: a window sorts a
 //! chunk that is not, and an aggregate numbers its groups.
 
 use std::sync::Arc;
@@ -29,18 +29,18 @@ use crate::runs::Runs;
 use crate::sort::order;
 use crate::table::{Columns, Table, set_rows};
 
-/// A cluster is held in memory all at once.
-const CLUSTER_ROWS_MAX: usize = 1 << 22;
+/// A key range is held in memory all at once.
+const KEY_RANGE_ROWS_MAX: usize = 1 << 22;
 
 /// The ranges of a frame's rows that agree in some keys. No two ranges do.
-pub struct Clusters {
+pub struct KeyRanges {
     /// Those keys, and the dimension that they lie in.
     pub keys: Columns,
     pub dimension: usize,
     runs: Runs,
 }
 
-impl Clusters {
+impl KeyRanges {
     /// How many there are.
     pub fn count(&self) -> usize {
         self.runs.count()
@@ -49,24 +49,24 @@ impl Clusters {
 
 /// An aggregate of each chunk by itself.
 pub(super) struct Grouping {
-    /// Numbers the clusters, if chunks hold whole ones.
-    cluster: Option<Column>,
-    /// The keys that the clusters do not stand for.
+    /// Numbers the key ranges, if chunks hold whole ones.
+    key_range: Option<Column>,
+    /// The keys that the key ranges do not stand for.
     keys: Vec<Column>,
     /// How many rows the small side of a product has, if they differ in those keys and no other key is left.
     cycle_rows: Option<usize>,
     pub aggregates: Vec<(Column, Aggregate)>,
 }
 
-/// A window whose partitions are the clusters, divided further by its own keys.
+/// A window whose partitions are the key ranges, divided further by its own keys.
 pub(super) struct Windowing {
-    cluster: Column,
+    key_range: Column,
     window: Window,
 }
 
 impl Frame {
-    /// The clusters by those of the keys that lie in a dimension of runs.
-    pub fn clusters(&mut self, keys: &Columns) -> Option<Clusters> {
+    /// The key ranges by those of the keys that lie in a dimension of runs.
+    pub fn key_ranges(&mut self, keys: &Columns) -> Option<KeyRanges> {
         for (codes, table) in &mut self.dimensions {
             if let Some(Digit::Memory(own)) = codes.digit()
                 && keys.iter().any(|key| table.has(*key))
@@ -75,10 +75,10 @@ impl Frame {
                 *codes = Runs::of_codes(own).into();
             }
         }
-        (0..self.dimensions.len()).find_map(|dimension| self.clusters_in(dimension, keys))
+        (0..self.dimensions.len()).find_map(|dimension| self.key_ranges_in(dimension, keys))
     }
 
-    fn clusters_in(&self, dimension: usize, keys: &Columns) -> Option<Clusters> {
+    fn key_ranges_in(&self, dimension: usize, keys: &Columns) -> Option<KeyRanges> {
         let (codes, table) = &self.dimensions[dimension];
         let keys: Columns = keys.iter().copied().filter(|key| table.has(*key)).collect();
         let runs = codes.runs().filter(|_| !keys.is_empty())?;
@@ -87,14 +87,19 @@ impl Frame {
         let mut is_seen = vec![false; classes.keys.rows];
         let is_new = |run: usize| {
             !std::mem::replace(&mut is_seen[runs.codes[run] as usize], true)
-                && runs.rows_of(run).len() <= CLUSTER_ROWS_MAX
+                && runs.rows_of(run).len() <= KEY_RANGE_ROWS_MAX
         };
-        (0..runs.count()).all(is_new).then_some(Clusters { keys, dimension, runs })
+        (0..runs.count()).all(is_new).then_some(KeyRanges { keys, dimension, runs })
     }
 
-    /// Has chunks cut only between clusters, and gives a column that numbers those in order.
-    fn number_clusters(&mut self, clusters: &Clusters, context: &mut Context) -> Column {
-        let ends = &clusters.runs.ends;
+    /// Whether any of the key ranges can be skipped without changing what the steps make of the others.
+    pub fn can_skip(&self, key_ranges: &KeyRanges) -> bool {
+        self.are_whole_key_ranges(&Vec::from_iter((0..key_ranges.count()).map(|run| key_ranges.runs.rows_of(run))))
+    }
+
+    /// Has chunks cut only between key ranges, and gives a column that numbers those in order.
+    fn number_key_ranges(&mut self, key_ranges: &KeyRanges, context: &mut Context) -> Column {
+        let ends = &key_ranges.runs.ends;
         self.cuts = Some(match &self.cuts {
             Some(earlier) => ends.iter().copied().filter(|end| earlier.binary_search(end).is_ok()).collect(),
             None => ends.clone(),
@@ -106,38 +111,44 @@ impl Frame {
         column
     }
 
-    /// Leaves one row of each group, with its keys and its aggregates, none of which is `DISTINCT`. Without clusters, a
+    /// Leaves one row of each group, with its keys and its aggregates, none of which is `DISTINCT`. Without key ranges, a
     /// group has a row for each chunk that it is in.
     pub fn group(
         &mut self,
-        clusters: Option<&Clusters>,
+        key_ranges: Option<&KeyRanges>,
         keys: &Columns,
         aggregates: &[(Column, Aggregate)],
         context: &mut Context,
     ) {
-        let cluster = clusters.map(|clusters| self.number_clusters(clusters, context));
+        self.compute_deferred(keys);
+        let key_range = key_ranges.map(|key_ranges| self.number_key_ranges(key_ranges, context));
         let is_left =
-            |key: &Column| self.constant(*key).is_none() && clusters.is_none_or(|own| !own.keys.contains(key));
+            |key: &Column| self.constant(*key).is_none() && key_ranges.is_none_or(|own| !own.keys.contains(key));
         let keys: Columns = keys.iter().copied().filter(is_left).collect();
         let hoist = |(column, aggregate): &(Column, Aggregate)| {
             (*column, Aggregate { argument: self.hoist(&aggregate.argument, context), ..aggregate.clone() })
         };
         let aggregates = aggregates.iter().map(hoist).collect();
-        let cycle = self.dimensions.iter().find(|(codes, table)| {
-            matches!(codes.digit(), Some(Digit::Cycle(_))) && table.has_all(&keys) && table.classes(&keys).ids.is_none()
-        });
-        let cycle_rows = cycle.map(|(_, table)| table.rows);
-        let grouping = Grouping { cluster, keys: keys.into_iter().collect(), cycle_rows, aggregates };
+        let cycle_rows = self.cycle_rows(&keys).filter(|(_, own)| *own == keys).map(|(rows, _)| rows);
+        let grouping = Grouping { key_range, keys: keys.into_iter().collect(), cycle_rows, aggregates };
         self.steps.push(Step::Group(Arc::new(grouping)));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
 
-    /// Adds the columns of a window, all of whose partitions lie within the clusters.
-    pub fn window(&mut self, clusters: &Clusters, window: &Window, context: &mut Context) {
-        let cluster = self.number_clusters(clusters, context);
+    /// How many rows the small side of a product has, if they all differ in some of these keys, and those keys.
+    pub fn cycle_rows(&self, keys: &Columns) -> Option<(usize, Columns)> {
+        let (_, table) = self.dimensions.iter().find(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))))?;
+        let own: Columns = keys.iter().copied().filter(|key| table.has(*key)).collect();
+        table.classes(&own).ids.is_none().then_some((table.rows, own))
+    }
+
+    /// Adds the columns of a window, all of whose partitions lie within the key ranges.
+    pub fn window(&mut self, key_ranges: &KeyRanges, window: &Window, context: &mut Context) {
+        self.compute_deferred(&self.deferred.iter().map(|(column, _)| *column).collect());
+        let key_range = self.number_key_ranges(key_ranges, context);
         let mut window = window.clone();
-        window.partition.retain(|key| !clusters.keys.contains(key));
-        self.steps.push(Step::Window(Arc::new(Windowing { cluster, window })));
+        window.partition.retain(|key| !key_ranges.keys.contains(key));
+        self.steps.push(Step::Window(Arc::new(Windowing { key_range, window })));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
 }
@@ -149,9 +160,9 @@ struct Ties<'a> {
 }
 
 impl<'a> Ties<'a> {
-    /// Within the clusters. None if those are out of order.
-    fn in_clusters(chunk: &'a Chunk<'a>, cluster: Column) -> Option<Ties<'a>> {
-        let runs = chunk.runs_of(cluster).filter(|runs| runs.codes.is_sorted())?;
+    /// Within the key ranges. None if those are out of order.
+    fn in_key_ranges(chunk: &'a Chunk<'a>, key_range: Column) -> Option<Ties<'a>> {
+        let runs = chunk.runs_of(key_range).filter(|runs| runs.codes.is_sorted())?;
         let mut with_next = BooleanBufferBuilder::new(chunk.rows());
         with_next.append_n(chunk.rows(), true);
         runs.ends.iter().for_each(|end| with_next.set_bit(*end as usize - 1, false));
@@ -201,13 +212,13 @@ impl Grouping {
                 lasts.append_n(width, true);
             }
             chunk.keep(&lasts.finish());
-            folds.map(|(aggregate, values)| aggregate.of_cycles(values, width, &ends)).collect()
+            folds.map(|(aggregate, values)| aggregate.of_interleaved(values, width, &ends)).collect()
         } else if let Some(lasts) = self.sorted_groups(chunk)? {
             let ends = lanes::map(&chunk.keep(&lasts), |last| last + 1);
             folds.map(|(aggregate, values)| aggregate.of_runs(values, &ends)).collect()
         } else {
             let mut keys = Keys::new(chunk.rows());
-            self.cluster.iter().chain(&self.keys).for_each(|key| chunk.push_key(*key, &mut keys));
+            self.key_range.iter().chain(&self.keys).for_each(|key| chunk.push_key(*key, &mut keys));
             let Numbered { ids, firsts } = keys.number();
             let mut is_first = BooleanBufferBuilder::new(chunk.rows());
             is_first.append_n(chunk.rows(), false);
@@ -224,18 +235,18 @@ impl Grouping {
         Ok(())
     }
 
-    /// If each cluster is the rows of a product's small side over and over: how many those are, and where it ends.
+    /// If each key range is the rows of a product's small side over and over: how many those are, and where it ends.
     fn cycles(&self, chunk: &Chunk) -> Option<(usize, Vec<u32>)> {
         let width = self.cycle_rows.filter(|width| chunk.whole_range().is_some_and(|rows| rows.start % width == 0))?;
-        let ends = &chunk.runs_of(self.cluster?)?.ends;
+        let ends = &chunk.runs_of(self.key_range?)?.ends;
         ends.iter().all(|end| (*end as usize).is_multiple_of(width)).then(|| (width, ends.to_vec()))
     }
 
     /// The last row of each group, if the rows are sorted by the keys.
     fn sorted_groups(&self, chunk: &Chunk) -> Result<Option<BooleanBuffer>> {
         // Ordinals cannot tell 1.0 from 1.00, which are different groups.
-        let cluster = self.cluster.filter(|_| !self.keys.iter().any(|key| key.ty.has_synonyms()));
-        let Some(mut ties) = cluster.and_then(|cluster| Ties::in_clusters(chunk, cluster)) else { return Ok(None) };
+        let key_range = self.key_range.filter(|_| !self.keys.iter().any(|key| key.ty.has_synonyms()));
+        let Some(mut ties) = key_range.and_then(|key_range| Ties::in_key_ranges(chunk, key_range)) else { return Ok(None) };
         Ok(ties.break_by(self.keys.iter().copied().map(SortKey::ascending))?.then(|| ties.lasts()))
     }
 }
@@ -245,7 +256,7 @@ impl Windowing {
         let rows = match self.sorted_rows(chunk)? {
             Some(rows) => rows,
             None => {
-                let keys = [SortKey::ascending(self.cluster)].into_iter().chain(self.window.sort_keys());
+                let keys = [SortKey::ascending(self.key_range)].into_iter().chain(self.window.sort_keys());
                 let ordinals = keys.map(|key| chunk.ordinals(&key)).collect::<Result<Vec<_>>>()?;
                 chunk.reorder(order(chunk.rows(), &ordinals).into());
                 self.sorted_rows(chunk)?.expect("they were just sorted")
@@ -260,7 +271,7 @@ impl Windowing {
     /// None if they are not.
     fn sorted_rows(&self, chunk: &Chunk) -> Result<Option<SortedRows>> {
         let Window { partition, order, tie_breakers, .. } = &self.window;
-        let Some(mut ties) = Ties::in_clusters(chunk, self.cluster) else { return Ok(None) };
+        let Some(mut ties) = Ties::in_key_ranges(chunk, self.key_range) else { return Ok(None) };
         if !ties.break_by(partition.iter().copied().map(SortKey::ascending))? {
             return Ok(None);
         }

@@ -18,7 +18,7 @@ use crate::table::{Table, set_rows};
 /// A filter is selective if it keeps at most one row in this many.
 const SELECTIVE: usize = 32;
 /// Runs are skipped if that spares one row in this many. Fewer cost less to compute than to leave out.
-const SPARED_ONE_IN: usize = 4;
+pub(super) const SPARED_ONE_IN: usize = 4;
 
 impl Frame {
     /// The rows that pass a condition on a stored column, if they are few.
@@ -37,7 +37,7 @@ impl Frame {
 
     /// Whether a filter may be applied before the steps. They will then see only the rows that pass, so they must have
     /// no error to raise on the others.
-    fn can_filter_first(&self) -> bool {
+    pub(super) fn can_filter_first(&self) -> bool {
         self.steps.iter().all(|step| !step.can_fail())
     }
 
@@ -47,22 +47,33 @@ impl Frame {
             && !self.steps.iter().any(Step::reads_neighbours)
     }
 
-    /// Skips the runs in which a column of their dimension is not true. False if it has not, and the filter is still to
+    /// One of some parts that together have all rows: those for which a condition on runs is true. Since each row is in
+    /// some part, no error is lost by dropping the others first.
+    pub fn part_where(&self, condition: &Expr, context: &mut Context) -> Frame {
+        let mut part = self.clone();
+        match part.hoist(condition, context) {
+            Expr::Column(column) if part.skip_runs(column, 0, context) => {}
+            condition => part.filter(&condition, context),
+        }
+        part
+    }
+
+    /// Skips the runs in which a column of their dimension is not true, if they have so many rows. False if it has not, and the filter is still to
     /// be applied.
-    pub(super) fn skip_runs(&mut self, column: Column, context: &mut Context) -> bool {
-        let Some(dimension) = self.dimension_of(column).filter(|_| self.can_filter_first()) else { return false };
+    pub(super) fn skip_runs(&mut self, column: Column, rows_min: usize, context: &mut Context) -> bool {
+        let Some(dimension) = self.dimension_of(column) else { return false };
         let Some(runs) = self.runs(dimension).cloned() else { return false };
         let passing: BooleanBuffer =
             lanes::take_bits(&self.dimensions[dimension].1.vector(column).truths(), &runs.codes);
         let mut ranges = runs.ranges(&passing);
-        if !self.are_whole_clusters(&ranges) {
+        if !self.are_whole_key_ranges(&ranges) {
             return false;
         }
         if let Some(earlier) = &self.ranges {
             ranges = intersection(earlier, &ranges);
         }
         let skipped = self.live_rows() - ranges.iter().map(ExactSizeIterator::len).sum::<usize>();
-        if skipped == 0 || (skipped < self.rows / SPARED_ONE_IN && self.ranges.is_none()) {
+        if skipped == 0 || (skipped < rows_min && self.ranges.is_none()) {
             return skipped == 0;
         }
         self.count_skipped(skipped, context);
@@ -78,7 +89,7 @@ impl Frame {
     }
 
     /// Whether dropping all other rows first would change nothing that the steps make of these.
-    fn are_whole_clusters(&self, ranges: &[Range<usize>]) -> bool {
+    pub(super) fn are_whole_key_ranges(&self, ranges: &[Range<usize>]) -> bool {
         let is_cut =
             |row: usize| row == 0 || self.cuts.as_ref().is_some_and(|cuts| cuts.binary_search(&(row as u32)).is_ok());
         !self.steps.iter().any(Step::reads_neighbours)
@@ -99,7 +110,11 @@ impl Frame {
         };
         let mut picked = Table::flat(rows.len(), self.plain.iter().map(column));
         self.dimensions.drain(..).for_each(|(codes, table)| picked.attach(codes.take(&rows), table));
-        *self = Frame { steps: std::mem::take(&mut self.steps), ..picked.into() };
+        *self = Frame {
+            steps: std::mem::take(&mut self.steps),
+            deferred: std::mem::take(&mut self.deferred),
+            ..picked.into()
+        };
     }
 
     fn count_skipped(&self, rows: usize, context: &mut Context) {

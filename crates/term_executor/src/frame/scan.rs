@@ -8,7 +8,7 @@ use std::sync::Arc;
 use algebra::SortKey;
 use exact::{Column, Floats, Result, Vector};
 
-use super::{ByRow, Chunk, Frame, Step, first_rows};
+use super::{ByRow, Chunk, Digit, Frame, Step, first_rows};
 use crate::context::Context;
 use crate::runs::RowRanges;
 use crate::segment::BLOCK_ROWS;
@@ -16,6 +16,8 @@ use crate::sort::Ordinals;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
+/// A condition is tested on all of a chunk's rows until earlier ones leave no more than one in this many.
+const TESTED_PER_LIVE_ROW_MAX: usize = 4;
 
 /// A frame, cut into chunks.
 pub struct Scan {
@@ -33,7 +35,11 @@ pub struct Scan {
 impl Scan {
     pub fn new(frame: Frame) -> Scan {
         let all = 0..frame.rows;
-        let chunks = cut(frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)), frame.cuts.as_deref());
+        let chunks = cut(
+            frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)),
+            frame.cuts.as_deref(),
+            frame.chunk_rows(),
+        );
         Scan { frame, chunks, flattened: RefCell::default(), floats: RefCell::default(), ordinals: RefCell::default() }
     }
 
@@ -74,10 +80,11 @@ impl Scan {
         mut visit: impl FnMut(&mut Chunk, &mut Context) -> Result<()>,
     ) -> Result<()> {
         for index in self.indices() {
-            // A cluster may be far larger than a chunk should be.
+            // A key range may be far larger than a chunk should be.
             let rows = self.chunks[index].iter().map(Range::len).sum::<usize>();
-            context
-                .for_segment(|context| context.claim(rows.saturating_sub(2 * CHUNK_ROWS), self.frame.steps.len()))?;
+            context.for_segment(|context| {
+                context.claim(rows.saturating_sub(2 * self.frame.chunk_rows()), self.frame.steps.len())
+            })?;
             let mut chunk = self.chunk(index)?;
             if chunk.rows() > 0 {
                 visit(&mut chunk, context)?;
@@ -89,9 +96,22 @@ impl Scan {
     /// If it has no rows, then the steps' columns may be missing.
     pub fn chunk(&self, index: usize) -> Result<Chunk<'_>> {
         let mut chunk = Chunk::new(self, &self.chunks[index]);
-        for step in &self.frame.steps {
+        let mut steps = self.frame.steps.iter().peekable();
+        while let Some(step) = steps.next() {
             match step {
-                Step::Filter(condition) => chunk.filter(condition)?,
+                Step::Filter(condition) => {
+                    // Testing some rows in vain costs less than picking out the others.
+                    let mut truths = chunk.truths(condition)?;
+                    while truths.count_set_bits() * TESTED_PER_LIVE_ROW_MAX >= truths.len()
+                        && let Some(Step::Filter(next)) =
+                            steps.next_if(|next| matches!(next, Step::Filter(_)) && !next.can_fail())
+                    {
+                        truths = &truths & &chunk.truths(next)?;
+                    }
+                    if truths.count_set_bits() < truths.len() {
+                        chunk.keep(&truths);
+                    }
+                }
                 Step::Group(grouping) => grouping.apply(&mut chunk)?,
                 Step::Window(windowing) => windowing.apply(&mut chunk)?,
                 Step::Extend(column, value) => chunk.define(*column, chunk.evaluate(value)?),
@@ -108,8 +128,8 @@ impl Scan {
     }
 }
 
-/// The same rows, about [`CHUNK_ROWS`] at a time. With `cuts`, a chunk goes on until the next of those.
-fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>) -> Vec<RowRanges> {
+/// The same rows, about so many at a time. With `cuts`, a chunk goes on until the next of those.
+fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<RowRanges> {
     let next_cut =
         |row: usize| cuts.map_or(row, |cuts| cuts[cuts.partition_point(|cut| (*cut as usize) < row)] as usize);
     let mut chunks: Vec<RowRanges> = vec![];
@@ -120,7 +140,7 @@ fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>) -> Vec<RowRanges> {
         while !range.is_empty() {
             if chunk_end.take_if(|end| *end <= range.start).is_some() {
                 chunks.push(vec![]);
-                room = CHUNK_ROWS;
+                room = chunk_rows;
             }
             if chunk_end.is_none() && range.len() >= room {
                 chunk_end = Some(next_cut(range.start + room));
@@ -135,6 +155,12 @@ fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>) -> Vec<RowRanges> {
 }
 
 impl Frame {
+    /// A product's columns take no room in a chunk, so it can have more rows.
+    fn chunk_rows(&self) -> usize {
+        let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))));
+        if is_product { 3 * CHUNK_ROWS } else { CHUNK_ROWS }
+    }
+
     /// A plain column's values in some ranges of rows, one after another.
     pub(super) fn read(&self, column: Column, ranges: &[Range<usize>]) -> Vector {
         match (self.by_row(column).expect("the plan defines the column"), ranges) {

@@ -63,9 +63,13 @@ impl Hotel {
         }
     }
 
-    fn visits(&self, rng: &mut StdRng) -> Plan {
+    fn scan(&self) -> Plan {
         let columns = [self.id, self.guest, self.day, self.room, self.minutes];
-        self.filtered(Plan::Scan { source: Source::Terms(0), columns: columns.into_iter().enumerate().collect() }, rng)
+        Plan::Scan { source: Source::Terms(0), columns: columns.into_iter().enumerate().collect() }
+    }
+
+    fn visits(&self, rng: &mut StdRng) -> Plan {
+        self.filtered(self.scan(), rng)
     }
 
     /// Perhaps by some of its integers.
@@ -220,4 +224,44 @@ fn few_computed_keys_are_grouped_a_chunk_at_a_time() {
     let pairs = Plan::Scan { source: Source::Terms(0), columns }.join(JoinKind::Inner, fees, vec![]);
     let plan = hotel.aggregate(pairs.extend(column, key), vec![column], hotel.minutes.into());
     assert!(is_streamed(&hotel.check(&plan)));
+}
+
+#[test]
+fn segments_with_the_same_keys_are_merged_in_slices() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut hotel = Hotel::new(rng);
+    let visits = Source::Terms(0);
+    let copies = 4;
+    hotel.inputs.entry(visits.clone()).and_modify(|parts| *parts = vec![parts.clone(); copies].concat());
+    hotel.tables.entry(visits).and_modify(|rows| *rows = vec![rows.clone(); copies].concat());
+    let daily = hotel.aggregate(hotel.scan(), vec![hotel.guest, hotel.day], hotel.minutes.into());
+    hotel.check(&daily);
+    let rank = (hotel.fresh.column(Type::Int8), WindowCall::new(WindowFunction::Rank, vec![], Type::Int8));
+    let order = vec![SortKey::ascending(hotel.day)];
+    hotel.check(&hotel.scan().window(Window {
+        partition: vec![hotel.guest],
+        order,
+        tie_breakers: vec![],
+        calls: vec![rank],
+    }));
+}
+
+#[test]
+fn a_quotient_with_a_column_of_its_own_is_the_same_wherever_it_is_read() {
+    let plan = |hotel: &mut Hotel, rng: &mut StdRng| {
+        let share = call(
+            Function::Divide,
+            [call(Function::Add, [hotel.id.into(), hotel.day.into()]), Expr::number("6.0").unwrap()],
+        );
+        let column = hotel.fresh.column(share.ty());
+        let shares = hotel.filtered(hotel.visits(rng).extend(column, share), rng);
+        let rounded = call(Function::Round, [call(Function::Multiply, [column.into(), hotel.minutes.into()])]);
+        match rng.random_range(0..4) {
+            0 => hotel.aggregate(shares, vec![hotel.guest, column], rounded),
+            1 => hotel.window(shares, rng),
+            2 => shares.filter(vec![call(Function::Less, [column.into(), hotel.minutes.into()])]),
+            _ => hotel.aggregate(shares, hotel.keys(rng), rounded),
+        }
+    };
+    count_of(12, is_streamed, plan);
 }
