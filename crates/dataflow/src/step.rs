@@ -185,8 +185,8 @@ impl Step {
         })
     }
 
-    /// The outputs of the runs for these shards, in order. A run holds its inputs from before it gets its permit, so only a
-    /// few are under way at once.
+    /// The outputs of the runs for these shards, in order. A run holds its inputs from before it gets its permit, so
+    /// only a few are under way at once.
     pub async fn run_all<'a, T, E, F: Future<Output = Result<T, E>>>(
         &self,
         shards: &'a [Shard],

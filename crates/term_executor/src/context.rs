@@ -6,7 +6,7 @@ use algebra::{Fresh, Plan};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{KeyRanges, Frame};
+use crate::frame::{Frame, KeyRanges};
 use crate::table::{Columns, Table};
 
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.

@@ -160,7 +160,13 @@ impl<'a> Join<'a> {
     }
 
     /// For each layer, each row's partner or [`ABSENT`]. None if there would be more than `most` layers.
-    fn partners_by_layer(&self, left: &Table, firsts: &[u32], most: usize, context: &mut Context) -> Result<Option<Vec<Vec<i64>>>> {
+    fn partners_by_layer(
+        &self,
+        left: &Table,
+        firsts: &[u32],
+        most: usize,
+        context: &mut Context,
+    ) -> Result<Option<Vec<Vec<i64>>>> {
         let mut layers = vec![vec![i64::from(ABSENT); left.rows]];
         let tries = if self.rest.is_empty() { most + 1 } else { usize::MAX };
         // A few rows at a time, so that too many partners are noticed soon.

@@ -20,7 +20,8 @@ use crate::{Batch, Terms};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
 const FEW_ROWS: usize = 2048;
-/// The most rows of a product's small side that are taken as constants, since each takes a frame through the rest of the plan.
+/// The most rows of a product's small side that are taken as constants, since each takes a frame through the rest of
+/// the plan.
 const CONSTANT_ROWS_MAX: usize = 8;
 /// The most pairs that one frame of a product stands for.
 const PRODUCT_ROWS_MAX: usize = 1 << 26;

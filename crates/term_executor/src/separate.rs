@@ -1,15 +1,15 @@
 //! Brings together the rows of each partition, where those lie in several frames.
 //!
 //! A window or an aggregate can be a step of a frame only for partitions that lie wholly in it. A shard is mostly one
-//! segment, but a scenario may insert rows, and a large shard has several segments. So the keys of all frames' key ranges
-//! are compared. The key ranges that share theirs are taken out, and put together a *slice* of the keys at a time, which
-//! bounds the memory and keeps the work in the cache.
+//! segment, but a scenario may insert rows, and a large shard has several segments. So the keys of all frames' key
+//! ranges are compared. The key ranges that share theirs are taken out, and put together a *slice* of the keys at a
+//! time, which bounds the memory and keeps the work in the cache.
 
 use arrow::buffer::ScalarBuffer;
 use exact::{Column, Expr, Function, Result, Type, Vector, lanes};
 
 use crate::context::Context;
-use crate::frame::{KeyRanges, Frame};
+use crate::frame::{Frame, KeyRanges};
 use crate::run::Sink;
 use crate::table::{Classes, Columns, Table, set_rows};
 
@@ -90,9 +90,11 @@ impl Gathered {
             .chain(self.parts.iter().map(|part| part.rows))
             .collect();
         // A frame that cannot skip the other slices runs whole for each.
-        let slices_max = if self.frames.iter().all(|(frame, key_ranges)| frame.can_skip(key_ranges)) { SLICES_MAX } else { 1 };
+        let slices_max =
+            if self.frames.iter().all(|(frame, key_ranges)| frame.can_skip(key_ranges)) { SLICES_MAX } else { 1 };
         let slice_rows = SLICE_ROWS.max(rows.iter().sum::<usize>() / slices_max + 1);
-        let dimensions = self.frames.iter_mut().map(|(frame, key_ranges)| &mut frame.dimensions[key_ranges.dimension].1);
+        let dimensions =
+            self.frames.iter_mut().map(|(frame, key_ranges)| &mut frame.dimensions[key_ranges.dimension].1);
         let tables: Vec<&mut Table> = dimensions.chain(&mut self.parts).collect();
         let classes: Vec<Classes> = tables.iter().map(|table| table.classes(keys)).collect();
         let all = context.concat(classes.iter().map(|own| own.keys.clone()).collect(), keys)?.classes(keys);

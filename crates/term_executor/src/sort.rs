@@ -1,7 +1,7 @@
 //! Sorting, often for only the first few rows.
 //!
-//! Each key is first turned into *ordinals*: integers that order as its values do. Those of several keys are packed into
-//! one word, so that the sort itself compares nothing else.
+//! Each key is first turned into *ordinals*: integers that order as its values do. Those of several keys are packed
+//! into one word, so that the sort itself compares nothing else.
 
 use std::cmp::Ordering;
 use std::ops::{BitOr, Shl};

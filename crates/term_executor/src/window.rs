@@ -4,7 +4,7 @@ use algebra::Window;
 use exact::Result;
 
 use crate::context::Context;
-use crate::frame::{KeyRanges, Frame};
+use crate::frame::{Frame, KeyRanges};
 use crate::separate::Partitioned;
 use crate::sort::sort;
 use crate::table::{Columns, Table};

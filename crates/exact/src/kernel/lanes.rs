@@ -191,8 +191,8 @@ vectorised! {
         values.len()
     }
 
-    /// The wrapping sum of each run's values, in place of what `sums` held. The values are those of the rows from `start`,
-    /// and the last run is cut short where they end. With a mask, each value is first ANDed with it.
+    /// The wrapping sum of each run's values, in place of what `sums` held. The values are those of the rows from
+    /// `start`, and the last run is cut short where they end. With a mask, each value is first ANDed with it.
     ///
     /// A loop for each run would end with a branch that cannot be foreseen. So every eighth value is added to the same
     /// one of eight running `totals`, a vector at a time. The eight totals just before any row then come to the sum of

@@ -59,8 +59,8 @@ pub(super) fn fold(fold: Fold, frames: &Frames, values: &Vector, ty: Type) -> Re
     }
 }
 
-/// Sums and counts from the partition's start, which are differences between the totals of all rows so far. None for any
-/// other frame, or unless there are no NULLs and 64 bits will do.
+/// Sums and counts from the partition's start, which are differences between the totals of all rows so far. None for
+/// any other frame, or unless there are no NULLs and 64 bits will do.
 pub(super) fn running(fold: Fold, frame: &WindowFrame, rows: &SortedRows, values: &Vector) -> Option<Vector> {
     let is_plain = frame.start == FrameBound::Unbounded && frame.exclusion == Exclusion::NoOthers;
     (is_plain && values.validity().is_none()).then_some(())?;
@@ -113,7 +113,8 @@ fn slide<S: Semigroup>(values: &S, frames: &Frames) -> Result<Vec<Option<S::Item
 
 fn slide_piece<S: Semigroup>(values: &S, ranges: &[Range<u32>]) -> Result<Vec<Option<S::Item>>> {
     let mut folds = Vec::with_capacity(ranges.len());
-    // `suffixes[n]` is the fold of the `n` rows before the pivot, and `running` that of the rows from there up to `end`.
+    // `suffixes[n]` is the fold of the `n` rows before the pivot, and `running` that of the rows from there up to
+    // `end`.
     let (mut suffixes, mut running) = (vec![None], None);
     let (mut pivot, mut end) = (0, 0);
     for range in ranges {

@@ -1,8 +1,8 @@
 //! From a row's codes to its group's slot, without hashing.
 //!
 //! Each dimension that holds keys sorts its own rows into classes, and the classes' numbers are the digits of the slot.
-//! A few more slots, the last, are a drain for rows that a filter on a dimension rejects: it is cheaper to add such a row
-//! where nobody looks than to take it out of every column.
+//! A few more slots, the last, are a drain for rows that a filter on a dimension rejects: it is cheaper to add such a
+//! row where nobody looks than to take it out of every column.
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Result, Vector, lanes};

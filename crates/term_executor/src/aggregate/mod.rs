@@ -3,8 +3,8 @@
 //! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
 //! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`words`), and so
 //! are the counts that tell their NULLs and places (`display_scale`). Any other aggregate is computed by `exact`.
-//! Where the keys lie in a dimension of runs, either kind is first added up for each run (`by_run`). The result is factored like
-//! the input: its keys are codes into the same dimensions.
+//! Where the keys lie in a dimension of runs, either kind is first added up for each run (`by_run`). The result is
+//! factored like the input: its keys are codes into the same dimensions.
 
 mod by_run;
 mod display_scale;
@@ -20,7 +20,7 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
-use crate::frame::{KeyRanges, Frame, Scan};
+use crate::frame::{Frame, KeyRanges, Scan};
 use crate::integers::{self, Bounds, Integers};
 use crate::separate::Partitioned;
 use crate::table::{Columns, Table};

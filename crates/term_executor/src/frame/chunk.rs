@@ -195,7 +195,8 @@ impl<'a> Chunk<'a> {
         Ok(match condition {
             Expr::Column(column)
                 if let Some(dimension) = self.scan.frame.dimension_of(*column)
-                    && let Some(runs) = self.runs(dimension).filter(|runs| runs.count() * FILTERED_ROWS_MIN <= self.rows()) =>
+                    && let Some(runs) =
+                        self.runs(dimension).filter(|runs| runs.count() * FILTERED_ROWS_MIN <= self.rows()) =>
             {
                 let passing = self.scan.flattened(dimension, *column).take(&runs.codes).truths();
                 let mut truths = BooleanBufferBuilder::new(self.rows());

@@ -64,8 +64,8 @@ impl Frame {
         }
     }
 
-    /// Crosses each condition that rows are filtered by with the one dimension that these factors lie in. The filter can
-    /// then be made part of the factors.
+    /// Crosses each condition that rows are filtered by with the one dimension that these factors lie in. The filter
+    /// can then be made part of the factors.
     pub fn cross_filters(&mut self, factors: &Columns, keys: &Columns, context: &mut Context) {
         let filtered = |step: &Step| if let Step::Filter(Expr::Column(column)) = step { Some(*column) } else { None };
         for column in self.steps.iter().filter_map(filtered).collect::<Vec<_>>() {

@@ -30,6 +30,7 @@ pub use codes::Codes;
 use codes::Digit;
 pub use partitions::KeyRanges;
 use partitions::{Grouping, Windowing};
+use pick::SPARED_ONE_IN;
 pub use scan::Scan;
 
 /// The most copies of one frame that go through a plan.
@@ -51,7 +52,8 @@ pub struct Frame {
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
     steps: Vec<Step>,
-    /// Columns that are quotients, and have no step yet. Written into an expression that rounds them, they cost far less.
+    /// Columns that are quotients, and have no step yet. Written into an expression that rounds them, they cost far
+    /// less.
     deferred: Vec<(Column, Expr)>,
     /// Expressions that already have a column in some dimension.
     hoisted: Vec<(Expr, Column)>,
@@ -324,7 +326,8 @@ impl Frame {
         match self.hoist(condition, context) {
             Expr::Literal(Value::Bool(true), _) => {}
             Expr::Literal(..) if self.can_pick() => self.pick(vec![], context),
-            Expr::Column(column) if self.can_filter_first() && self.skip_runs(column, self.rows / SPARED_ONE_IN, context) => {}
+            Expr::Column(column)
+                if self.can_filter_first() && self.skip_runs(column, self.rows / SPARED_ONE_IN, context) => {}
             Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(rows, context),
             condition => self.steps.push(Step::Filter(condition)),
         }

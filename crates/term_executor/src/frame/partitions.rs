@@ -12,8 +12,8 @@
 //! running    10  30  30 │ 5  10          a window keeps all
 //! ```
 //!
-//! The rows of a key range are mostly sorted by the other keys already. That is checked, never assumed: a window sorts a
-//! chunk that is not, and an aggregate numbers its groups.
+//! The rows of a key range are mostly sorted by the other keys already. That is checked, never assumed: a window sorts
+//! a chunk that is not, and an aggregate numbers its groups.
 
 use std::sync::Arc;
 
@@ -111,8 +111,8 @@ impl Frame {
         column
     }
 
-    /// Leaves one row of each group, with its keys and its aggregates, none of which is `DISTINCT`. Without key ranges, a
-    /// group has a row for each chunk that it is in.
+    /// Leaves one row of each group, with its keys and its aggregates, none of which is `DISTINCT`. Without key ranges,
+    /// a group has a row for each chunk that it is in.
     pub fn group(
         &mut self,
         key_ranges: Option<&KeyRanges>,
@@ -246,7 +246,9 @@ impl Grouping {
     fn sorted_groups(&self, chunk: &Chunk) -> Result<Option<BooleanBuffer>> {
         // Ordinals cannot tell 1.0 from 1.00, which are different groups.
         let key_range = self.key_range.filter(|_| !self.keys.iter().any(|key| key.ty.has_synonyms()));
-        let Some(mut ties) = key_range.and_then(|key_range| Ties::in_key_ranges(chunk, key_range)) else { return Ok(None) };
+        let Some(mut ties) = key_range.and_then(|key_range| Ties::in_key_ranges(chunk, key_range)) else {
+            return Ok(None);
+        };
         Ok(ties.break_by(self.keys.iter().copied().map(SortKey::ascending))?.then(|| ties.lasts()))
     }
 }

@@ -58,8 +58,8 @@ impl Frame {
         part
     }
 
-    /// Skips the runs in which a column of their dimension is not true, if they have so many rows. False if it has not, and the filter is still to
-    /// be applied.
+    /// Skips the runs in which a column of their dimension is not true, if they have so many rows. False if it has not,
+    /// and the filter is still to be applied.
     pub(super) fn skip_runs(&mut self, column: Column, rows_min: usize, context: &mut Context) -> bool {
         let Some(dimension) = self.dimension_of(column) else { return false };
         let Some(runs) = self.runs(dimension).cloned() else { return false };

@@ -38,7 +38,8 @@ impl Hotel {
         let visits: Rows = (0..VISITS).map(visit).collect();
         let runs: [&[usize]; 5] = [&[1], &[1, 2], &[1, 2, 0], &[1, 3, 2], &[1, 2, 3]];
         let layout = Layout { dimensions: vec![vec![1], vec![2], vec![3]], runs: runs.choose(rng).unwrap().to_vec() };
-        // The last few are as if a scenario had inserted them, and a second segment has most guests or few of the first.
+        // The last few are as if a scenario had inserted them, and a second segment has most guests or few of the
+        // first.
         let (old, inserted) = visits.split_at(visits.len() - *[0, 0, 3].choose(rng).unwrap());
         let split = *[0, 0, 500, 5000].choose(rng).unwrap();
         let is_apart: bool = rng.random();
