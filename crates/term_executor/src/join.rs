@@ -127,7 +127,7 @@ impl<'a> Join<'a> {
     /// Columns of one dimension with each row's first partner that meets all conditions, its second, and so on. None
     /// unless the conditions read only dimensions, and leave few partners to a row.
     fn layers(&self, left: &mut Frame, first: Column, context: &mut Context) -> Result<Option<Vec<Column>>> {
-        if self.kind == JoinKind::Full || self.rest.iter().any(Expr::can_fail) {
+        if self.kind == JoinKind::Full {
             return Ok(None);
         }
         let mut read: Columns = self.rest.iter().flat_map(Expr::columns).filter(|own| !self.right.has(*own)).collect();
@@ -143,14 +143,14 @@ impl<'a> Join<'a> {
         let firsts = if self.keys.is_empty() { self.index.firsts(values.rows, &[]) } else { partners(&values, first) };
 
         let layers = match self.kind {
-            JoinKind::Inner | JoinKind::Left => self.partners_by_layer(&values, &firsts, left.copies_max(), context)?,
+            JoinKind::Inner | JoinKind::Left => self.partners_by_layer(&values, &firsts, left.copies_max(), context),
             // Only whether there is a partner matters, and not which.
-            _ => {
-                let founds = self.any_pair(&values, firsts, context)?;
+            _ => self.any_pair(&values, firsts, context).map(|founds| {
                 Some(vec![founds.into_iter().map(|found| if found { 0 } else { ABSENT.into() }).collect()])
-            }
+            }),
         };
-        let Some(layers) = layers else { return Ok(None) };
+        // A condition may fail on values that no row has. The rows then decide.
+        let Ok(Some(layers)) = layers else { return Ok(None) };
         let name = |rows: Vec<i64>| (context.fresh.column(Type::Int8), Vector::narrow(rows.into(), Type::Int8, None));
         let layers = Table::flat(values.rows, layers.into_iter().map(name));
         let columns = layers.columns.iter().map(|(column, _)| *column).collect();
