@@ -6,11 +6,11 @@ use std::sync::Arc;
 use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
-use exact::{Code, Error, Result, Type, Vector};
+use exact::{Error, Result, Type, Vector};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{Format, Found, Relation, from_cluster};
-use term_executor::{Answer, Batch, Limits, Part, Terms, Trace};
+use term_executor::{Answer, Batch, Limits, Outcome, Part, Remainder, Terms, Trace};
 
 use crate::budget::Held;
 use crate::input::{Input, Inputs, statistics};
@@ -30,9 +30,9 @@ const OPENING: usize = 8;
 /// Which executor a stage is given to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Executor {
-    /// DataFusion. It reads anything, spills, and has the last word.
+    /// DataFusion. It reads anything, and spills.
     Tables,
-    /// [`term_executor`]. A stage that it cannot read, declines, or finds a data error in is run again on the other.
+    /// [`term_executor`]. It leaves to the other a stage that it cannot read, and operators that it declines.
     Terms,
 }
 
@@ -61,6 +61,8 @@ pub(crate) enum Started {
     Terms(Answer),
     /// Does nothing until it is polled.
     Tables(table_executor::Batches),
+    /// Likewise, for the operators that the term executor has declined.
+    Remainder(table_executor::Batches, Trace),
 }
 
 impl Step {
@@ -102,9 +104,10 @@ impl Step {
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
         let mut held = self.dataflow.node.transit.hold();
-        let mut batches = match self.start(shards, None).await? {
+        let (mut batches, trace) = match self.start(shards, None).await? {
             Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
-            Started::Tables(batches) => batches,
+            Started::Tables(batches) => (batches, None),
+            Started::Remainder(batches, trace) => (batches, Some(trace)),
         };
         let types = self.types();
         let collecting = async move {
@@ -113,7 +116,7 @@ impl Step {
                 let columns = batch.columns().iter().zip(&types).map(column).collect();
                 held.push(Batch { rows: batch.num_rows(), columns })?;
             }
-            Ok((held, None))
+            Ok((held, trace))
         };
         let pool = self.general_pool();
         let _permit = pool.permit(self.waits_for_others()).await?;
@@ -130,10 +133,11 @@ impl Step {
                 Ok((slices(answer.batch).inspect(move |_| _ = &held).boxed(), Some(answer.trace)))
             }
             started => {
+                let trace = if let Started::Remainder(_, trace) = &started { Some(trace.clone()) } else { None };
                 let pool = self.general_pool();
                 let open = pool.stream_permit().await?;
                 let batches = self.batches(started).inspect(move |_| _ = &open).boxed();
-                Ok((pool.stream(pool.permit(self.waits_for_others()).await?, batches), None))
+                Ok((pool.stream(pool.permit(self.waits_for_others()).await?, batches), trace))
             }
         }
     }
@@ -142,12 +146,14 @@ impl Step {
         let types = self.types();
         match started {
             Started::Terms(answer) => slices(answer.batch),
-            Started::Tables(batches) => batches.map_ok(move |batch| from_arrow(&batch, &types)).boxed(),
+            Started::Tables(batches) | Started::Remainder(batches, _) => {
+                batches.map_ok(move |batch| from_arrow(&batch, &types)).boxed()
+            }
         }
     }
 
-    /// Both executors prepare the replicated inputs anew for each run, so they get as few runs as will fill the cores. The
-    /// term executor needs a run for each core, and so does the table executor where rows are to keep their order.
+    /// Both executors prepare the replicated inputs anew for each run, so they get as few runs as will fill the cores.
+    /// The term executor needs a run for each core, and so does the table executor where rows are to keep their order.
     fn shards_a_run(&self, shards: usize) -> usize {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
@@ -235,19 +241,21 @@ impl Step {
         if self.executor == Executor::Terms
             && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
         {
-            let (plan, memory_bytes) = (self.plan.clone(), self.pool().job_bytes);
+            let plan = self.plan.clone();
+            let limits = Limits { memory_bytes: self.pool().job_bytes, thresholds: self.dataflow.thresholds };
             let permit = match permit {
                 Some(permit) => permit.clone(),
                 None => self.pool().permit(false).await?,
             };
-            let evaluating = move || term_executor::run(&plan, &inputs, Limits { memory_bytes });
-            match self.pool().compute(permit, evaluating).await {
-                Err(error) if error.code == Code::OUT_OF_MEMORY || error.code.is_about_data() => {
-                    tracing::debug!(%error, "the term executor leaves a stage to the table executor");
+            return Ok(match self.pool().compute(permit, move || term_executor::run(&plan, &inputs, limits)).await? {
+                Outcome::Answered(answer) => Started::Terms(answer),
+                Outcome::Declined(Remainder { plan, inputs, trace }) => {
+                    tracing::debug!(%trace, "the term executor leaves some operators to the table executor");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
+                    let opened = inputs.into_iter().map(|(source, parts)| (source, Opened::Parts(parts))).collect();
+                    Started::Remainder(self.on_tables(Arc::new(plan), shards, opened), trace)
                 }
-                answer => return answer.map(Started::Terms),
-            }
+            });
         }
         Ok(self.start_general(shards, opened))
     }
@@ -260,11 +268,15 @@ impl Step {
     }
 
     fn start_general(&self, shards: &[Shard], opened: AllOpened) -> Started {
+        Started::Tables(self.on_tables(self.plan.clone(), shards, opened))
+    }
+
+    fn on_tables(&self, plan: Arc<Plan>, shards: &[Shard], opened: AllOpened) -> table_executor::Batches {
         let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
-        let batches = self.dataflow.node.table_executor.run(self.plan.clone(), inputs, self.options(shards));
+        let batches = self.dataflow.node.table_executor.run(plan, inputs, self.options(shards));
         // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
         let step = self.clone();
-        Started::Tables(batches.inspect(move |_| _ = &step).boxed())
+        batches.inspect(move |_| _ = &step).boxed()
     }
 
     async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
@@ -405,6 +417,7 @@ impl Opened {
 pub(crate) fn scan_part(part: &Part, positions: &[usize]) -> stream::BoxStream<'static, Result<RecordBatch>> {
     let batches = match part {
         Part::Terms(terms) => stream::iter(terms.decode(positions)).boxed(),
+        Part::Computed(computed) => stream::iter(computed.decode(positions)).boxed(),
         Part::Rows(Batch { rows, columns }) => slices(Batch {
             rows: *rows,
             columns: positions.iter().map(|position| columns[*position].clone()).collect(),

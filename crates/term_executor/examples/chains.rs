@@ -8,7 +8,7 @@ use algebra::{Fresh, JoinKind, Plan, Source};
 use exact::Function::*;
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, Vector};
 use rand::prelude::*;
-use term_executor::{Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
+use term_executor::{Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, Terms};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -170,7 +170,9 @@ impl Bench {
     }
 
     fn answer(&self, plan: &Plan) -> term_executor::Answer {
-        term_executor::run(plan, &self.inputs, Limits { memory_bytes: usize::MAX }).unwrap()
+        let limits = Limits { memory_bytes: usize::MAX, thresholds: Default::default() };
+        let Ok(Outcome::Answered(answer)) = term_executor::run(plan, &self.inputs, limits) else { panic!("{plan}") };
+        answer
     }
 
     fn run(&self, plan: &Plan) -> Batch {

@@ -2,11 +2,12 @@
 
 use std::fmt;
 
-use algebra::{Fresh, Plan};
+use algebra::{Fresh, Plan, Thresholds};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{Frame, KeyRanges};
+use crate::decline::Decline;
+use crate::frame::Frame;
 use crate::table::{Columns, Table};
 
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
@@ -15,6 +16,7 @@ const VALUE_BYTES: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub memory_bytes: usize,
+    pub thresholds: Thresholds,
 }
 
 /// Which paths a run took. Its `Display` is one line for `EXPLAIN`.
@@ -39,10 +41,14 @@ pub struct Trace {
     pub terms_added_by_run: u64,
     /// Rows whose groups or windows were computed a chunk at a time, with no table of all of them.
     pub terms_streamed: u64,
+    /// Ranges of keys whose rows were brought together from several segments.
+    pub slices_merged: u64,
     /// Aggregates whose argument was computed row by row.
     pub general_aggregates: u64,
     /// Rows that had to be written to memory between operators.
     pub rows_materialised: u64,
+    /// What was left to the table executor.
+    pub declined: Vec<Decline>,
 }
 
 impl fmt::Display for Trace {
@@ -58,10 +64,12 @@ impl fmt::Display for Trace {
             (self.packed_sums, "packed sums"),
             (self.terms_added_by_run, "terms added by run"),
             (self.terms_streamed, "terms streamed"),
+            (self.slices_merged, "slices merged"),
             (self.general_aggregates, "general aggregates"),
             (self.rows_materialised, "rows materialised"),
         ];
-        counts.iter().filter(|(count, _)| *count > 0).try_for_each(|(count, what)| write!(f, ", {count} {what}"))
+        counts.iter().filter(|(count, _)| *count > 0).try_for_each(|(count, what)| write!(f, ", {count} {what}"))?;
+        self.declined.iter().try_for_each(|decline| write!(f, "; left to the table executor: {decline}"))
     }
 }
 
@@ -103,13 +111,29 @@ impl Context {
         self.claim(0, 0)
     }
 
-    /// Likewise a frame that has these key ranges.
-    pub fn hold_frame(&mut self, frame: (Frame, KeyRanges), frames: &mut Vec<(Frame, KeyRanges)>) -> Result<()> {
-        self.held_bytes += frame.0.values_held() * VALUE_BYTES;
-        frames.push(frame);
+    /// Accounts for a frame that is kept likewise.
+    pub fn hold_frame(&mut self, frame: &Frame) -> Result<()> {
+        self.held_bytes += frame.values_held() * VALUE_BYTES;
         self.claim(0, 0)
     }
 
+    /// What is accounted as held.
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Notes that all else has been given back.
+    pub fn hold_only(&mut self, bytes: usize) {
+        self.held_bytes = bytes;
+        self.claimed_bytes = 0;
+    }
+
+    /// How the sizes are scaled at which operators change their ways.
+    pub fn thresholds(&self) -> Thresholds {
+        self.limits.thresholds
+    }
+
+    /// The rows of all the tables, with these columns.
     pub fn concat(&mut self, tables: Vec<Table>, columns: &Columns) -> Result<Table> {
         if tables.len() != 1 {
             self.claim(tables.iter().map(|table| table.rows).sum(), columns.len())?;

@@ -2,6 +2,7 @@
 //!
 //! A frame is handed all the way up before the next is begun, so what is made of a segment is used while in the cache.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use algebra::{JoinKind, Plan, SortKey, Source, join_keys};
@@ -10,6 +11,7 @@ use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
 use crate::aggregate::Aggregation;
 use crate::context::{Context, Limits, Trace};
+use crate::decline::{Computed, Remainder};
 use crate::frame::Frame;
 use crate::join::Join;
 use crate::separate::{Gathered, Partitioned};
@@ -34,10 +36,14 @@ const SERIES_ROWS_A_FRAME: usize = 1 << 16;
 pub enum Part {
     Terms(Terms),
     Rows(Batch),
+    /// Only in a [`Remainder`], whose plan reads it under its own columns.
+    Computed(Computed),
 }
 
+/// The parts of each source that a plan reads.
 pub type Inputs = BTreeMap<Source, Vec<Part>>;
 
+/// A plan's rows, and how they were found.
 #[derive(Clone, Debug)]
 pub struct Answer {
     /// With the columns of [`Plan::columns`].
@@ -45,23 +51,27 @@ pub struct Answer {
     pub trace: Trace,
 }
 
-/// Runs a plan without `Vary` or parameters.
-///
-/// It declines with `Code::OUT_OF_MEMORY` if the plan needs more memory than allowed, and an error for which
-/// `Code::is_about_data` holds may come from a row that the plan would never reach. In both cases the table executor
-/// has the last word. An answer is always right.
-pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Answer> {
-    let mut run = Run { inputs, context: Context::new(plan, limits) };
-    let columns = plan.columns();
-    let table = run.table(plan, &columns.iter().copied().collect())?;
-    run.context.claim(table.rows, columns.len())?;
-    let batch = Batch { rows: table.rows, columns: columns.into_iter().map(|column| table.vector(column)).collect() };
-    Ok(Answer { batch, trace: run.context.trace })
+/// What comes of running a plan.
+#[derive(Debug)]
+pub enum Outcome {
+    Answered(Answer),
+    /// Some operators need more memory than allowed, and are left to an executor that can spill.
+    Declined(Remainder),
 }
 
-struct Run<'a> {
-    inputs: &'a Inputs,
-    context: Context,
+/// Runs a plan without `Vary` or parameters. An error is the plan's own: an expression fails on a row that reaches it.
+pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Outcome> {
+    let begin = || Run { inputs: Cow::Borrowed(inputs), context: Context::new(plan, limits) };
+    match begin().answer(plan) {
+        Err(error) if error.code == Code::OUT_OF_MEMORY => begin().remainder(plan.clone()).map(Outcome::Declined),
+        answer => answer.map(Outcome::Answered),
+    }
+}
+
+/// One run of a plan.
+pub struct Run<'a> {
+    pub inputs: Cow<'a, Inputs>,
+    pub context: Context,
 }
 
 /// Those of `columns` that a plan has.
@@ -82,8 +92,17 @@ fn constant(expr: &Expr) -> Result<Value> {
 pub type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
 
 impl Run<'_> {
+    fn answer(mut self, plan: &Plan) -> Result<Answer> {
+        let columns = plan.columns();
+        let table = self.table(plan, &columns.iter().copied().collect())?;
+        self.context.claim(table.rows, columns.len())?;
+        let batch =
+            Batch { rows: table.rows, columns: columns.into_iter().map(|column| table.vector(column)).collect() };
+        Ok(Answer { batch, trace: self.context.trace })
+    }
+
     /// Yields the plan's rows, with at least the `needed` columns.
-    fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+    pub fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
         governor::checkpoint();
         let and_reads = || needed | &plan.reads();
         let table = match plan {
@@ -139,6 +158,7 @@ impl Run<'_> {
                 let offset = row_count(offset, "OFFSET", b"2201X")?.unwrap_or(0);
                 let end = row_count(count, "LIMIT", b"2201W")?.map(|count| count.saturating_add(offset));
                 let table = match &**input {
+                    _ if end == Some(offset) => Table::concat(vec![], needed),
                     Plan::Sort { input: unsorted, keys } if let (Some(leading), Some(end)) = (keys.first(), end) => {
                         sort(&self.contenders(unsorted, *leading, end, &(needed | &input.reads()))?, keys)?
                     }
@@ -183,7 +203,7 @@ impl Run<'_> {
         let mut all = Gathered::default();
         self.frames(input, read, &mut |mut frame, context| match aggregation.key_ranges(&mut frame) {
             Some(key_ranges) if additive => sink(aggregation.stream(frame, &key_ranges, context), context),
-            Some(key_ranges) => context.hold_frame((frame, key_ranges), &mut all.frames),
+            Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
             None if additive && aggregation.parts_are_rows() => sink(aggregation.part(frame, context)?.into(), context),
             None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
         })?;
@@ -193,7 +213,7 @@ impl Run<'_> {
     fn window(&mut self, input: &Plan, window: &WindowOperator, sink: Sink) -> Result<()> {
         let mut all = Gathered::default();
         self.frames(input, &window.read, &mut |mut frame, context| match window.key_ranges(&mut frame) {
-            Some(key_ranges) => context.hold_frame((frame, key_ranges), &mut all.frames),
+            Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
             None => window.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
         })?;
         all.finish(window, &mut self.context, sink)
@@ -227,6 +247,10 @@ impl Run<'_> {
                 Part::Terms(terms) => {
                     self.context.trace.terms_read += terms.rows() as u64;
                     self.context.for_segment(|context| sink(terms.frame(&columns)?, context))?;
+                }
+                Part::Computed(computed) => {
+                    let mut frames = computed.frames.iter().cloned();
+                    frames.try_for_each(|frame| self.context.for_segment(|context| sink(frame, context)))?;
                 }
                 Part::Rows(batch) => {
                     let vectors = columns.iter().map(|(position, column)| (*column, batch.columns[*position].clone()));
@@ -283,7 +307,7 @@ impl Run<'_> {
                 return pair(frame, 0, context, sink);
             }
             let table = frame.settle(&own, context)?;
-            if few.rows <= CONSTANT_ROWS_MAX || table.rows == 0 {
+            if few.rows <= context.thresholds().shrink(CONSTANT_ROWS_MAX) || table.rows == 0 {
                 let rows = if table.rows == 0 { 1 } else { few.rows };
                 return (0..rows).try_for_each(|row| pair(table.clone().into(), row, context, sink));
             }

@@ -71,6 +71,7 @@ impl Gathered {
                 sink(rows, context)
             })?;
         }
+        context.trace.slices_merged += slices as u64;
         (0..slices).try_for_each(|slice| {
             context.for_segment(|context| {
                 let parts = self.parts_in(operator, column, slice, context)?;
@@ -92,7 +93,7 @@ impl Gathered {
         // A frame that cannot skip the other slices runs whole for each.
         let slices_max =
             if self.frames.iter().all(|(frame, key_ranges)| frame.can_skip(key_ranges)) { SLICES_MAX } else { 1 };
-        let slice_rows = SLICE_ROWS.max(rows.iter().sum::<usize>() / slices_max + 1);
+        let slice_rows = context.thresholds().shrink(SLICE_ROWS).max(rows.iter().sum::<usize>() / slices_max + 1);
         let dimensions =
             self.frames.iter_mut().map(|(frame, key_ranges)| &mut frame.dimensions[key_ranges.dimension].1);
         let tables: Vec<&mut Table> = dimensions.chain(&mut self.parts).collect();
@@ -107,7 +108,7 @@ impl Gathered {
         for (index, (ids, rows)) in ids.iter().zip(rows).enumerate() {
             for id in *ids {
                 uses[*id as usize].0 += if index < count { 1 } else { 2 };
-                uses[*id as usize].1 += rows.div_ceil(ids.len());
+                uses[*id as usize].1 += rows.div_ceil(ids.len()).max(1);
             }
         }
         let mut shared_rows = 0;

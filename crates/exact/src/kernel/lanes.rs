@@ -281,8 +281,9 @@ vectorised! {
         let count = bits.count_set_bits();
         let mut places = vec![0; count + 8];
         let mut found = 0;
+        let is_sparse = count < bits.len() / u8::BITS as usize;
         for (mut word, start) in bits.bit_chunks().iter_padded().zip((0_u32..).step_by(WORD)) {
-            if count * 8 < bits.len() || word == 0 {
+            if is_sparse || word == 0 {
                 while word != 0 {
                     places[found] = start + word.trailing_zeros();
                     found += 1;

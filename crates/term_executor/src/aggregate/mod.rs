@@ -106,7 +106,9 @@ impl Partitioned for Aggregation<'_> {
 
     fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
         self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
-        if frame.live_rows() < CHUNKED_ROWS_MIN || Groups::slots_max(&frame, &self.part_keys).is_some() {
+        if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN)
+            || Groups::slots_max(&frame, &self.part_keys).is_some()
+        {
             return fold(frame, &self.part_keys, &self.ordinary, context);
         }
         // With keys that are computed for each row, all rows would be written to memory to be numbered.
@@ -114,7 +116,8 @@ impl Partitioned for Aggregation<'_> {
         let by_chunk: Vec<_> = self.ordinary.iter().map(rename).collect();
         let mut grouped = frame.clone();
         grouped.group(None, &self.part_keys, &by_chunk, context);
-        let first_rows = |frame: &Frame| Scan::new(frame.clone()).chunk(0).map(|chunk| chunk.rows());
+        let first_rows =
+            |frame: &Frame| Scan::new(frame.clone(), context.thresholds()).chunk(0).map(|chunk| chunk.rows());
         if first_rows(&grouped)?.max(1) * CHUNK_GAIN_MIN > first_rows(&frame)? {
             return fold(frame, &self.part_keys, &self.ordinary, context);
         }

@@ -79,7 +79,7 @@ impl Frame {
                 && matches!(codes.digit(), Some(Digit::Test(_)))
                 && self.runs(home).is_none()
                 && !keys.iter().any(|key| table.has(*key) || truths.has(*key))
-                && self.may_cross(table.rows * truths.rows)
+                && self.may_cross(table.rows * truths.rows, context)
             {
                 self.cross(home, test);
                 context.trace.crossed += 1;
@@ -87,8 +87,8 @@ impl Frame {
         }
     }
 
-    fn may_cross(&self, rows: usize) -> bool {
-        rows <= CROSS_ROWS_MAX.min(self.live_rows() / CROSS_SAVING)
+    fn may_cross(&self, rows: usize, context: &Context) -> bool {
+        rows <= CROSS_ROWS_MAX.min(self.live_rows() / context.thresholds().shrink(CROSS_SAVING))
     }
 
     fn fold_constants(&self, expr: &mut Expr) {
@@ -185,7 +185,7 @@ impl Frame {
         loop {
             let sizes =
                 dimensions.iter().map(|own| if to_project.contains(own) { projected_size(*own) } else { size(*own) });
-            if self.may_cross(sizes.fold(rows, usize::saturating_mul)) {
+            if self.may_cross(sizes.fold(rows, usize::saturating_mul), context) {
                 break;
             }
             let others = dimensions.iter().copied().filter(|own| !to_project.contains(own));

@@ -33,6 +33,8 @@ use partitions::{Grouping, Windowing};
 use pick::SPARED_ONE_IN;
 pub use scan::Scan;
 
+/// The longest expression that is deferred.
+const DEFERRED_PARTS_MAX: usize = 24;
 /// The most copies of one frame that go through a plan.
 const COPIES_MAX: usize = 8;
 
@@ -114,6 +116,13 @@ impl Step {
     fn reads_neighbours(&self) -> bool {
         matches!(self, Step::Group(_) | Step::Window(_))
     }
+}
+
+/// Whether an expression is a quotient that can be left uncomputed, and is short enough to be written out again.
+fn may_defer(value: &Expr) -> bool {
+    let mut parts = 0;
+    value.walk(&mut |_| parts += 1);
+    value.is_quotient() && !value.can_fail() && parts <= DEFERRED_PARTS_MAX
 }
 
 fn first_rows(index: &Index, rows: usize, keys: &[Column], input: impl Fn(Column) -> Vector) -> Vector {
@@ -257,7 +266,7 @@ impl Frame {
             Expr::Column(same) if let Some(index) = self.dimension_of(same) => {
                 self.dimensions[index].1.alias(same, column)
             }
-            value if value.is_quotient() => self.deferred.push((column, value)),
+            value if may_defer(&value) => self.deferred.push((column, value)),
             value => self.steps.push(Step::Extend(column, value)),
         }
     }
@@ -378,7 +387,7 @@ impl Frame {
             dimensions.filter(|(_, table)| !table.is_bare()).map(|(index, table)| (index, table, vec![])).collect();
         let (mut rows, mut parts) = (0, vec![vec![]; own.len()]);
 
-        Scan::new(self).for_each(context, |chunk, context| {
+        Scan::new(self, context.thresholds()).for_each(context, |chunk, context| {
             sift(chunk);
             if chunk.rows() == 0 {
                 return Ok(());

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use algebra::SortKey;
+use algebra::{SortKey, Thresholds};
 use exact::{Column, Floats, Result, Vector};
 
 use super::{ByRow, Chunk, Digit, Frame, Step, first_rows};
+use crate::Batch;
 use crate::context::Context;
 use crate::runs::RowRanges;
 use crate::segment::BLOCK_ROWS;
@@ -16,6 +17,8 @@ use crate::sort::Ordinals;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
+/// A product's columns take no room in a chunk, so it can have more rows.
+const PRODUCT_CHUNK_ROWS: usize = 3 * CHUNK_ROWS;
 /// A condition is tested on all of a chunk's rows until earlier ones leave no more than one in this many.
 const TESTED_PER_LIVE_ROW_MAX: usize = 4;
 
@@ -33,14 +36,28 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub fn new(frame: Frame) -> Scan {
+    /// Of the rows that the frame has left.
+    pub fn new(frame: Frame, thresholds: Thresholds) -> Scan {
         let all = 0..frame.rows;
         let chunks = cut(
             frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)),
             frame.cuts.as_deref(),
-            frame.chunk_rows(),
+            thresholds.shrink(frame.chunk_rows()),
         );
         Scan { frame, chunks, flattened: RefCell::default(), floats: RefCell::default(), ordinals: RefCell::default() }
+    }
+
+    /// Some columns of a frame's rows, as they are asked for.
+    pub fn batches(mut frame: Frame, columns: Vec<Column>) -> impl Iterator<Item = Result<Batch>> + Send {
+        frame.compute_deferred(&columns.iter().copied().collect());
+        let scan = Scan::new(frame, Thresholds::FULL);
+        scan.indices().filter_map(move |index| {
+            let batch = |chunk: Chunk| {
+                let vectors = columns.iter().map(|column| chunk.vector(*column));
+                (chunk.rows() > 0).then(|| Batch { rows: chunk.rows(), columns: vectors.collect() })
+            };
+            scan.chunk(index).map(batch).transpose()
+        })
     }
 
     /// A column of a dimension, by code.
@@ -155,10 +172,9 @@ fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<
 }
 
 impl Frame {
-    /// A product's columns take no room in a chunk, so it can have more rows.
     fn chunk_rows(&self) -> usize {
         let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))));
-        if is_product { 3 * CHUNK_ROWS } else { CHUNK_ROWS }
+        if is_product { PRODUCT_CHUNK_ROWS } else { CHUNK_ROWS }
     }
 
     /// A plain column's values in some ranges of rows, one after another.

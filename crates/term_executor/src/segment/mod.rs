@@ -97,19 +97,10 @@ impl Terms {
             (position, Column { id: id as u32, ty: self.types()[self.stored(position)] })
         };
         let columns: Vec<_> = positions.iter().enumerate().map(name).collect();
-        let (scan, failure) = match self.frame(&columns) {
-            Ok(frame) => (Some(Scan::new(frame)), None),
+        let (batches, failure) = match self.frame(&columns) {
+            Ok(frame) => (Some(Scan::batches(frame, columns.into_iter().map(|(_, column)| column).collect())), None),
             Err(error) => (None, Some(Err(error))),
         };
-        let batches = scan.map(|scan| {
-            scan.indices().map(move |index| {
-                let chunk = scan.chunk(index)?;
-                Ok(Batch {
-                    rows: chunk.rows(),
-                    columns: columns.iter().map(|(_, column)| chunk.vector(*column)).collect(),
-                })
-            })
-        });
         failure.into_iter().chain(batches.into_iter().flatten())
     }
 

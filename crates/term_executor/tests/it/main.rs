@@ -7,9 +7,9 @@ mod runs;
 mod segments;
 mod twin;
 
-use algebra::Plan;
+use algebra::{Plan, Thresholds};
 use exact::{Expr, Function, Result, Type, Value, Vector};
-use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Part, Terms};
+use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, Terms};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -41,7 +41,16 @@ fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
 }
 
 fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {
-    term_executor::run(plan, inputs, Limits { memory_bytes: 1 << 30 })
+    run_within(plan, inputs, 1 << 30, Thresholds::FULL).map(answered)
+}
+
+fn run_within(plan: &Plan, inputs: &Inputs, memory_bytes: usize, thresholds: Thresholds) -> Result<Outcome> {
+    term_executor::run(plan, inputs, Limits { memory_bytes, thresholds })
+}
+
+fn answered(outcome: Outcome) -> Answer {
+    let Outcome::Answered(answer) = outcome else { panic!("{outcome:?}") };
+    answer
 }
 
 /// These dimensions, with runs by so many of the first.

@@ -1,12 +1,12 @@
 //! Each fast path gives the twin's answer, and the trace shows that it was taken.
 
-use algebra::{Fresh, JoinKind, Plan, Source};
+use algebra::{Fresh, JoinKind, Plan, Source, Thresholds};
 use exact::{Aggregate, Code, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Limits, Trace};
+use term_executor::{Inputs, Layout, Outcome, Decline, Remainder, Trace};
 
 use crate::twin::{self, Tables};
-use crate::{Rows, call, layout, rows, run, sorted, stored};
+use crate::{Rows, answered, call, layout, rows, run, run_within, sorted, stored};
 
 const ORDERS: usize = 20_000;
 
@@ -228,15 +228,28 @@ fn memory_is_given_back_after_each_segment() {
     let plan = by_amount.aggregate(vec![], vec![(shop.fresh.column(Type::Int8), Aggregate::count_rows())]);
     let segment = shop.inputs[&Source::Terms(0)][0].clone();
     let inputs = Inputs::from([(Source::Terms(0), vec![segment; 50])]);
-    term_executor::run(&plan, &inputs, Limits { memory_bytes: 1 << 20 }).unwrap();
+    answered(run_within(&plan, &inputs, 1 << 20, Thresholds::FULL).unwrap());
+}
+
+#[test]
+fn only_the_operator_that_does_not_fit_is_declined() {
+    let mut shop = Shop::new();
+    let some = shop.orders().filter(vec![call(Function::Less, [shop.size.into(), Expr::integer(4)])]);
+    let plan = some.aggregate(vec![shop.amount], vec![]);
+    let plan = plan.aggregate(vec![], vec![(shop.fresh.column(Type::Int8), Aggregate::count_rows())]);
+    let outcome = run_within(&plan, &shop.inputs, 1 << 18, Thresholds::FULL).unwrap();
+    let Outcome::Declined(Remainder { plan, trace, .. }) = outcome else { panic!("the groups do not fit") };
+    assert_eq!(trace.declined, [Decline::OperatorTooLarge(format!("Aggregate by (#{})", shop.amount.id))]);
+    assert!(!plan.contains(&|operator| matches!(operator, Plan::Filter { .. })), "{plan}");
 }
 
 #[test]
 fn a_run_declines_when_too_large_and_stops_when_canceled() {
     let mut shop = Shop::new();
     let product = shop.orders().join(JoinKind::Inner, shop.orders().renumbered(&mut shop.fresh), vec![]);
-    let run = || term_executor::run(&product, &shop.inputs, Limits { memory_bytes: 32 << 20 });
-    assert_eq!(run().unwrap_err().code, Code::OUT_OF_MEMORY);
+    let run = || run_within(&product, &shop.inputs, 32 << 20, Thresholds::FULL);
+    let Ok(Outcome::Declined(Remainder { trace, .. })) = run() else { panic!("the pairs do not fit") };
+    assert_eq!(trace.declined, [Decline::ResultTooLarge]);
     let scope = governor::Scope::new(Default::default());
     let canceled = scope.run(|| {
         scope.abandon();

@@ -1,13 +1,15 @@
 //! Random plans over random tables in random layouts, held equal to the twin.
 
-use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Window};
+use std::collections::BTreeMap;
+
+use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Thresholds, Window};
 use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value, WindowCall, WindowFunction};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Part};
+use term_executor::{Inputs, Layout, Outcome, Part, Remainder};
 
 use crate::twin::{self, Tables};
-use crate::{Rows, batch, rows, run, sorted, stored};
+use crate::{Rows, batch, rows, run_within, sorted, stored};
 
 const MONEY: Type = Type::Decimal { precision: Some(12), scale: 2 };
 const HUGE: Type = Type::Decimal { precision: None, scale: 1 };
@@ -204,7 +206,11 @@ impl Maker {
         let key = |column| SortKey { column, descending: self.rng.random(), nulls_first: self.rng.random() };
         let keys = input.columns().into_iter().map(key).collect();
         let mut rows = |most| Expr::Literal(Value::Int(self.rng.random_range(0..most)), Type::Int8);
-        Plan::Limit { input: Box::new(Plan::Sort { input: Box::new(input), keys }), offset: rows(3), count: rows(40) }
+        Plan::Limit {
+            input: Box::new(Plan::Sort { input: Box::new(input), keys }),
+            offset: rows(3),
+            count: rows(40),
+        }
     }
 
     fn plan(&mut self, source: Source, depth: u32) -> Plan {
@@ -235,6 +241,31 @@ impl Maker {
     }
 }
 
+/// The twin stands in for the table executor.
+fn finished(outcome: Outcome) -> exact::Result<Rows> {
+    let Remainder { plan, inputs, .. } = match outcome {
+        Outcome::Answered(answer) => return Ok(rows(&answer.batch)),
+        Outcome::Declined(remainder) => remainder,
+    };
+    let mut widths = BTreeMap::new();
+    plan.walk(&mut |node| {
+        if let Plan::Scan { source, columns } = node {
+            widths.insert(source.clone(), columns.len());
+        }
+    });
+    let mut tables = Tables::new();
+    for (source, width) in widths {
+        let positions = Vec::from_iter(0..width);
+        let batches = inputs[&source].iter().flat_map(|part| match part {
+            Part::Terms(terms) => terms.decode(&positions).collect(),
+            Part::Computed(computed) => computed.decode(&positions).collect(),
+            Part::Rows(batch) => vec![Ok(batch.clone())],
+        });
+        tables.insert(source, batches.collect::<exact::Result<Vec<_>>>()?.iter().flat_map(rows).collect());
+    }
+    twin::run(&plan, &tables)
+}
+
 fn check(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
     let (mut tables, mut inputs) = (Tables::new(), Inputs::new());
@@ -255,9 +286,11 @@ fn check(seed: u64) {
     if maker.rng.random_bool(0.7) {
         plan = maker.aggregate(plan);
     }
-    match (twin::run(&plan, &tables), run(&plan, &inputs)) {
-        (Ok(expected), Ok(answer)) => {
-            let (expected, got) = (sorted(expected), sorted(rows(&answer.batch)));
+    let thresholds = Thresholds::shrunk_by(*[1, 16, 500].choose(&mut maker.rng).unwrap());
+    let memory_bytes = *[1 << 30, 1 << 30, 1 << 17].choose(&mut maker.rng).unwrap();
+    match (twin::run(&plan, &tables), run_within(&plan, &inputs, memory_bytes, thresholds).and_then(finished)) {
+        (Ok(expected), Ok(got)) => {
+            let (expected, got) = (sorted(expected), sorted(got));
             let difference = expected.iter().zip(&got).find(|(a, b)| a != b);
             assert!(expected == got, "{} rows for {}, {difference:?}\n{plan}", got.len(), expected.len());
         }

@@ -11,6 +11,9 @@ use crate::Rows;
 pub type Tables = BTreeMap<Source, Rows>;
 
 pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
+    if let Plan::Limit { count: Expr::Literal(Value::Int(0), _), .. } = plan {
+        return Ok(vec![]);
+    }
     let mut inputs = plan.inputs().into_iter().map(|input| run(input, tables)).collect::<Result<Vec<_>>>()?.into_iter();
     let mut rows = inputs.next().unwrap_or_default();
     let names: Vec<Column> = plan.inputs().into_iter().flat_map(Plan::columns).collect();
