@@ -23,6 +23,8 @@ use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 /// How many rows each executor gets through on one node in about ten milliseconds.
 const INTERACTIVE_TERMS: u64 = 500_000;
 const INTERACTIVE_TABLE_ROWS: u64 = 50_000;
+/// However far the thresholds shrink, the term executor has this much memory. Most plans over tiny tables then fit it.
+const JOB_BYTES_MIN: usize = 8 << 10;
 const BATCH_ROWS: usize = 8192;
 /// How many segments are fetched or verified at once.
 const OPENING: usize = 8;
@@ -242,7 +244,8 @@ impl Step {
             && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
         {
             let plan = self.plan.clone();
-            let limits = Limits { memory_bytes: self.pool().job_bytes, thresholds: self.dataflow.thresholds };
+            let thresholds = self.dataflow.thresholds;
+            let limits = Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds };
             let permit = match permit {
                 Some(permit) => permit.clone(),
                 None => self.pool().permit(false).await?,

@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
-use exact::{Code, Column, Result};
+use exact::{Code, Column, Result, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Trace;
@@ -80,6 +80,9 @@ impl Run<'_> {
 
     /// The same rows, from a plan in which each part that fits is a scan.
     fn compute_below(&mut self, plan: Plan) -> Result<Plan> {
+        if matches!(&plan, Plan::Limit { count, .. } if count.literal() == Some(&Value::Int(0))) {
+            return Ok(Plan::Values { columns: plan.columns(), rows: vec![] });
+        }
         let held_before = self.context.held_bytes();
         let plan = plan.map_inputs(|input| self.compute_below(input))?;
         let inputs = plan.inputs();

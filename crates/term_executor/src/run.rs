@@ -69,7 +69,7 @@ pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Outcome> {
 }
 
 /// One run of a plan.
-pub struct Run<'a> {
+pub(crate) struct Run<'a> {
     pub inputs: Cow<'a, Inputs>,
     pub context: Context,
 }
@@ -162,7 +162,7 @@ impl Run<'_> {
                     Plan::Sort { input: unsorted, keys } if let (Some(leading), Some(end)) = (keys.first(), end) => {
                         sort(&self.contenders(unsorted, *leading, end, &(needed | &input.reads()))?, keys)?
                     }
-                    _ => self.table(input, needed)?,
+                    _ => self.first_rows(input, end.unwrap_or(usize::MAX), needed)?,
                 };
                 table.take(&(0..table.rows as u32).take(end.unwrap_or(usize::MAX)).skip(offset).collect::<Vec<_>>())
             }
@@ -219,12 +219,24 @@ impl Run<'_> {
         all.finish(window, &mut self.context, sink)
     }
 
+    /// So many of a plan's rows or more, if it has them. What is left of a frame is not computed.
+    fn first_rows(&mut self, plan: &Plan, count: usize, needed: &Columns) -> Result<Table> {
+        let mut tables = vec![];
+        let mut missing = count;
+        self.frames(plan, needed, &mut |frame, context| {
+            let table = frame.settle_some(needed, missing, context, |_| {})?;
+            missing = missing.saturating_sub(table.rows);
+            context.hold(table, &mut tables)
+        })?;
+        self.context.concat(tables, needed)
+    }
+
     /// The rows that may be among the first so many, going by one key.
     fn contenders(&mut self, plan: &Plan, key: SortKey, count: usize, needed: &Columns) -> Result<Table> {
         let mut contenders = Contenders::new(key, count);
         let mut tables = vec![];
         self.frames(plan, needed, &mut |frame, context| {
-            let table = frame.settle_some(needed, context, |chunk| contenders.sift(chunk))?;
+            let table = frame.settle_some(needed, usize::MAX, context, |chunk| contenders.sift(chunk))?;
             context.hold(table, &mut tables)
         })?;
         self.context.concat(tables, needed)
@@ -306,10 +318,14 @@ impl Run<'_> {
             if few.rows == 1 {
                 return pair(frame, 0, context, sink);
             }
+            if frame.is_stored && few.rows <= context.thresholds().shrink(CONSTANT_ROWS_MAX) {
+                // Steps would run again for each copy. Without any, the terms stay as they lie, in their runs.
+                let frame = if frame.has_steps() { frame.settle(&own, context)?.into() } else { frame };
+                return (0..few.rows).try_for_each(|row| pair(frame.clone(), row, context, sink));
+            }
             let table = frame.settle(&own, context)?;
-            if few.rows <= context.thresholds().shrink(CONSTANT_ROWS_MAX) || table.rows == 0 {
-                let rows = if table.rows == 0 { 1 } else { few.rows };
-                return (0..rows).try_for_each(|row| pair(table.clone().into(), row, context, sink));
+            if table.rows == 0 || few.rows == 2 {
+                return (0..few.rows.min(2)).try_for_each(|row| pair(table.clone().into(), row, context, sink));
             }
             let step = (PRODUCT_ROWS_MAX / few.rows).max(1);
             (0..table.rows).step_by(step).try_for_each(|start| {

@@ -53,7 +53,7 @@ fn by_run(
         sums.add(Block::of_frame(&frame, &reads), &slots, Prefetcher::default());
         return Ok(sums.finish(groups.count()));
     }
-    Scan::new(frame, context.thresholds()).for_each(context, |chunk, _| {
+    Scan::new(frame, context.thresholds()).for_each(context, |chunk| {
         let slots = groups.slots_of_runs(chunk.runs(dimension).expect("the dimension has runs"));
         for (_, accumulator, argument) in &mut *general {
             accumulator.update_runs(&chunk.evaluate(argument)?, &slots.ends, &slots.codes, groups.slots())?;
@@ -94,7 +94,7 @@ fn by_row(
         return Ok(lanes.finish(groups.count()));
     }
     let mut all_slots = vec![];
-    Scan::new(frame, context.thresholds()).for_each(context, |chunk, _| {
+    Scan::new(frame, context.thresholds()).for_each(context, |chunk| {
         let values = general.iter().map(|(.., argument)| chunk.evaluate(argument)).collect::<Result<Vec<_>>>()?;
         let mut block = Block::of_chunk(chunk, &reads);
         let mut prefetcher = chunk.ahead();

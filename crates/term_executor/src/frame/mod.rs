@@ -248,6 +248,11 @@ impl Frame {
         self.dimensions[dimension].0.runs()
     }
 
+    /// Whether anything is still to be done for each row.
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
     /// Whether its columns and codes are all there is to it: no row is dropped, and nothing is still to be computed.
     pub fn is_settled(&self) -> bool {
         self.steps.is_empty() && self.ranges.is_none()
@@ -369,14 +374,15 @@ impl Frame {
         self.compute_deferred(needed);
         match self.as_table() {
             Some(table) => Ok(table.project(needed)),
-            None => self.settle_some(needed, context, |_| {}),
+            None => self.settle_some(needed, usize::MAX, context, |_| {}),
         }
     }
 
-    /// Likewise, but `sift` may first drop more rows of each chunk.
+    /// Likewise, but it stops once it has `rows_wanted`, and `sift` may first drop more rows of each chunk.
     pub fn settle_some(
         mut self,
         needed: &Columns,
+        rows_wanted: usize,
         context: &mut Context,
         mut sift: impl FnMut(&mut Chunk),
     ) -> Result<Table> {
@@ -387,16 +393,22 @@ impl Frame {
             dimensions.filter(|(_, table)| !table.is_bare()).map(|(index, table)| (index, table, vec![])).collect();
         let (mut rows, mut parts) = (0, vec![vec![]; own.len()]);
 
-        Scan::new(self, context.thresholds()).for_each(context, |chunk, context| {
-            sift(chunk);
-            if chunk.rows() == 0 {
-                return Ok(());
+        let scan = Scan::new(self, context.thresholds());
+        for index in scan.indices() {
+            if rows >= rows_wanted {
+                break;
             }
-            rows += chunk.rows();
-            parts.iter_mut().zip(&own).for_each(|(parts, column)| parts.push(chunk.vector(*column)));
-            dimensions.iter_mut().for_each(|(index, _, codes)| codes.extend_from_slice(chunk.codes(*index)));
-            context.claim(chunk.rows(), own.len() + dimensions.len())
-        })?;
+            let mut chunk = scan.chunk_within(index, context)?;
+            if chunk.rows() > 0 {
+                sift(&mut chunk);
+            }
+            if chunk.rows() > 0 {
+                rows += chunk.rows();
+                parts.iter_mut().zip(&own).for_each(|(parts, column)| parts.push(chunk.vector(*column)));
+                dimensions.iter_mut().for_each(|(index, _, codes)| codes.extend_from_slice(chunk.codes(*index)));
+                context.claim(chunk.rows(), own.len() + dimensions.len())?;
+            }
+        }
         context.trace.rows_materialised += rows as u64;
         let mut table =
             Table::flat(rows, own.iter().zip(parts).map(|(name, parts)| (*name, Vector::concat(&parts, name.ty))));

@@ -91,23 +91,19 @@ impl Scan {
     }
 
     /// Visits each chunk that has rows.
-    pub fn for_each(
-        &self,
-        context: &mut Context,
-        mut visit: impl FnMut(&mut Chunk, &mut Context) -> Result<()>,
-    ) -> Result<()> {
-        for index in self.indices() {
-            // A key range may be far larger than a chunk should be.
-            let rows = self.chunks[index].iter().map(Range::len).sum::<usize>();
-            context.for_segment(|context| {
-                context.claim(rows.saturating_sub(2 * self.frame.chunk_rows()), self.frame.steps.len())
-            })?;
-            let mut chunk = self.chunk(index)?;
-            if chunk.rows() > 0 {
-                visit(&mut chunk, context)?;
-            }
-        }
-        Ok(())
+    pub fn for_each(&self, context: &mut Context, mut visit: impl FnMut(&Chunk) -> Result<()>) -> Result<()> {
+        self.indices().try_for_each(|index| {
+            let chunk = self.chunk_within(index, context)?;
+            if chunk.rows() > 0 { visit(&chunk) } else { Ok(()) }
+        })
+    }
+
+    /// A chunk, if there is memory for it. A key range may make it far larger than chunks should be.
+    pub(super) fn chunk_within(&self, index: usize, context: &mut Context) -> Result<Chunk<'_>> {
+        let rows = self.chunks[index].iter().map(Range::len).sum::<usize>();
+        let excess = rows.saturating_sub(2 * self.frame.chunk_rows());
+        context.for_segment(|context| context.claim(excess, self.frame.steps.len()))?;
+        self.chunk(index)
     }
 
     /// If it has no rows, then the steps' columns may be missing.
