@@ -245,7 +245,8 @@ impl Step {
         {
             let plan = self.plan.clone();
             let thresholds = self.dataflow.thresholds;
-            let limits = Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds };
+            let limits =
+                Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds };
             let permit = match permit {
                 Some(permit) => permit.clone(),
                 None => self.pool().permit(false).await?,

@@ -3,7 +3,7 @@
 use algebra::{Fresh, JoinKind, Plan, Source, Thresholds};
 use exact::{Aggregate, Code, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Outcome, Decline, Remainder, Trace};
+use term_executor::{Decline, Inputs, Layout, Outcome, Remainder, Trace};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, answered, call, layout, rows, run, run_within, sorted, stored};

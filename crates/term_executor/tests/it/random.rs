@@ -206,11 +206,7 @@ impl Maker {
         let key = |column| SortKey { column, descending: self.rng.random(), nulls_first: self.rng.random() };
         let keys = input.columns().into_iter().map(key).collect();
         let mut rows = |most| Expr::Literal(Value::Int(self.rng.random_range(0..most)), Type::Int8);
-        Plan::Limit {
-            input: Box::new(Plan::Sort { input: Box::new(input), keys }),
-            offset: rows(3),
-            count: rows(40),
-        }
+        Plan::Limit { input: Box::new(Plan::Sort { input: Box::new(input), keys }), offset: rows(3), count: rows(40) }
     }
 
     fn plan(&mut self, source: Source, depth: u32) -> Plan {
