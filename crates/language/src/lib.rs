@@ -3,6 +3,7 @@
 //! [`parse`] turns text into [`Statement`]s without knowing any table. The caller fetches the relations that a
 //! statement [mentions](Statement::relations), and a [`Binder`] then resolves names and types by PostgreSQL's rules.
 
+mod alteration;
 mod answer;
 mod axis;
 mod bind;
@@ -18,6 +19,7 @@ mod syntax;
 mod table;
 mod what_if;
 
+pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{Argument, Binder, Relations};
@@ -30,5 +32,5 @@ pub use statement::{
     AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration,
     Format, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
-pub use syntax::{Condition, Insert, Name, Select, Step, WhatIf, quote, quote_relation};
+pub use syntax::{Condition, Insert, Name, Select, Step, WhatIf, in_schema, quote, quote_relation};
 pub use table::{Table, TableColumn};

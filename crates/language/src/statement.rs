@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use exact::{Error, Expr, Result};
 
 use crate::syntax::{Allow, quote_relation};
-use crate::{Axis, Condition, Insert, Name, Select, Table, WhatIf};
+use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, Step, Table, WhatIf};
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -27,6 +27,10 @@ pub enum Command {
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     Insert(Insert),
+    /// `UPDATE`, `DELETE`, or an `INSERT` that reads tables.
+    Change(std::sync::Arc<Step>),
+    CreateTableAs(CreateTableAs),
+    AlterTable(AlterTable),
     Truncate(Vec<Name>),
     CreateCapture(CreateCapture),
     RefreshCapture(Name),
@@ -229,7 +233,9 @@ impl Statement {
             }
             Command::Select { select, .. }
             | Command::Explore { select, .. }
-            | Command::CopyTo(CopyTo { select, .. }) => select.relations(),
+            | Command::CopyTo(CopyTo { select, .. })
+            | Command::CreateTableAs(CreateTableAs { select, .. }) => select.relations(),
+            Command::Change(step) => step.relations().into_iter().chain([step.target.text.clone()]).collect(),
             Command::CreateCapture(create) => create.relations(),
             Command::Truncate(names) => names.iter().map(|name| name.text.clone()).collect(),
             Command::CopyFrom(CopyFrom { table: name, .. })
@@ -261,7 +267,8 @@ impl Command {
             Command::Select { what_if, .. }
             | Command::Explore { what_if, .. }
             | Command::WhyNot { what_if, .. }
-            | Command::CopyTo(CopyTo { what_if, .. }) => Some(what_if),
+            | Command::CopyTo(CopyTo { what_if, .. })
+            | Command::CreateTableAs(CreateTableAs { what_if, .. }) => Some(what_if),
             _ => None,
         }
     }

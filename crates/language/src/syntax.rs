@@ -201,6 +201,11 @@ pub fn quote(name: &str) -> String {
     if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
+/// The name by which a relation of this schema is known.
+pub fn in_schema(schema: &str, name: &str) -> String {
+    if schema == "public" { name.to_owned() } else { format!("{schema}.{name}") }
+}
+
 /// A relation's name as it has to be written, with its schema if it has one.
 pub fn quote_relation(name: &str) -> String {
     name.split('.').map(quote).collect::<Vec<_>>().join(".")

@@ -3,6 +3,7 @@
 use exact::{Code, Column, Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::{Field, Name};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,7 +50,17 @@ impl Table {
         Ok(positions)
     }
 
-    pub(crate) fn position(&self, name: &Name) -> Result<usize> {
+    /// Puts a column last, unless there are too many.
+    pub fn add_column(&mut self, column: TableColumn) -> Result<()> {
+        if self.columns.len() == MAX_COLUMNS {
+            return Err(too_complex("columns", MAX_COLUMNS));
+        }
+        self.columns.push(column);
+        Ok(())
+    }
+
+    /// Where the column of this name is.
+    pub fn position(&self, name: &Name) -> Result<usize> {
         self.columns.iter().position(|column| column.name == name.text).ok_or_else(|| {
             let message = format!("column \"{}\" of relation \"{}\" does not exist", name.text, self.name);
             Error::new(Code::UNKNOWN_COLUMN, message).at(name.position)

@@ -138,6 +138,11 @@ impl Step {
         matches!(self.verb, Verb::Set(_))
     }
 
+    /// Whether it only adds rows.
+    pub fn is_insert(&self) -> bool {
+        matches!(self.verb, Verb::Insert(_))
+    }
+
     /// The table that it changes, if it is an `UPDATE`, a `DELETE` or an `INSERT`.
     pub fn table(&self) -> Option<&Name> {
         (!self.is_setting() && !self.is_use()).then_some(&self.target)

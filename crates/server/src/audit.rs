@@ -131,7 +131,7 @@ fn kind(command: &Command) -> &'static str {
         Command::Explore { .. } => "explore",
         Command::WhyNot { .. } => "why_not",
         Command::CreateCapture(_) => "capture",
-        Command::CopyFrom(_) | Command::Insert(_) => "load",
+        Command::CopyFrom(_) | Command::Insert(_) | Command::Change(_) | Command::CreateTableAs(_) => "load",
         _ => "other",
     }
 }

@@ -1,5 +1,6 @@
 //! What each command writes, which decides who may send it and when.
 
+use exact::{Code, Error};
 use language::Command;
 
 /// What a command changes of what is stored.
@@ -19,6 +20,9 @@ impl Writes {
             | Command::DropTables { .. }
             | Command::CopyFrom(_)
             | Command::Insert(_)
+            | Command::Change(_)
+            | Command::CreateTableAs(_)
+            | Command::AlterTable(_)
             | Command::Truncate(_) => Writes::Tables,
             Command::CreateCapture(create) if create.explain => Writes::Nothing,
             Command::CreateCapture(_)
@@ -31,4 +35,20 @@ impl Writes {
             _ => Writes::Nothing,
         }
     }
+}
+
+/// Whether the command adds rows to this table without reading it.
+pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
+    match command {
+        Command::Insert(_) | Command::CopyFrom(_) => true,
+        Command::Change(step) => step.is_insert() && step.target.text == table && !step.relations().contains(table),
+        _ => false,
+    }
+}
+
+/// The error for a user who may not send this write.
+pub(crate) fn not_permitted(command: &Command) -> Error {
+    let statement = if let Command::Change(step) = command { step.text.as_str() } else { "…" };
+    Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a table")
+        .with_hint(format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>"))
 }

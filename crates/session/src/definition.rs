@@ -8,25 +8,40 @@ use tables::{Entry, Kind, NewFiles, UNREADABLE, check_name, unknown};
 
 use crate::outcome::Outcome;
 
-pub(crate) async fn create(call: &Call, create: &CreateTable) -> Result<Outcome> {
+/// Gives the new table, unless `IF NOT EXISTS` found its name taken.
+pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Option<Entry>> {
     let table = &create.table;
-    check_name(&table.name)?;
-    match call.transaction.find(&table.name).await? {
-        Some(found) if create.if_not_exists => {
-            call.notice(format!("{}, skipping", found.entry.already_exists().message))
-        }
-        Some(found) => return Err(found.entry.already_exists()),
-        None => {
-            let distribution = distribution(table, create.layout)?;
-            let entry =
-                Entry::new_table(call.user.name.clone(), table.clone(), distribution, create.partition_by.clone());
-            call.transaction.put(entry, vec![]);
-            for constraint in &create.unenforced {
-                call.notice(format!("{constraint} is accepted, and not enforced"));
-            }
-        }
+    if !claim_name(call, &table.name, create.if_not_exists).await? {
+        return Ok(None);
     }
-    Ok(Outcome::Done("CREATE TABLE".into()))
+    let distribution = distribution(table, create.layout)?;
+    let entry = Entry::new_table(call.user.name.clone(), table.clone(), distribution, create.partition_by.clone());
+    call.transaction.put(entry.clone(), vec![]);
+    create.unenforced.iter().for_each(|constraint| notice_unenforced(call, constraint));
+    Ok(Some(entry))
+}
+
+/// Whether something can be given this name. That it is taken is an error, or else a notice.
+async fn claim_name(call: &Call, name: &str, if_not_exists: bool) -> Result<bool> {
+    check_name(name)?;
+    let Some(found) = call.transaction.find(name).await? else { return Ok(true) };
+    if !if_not_exists {
+        return Err(found.entry.already_exists());
+    }
+    call.notice(format!("{}, skipping", found.entry.already_exists().message));
+    Ok(false)
+}
+
+pub(crate) fn notice_unenforced(call: &Call, constraint: &str) {
+    call.notice(format!("{constraint} is accepted, and not enforced"));
+}
+
+/// Frees the entry's name, and gives it with the new one.
+pub(crate) async fn rename(call: &Call, mut entry: Entry, to: &Name) -> Result<Entry> {
+    claim_name(call, &to.text, false).await?;
+    call.transaction.remove(&entry.table.name);
+    entry.table.name.clone_from(&to.text);
+    Ok(entry)
 }
 
 fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {

@@ -9,15 +9,15 @@ use dataflow::Input;
 use exact::{Code, Error, Result};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use language::{Argument, Binder, Command, CopyTo, Field, Select, Statement, Table, WhatIf};
+use language::{Argument, Binder, Command, CopyTo, Field, Statement, Table, WhatIf};
 use load::{Copying, Loader};
 use statement::{Call, Rows, Scope};
 use tables::{Kind, Transaction};
 
-use crate::access::Writes;
+use crate::access::{self, Writes};
 use crate::names::Names;
 use crate::outcome::{Description, Outcome};
-use crate::{definition, query};
+use crate::{alter, change, definition, query};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
 const INNER_DEPTH_MAX: usize = 8;
@@ -68,6 +68,10 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
         Command::Explore { how, select, .. } => Some(explore::describe(binder, scope, what_if, how, select)?),
         Command::DescribeCapture(_) => Some(ask::describe::fields()),
         Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
+        Command::CreateTableAs(create) => binder.query(&create.select).map(|_| None)?,
+        Command::Change(step) => {
+            binder.change(step, &scope.get(Kind::Table, &step.target)?.entry.table).map(|_| None)?
+        }
         Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
         _ => None,
     })
@@ -87,8 +91,9 @@ pub(crate) fn run<'a>(
         }
         let names = Names::of(&call.dataflow.cluster, &call.transaction, statement, &call.arguments, selected).await?;
         let Names { mut scope, mentioned, what_if, inner } = names;
-        if call.settings.is_serializable() && !matches!(statement.command, Command::Insert(_) | Command::CopyFrom(_)) {
-            scope.stored.keys().for_each(|name| call.transaction.note_read(name));
+        if call.settings.is_serializable() {
+            let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
+            read.for_each(|name| call.transaction.note_read(name));
         }
         if !call.is_autocommit && scope.views.is_empty() {
             // A block's snapshot dates from its first query, even one that reads nothing.
@@ -119,7 +124,12 @@ async fn carry_out(
     statement: &Statement,
 ) -> Result<Outcome> {
     match &statement.command {
-        Command::CreateTable(create) => definition::create(call, create).await,
+        Command::CreateTable(create) => {
+            definition::create_table(call, create).await.map(|_| Outcome::Done("CREATE TABLE".into()))
+        }
+        Command::CreateTableAs(create) => change::create_table_as(call, loader, scope, what_if, create).boxed().await,
+        Command::AlterTable(table) => alter::alter(call, loader, table).boxed().await,
+        Command::Change(step) => change::change(call, loader, scope, step).boxed().await,
         Command::DropTables { names, if_exists } => definition::drop(call, Kind::Table, names, *if_exists).await,
         Command::DropCaptures { names, if_exists } => definition::drop(call, Kind::Capture, names, *if_exists).await,
         Command::Truncate(names) => definition::truncate(call, scope, names),
@@ -144,10 +154,10 @@ async fn carry_out(
             Copying::FromClient(copy) => Outcome::CopyIn(copy),
         }),
         Command::CopyTo(CopyTo { select, options, .. }) => {
-            query::copy_out(rows(call, scope, what_if, select, false).await?, options).map(Outcome::CopyOut)
+            query::copy_out(query::rows(call, scope, what_if, select, false).await?, options).map(Outcome::CopyOut)
         }
         Command::Select { explain, select, .. } => {
-            rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
+            query::rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
         }
         Command::CreateCapture(create) => {
             let sizes = build::create(call, scope, create).boxed().await?;
@@ -164,16 +174,6 @@ async fn carry_out(
         Command::DescribeCapture(name) => ask::describe::capture(call, scope, name).boxed().await.map(Outcome::Rows),
         _ => Err(Error::unsupported("this statement")),
     }
-}
-
-async fn rows(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
-    let is_plain =
-        what_if.is_empty() && scope.answers.is_empty() && !scope.stored.keys().any(|name| scope.is_capture(name));
-    let rows = match is_plain {
-        true => query::select(call, scope, select, explain).await?,
-        false => ask::select(call, scope, what_if, select, explain).boxed().await?,
-    };
-    Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
 }
 
 fn deeper(depth: usize) -> Result<usize> {

@@ -12,7 +12,7 @@ use nix::time::{ClockId, clock_gettime};
 use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Settings, User};
 use tables::{CONFLICT, Kind, Transaction};
 
-use crate::access::Writes;
+use crate::access::{self, Writes};
 use crate::dispatch::{describe, run};
 use crate::engine::Listed;
 use crate::outcome::{Description, Outcome};
@@ -254,8 +254,7 @@ impl Session {
                     .with_hint("Such a change is atomic and commits by itself. Turn on autocommit in your driver."))
             }
             _ if writes == Writes::Tables && self.user.role != Role::Administrator => {
-                Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a table")
-                    .with_hint("To try out a change, capture a query and ask WHAT IF."))
+                Err(access::not_permitted(command))
             }
             _ => Ok(()),
         }

@@ -74,6 +74,30 @@ impl Relation {
         &self.files
     }
 
+    /// Only these of its files. What is known of its columns still holds.
+    pub fn with_files(&self, files: Vec<File>) -> Relation {
+        let rows = files.iter().map(|file| file.rows).sum();
+        let mut statistics = Statistics { rows, ..self.statistics.clone() };
+        statistics.columns.iter_mut().for_each(|column| column.distinct = column.distinct.min(rows));
+        Relation {
+            types: self.types.clone(),
+            format: self.format,
+            statistics,
+            positions: self.positions.clone(),
+            files,
+        }
+    }
+
+    /// A table's rows with one more column, which tells the place of each row's file.
+    pub fn with_file_numbers(&self) -> Relation {
+        let mut numbered = self.clone();
+        numbered.types.push(Type::Int8);
+        let distinct = self.files.len() as u64;
+        numbered.statistics.columns.push(ColumnStatistics { distinct, nullable: false, range: None });
+        numbered.files.iter_mut().zip(0..).for_each(|(file, number)| file.constants.push(Value::Int(number)));
+        numbered
+    }
+
     /// The runs of files that agree on shard and partition.
     pub fn groups(&self) -> impl Iterator<Item = &[File]> {
         self.files.chunk_by(|a, b| a.compare_groups(b).is_eq())

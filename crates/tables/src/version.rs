@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use algebra::Distribution;
 use cluster::Staged;
-use exact::{Expr, Value};
+use exact::{Expr, Value, Vector};
 use language::Table;
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
@@ -96,6 +96,37 @@ impl Entry {
             version.summary = Summary::default();
         }
         self.with_files(version, kept, new)
+    }
+
+    /// The next version, whose columns have other names, defaults or constraints, and may go on with new ones. No file
+    /// changes: a new column's default becomes one of each file's constants.
+    pub fn altered(&self, table: Table) -> Entry {
+        let mut version = self.next_alteration();
+        let mut relation = Relation::clone(&self.relations[0]);
+        let mut files = relation.files().to_vec();
+        for column in &table.columns[relation.types.len()..] {
+            files.iter_mut().for_each(|file| file.constants.push(column.default.clone()));
+            if !files.is_empty() {
+                version.summary.add_column(&Vector::constant(column.default.clone(), column.ty, 1));
+            }
+            relation.types.push(column.ty);
+        }
+        if files.is_empty() {
+            version.summary = Summary::default();
+        }
+        let widened = Entry { table, relations: vec![Arc::new(relation)], ..self.clone() };
+        widened.with_files(version, files, &NewFiles::default())
+    }
+
+    /// The next version, with other columns and as yet no rows.
+    pub fn restructured(&self, table: Table, distribution: Distribution, partition_by: Option<Expr>) -> Entry {
+        let version = Version { partition_by, summary: Summary::default(), ..self.next_alteration() };
+        Entry { body: Body::Table(version), ..Entry::new_table(self.owner.clone(), table, distribution, None) }
+    }
+
+    fn next_alteration(&self) -> Version {
+        let number = self.table_version().number + 1;
+        Version { number, rewritten_in: number, altered_in: number, ..self.table_version().clone() }
     }
 
     /// The same version, with the same rows in other files.

@@ -53,6 +53,12 @@ impl Summary {
         column.range.merge(&bounds.range.map_or(Range::Unknown, |(min, max)| Range::Between(min, max)));
     }
 
+    /// Gives the rows that it has seen one more column, with these values among them.
+    pub fn add_column(&mut self, values: &Vector) {
+        self.widen(self.columns.len() + 1);
+        self.observe_column(self.columns.len() - 1, values);
+    }
+
     pub fn merge(&mut self, other: &Summary) {
         self.widen(other.columns.len());
         self.rows += other.rows;

@@ -265,7 +265,7 @@ pub(super) fn changeable<'a>(scope: &'a Scope, step: &Step) -> Result<&'a Table>
 }
 
 /// All the rows, as single values. They are refused once they and their copies would pass the memory for results.
-pub(super) async fn values(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
+pub async fn values(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
     /// In a list or a lookup, in its index, and in the plans that carry it.
     const COPIES: usize = 4;
     let mut held = call.dataflow.node.transit.hold();

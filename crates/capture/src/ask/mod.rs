@@ -24,12 +24,15 @@ mod validate;
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 
+use algebra::{Plan, Source};
+use dataflow::Batches;
 use exact::Result;
 use futures::FutureExt;
 use language::{Binder, Declaration, Name, Scenario, Select, Table, WhatIf};
 use statement::{Call, Rows, Scope};
 
 pub(crate) use self::compose::splice;
+pub use self::database::values;
 pub use self::fault::first_fault;
 use self::question::Asker;
 pub(crate) use self::validate::validate;
@@ -47,6 +50,16 @@ pub async fn select(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Selec
         return explain::lines(call, &asked, answered).boxed().await.map(Rows::explanation);
     }
     Ok(Rows { fields: query.fields, batches: answered.flow.batches, tag: None })
+}
+
+/// The rows of a plan over captures, answers and tables, outside any scenario. It is not yet optimised.
+pub async fn rows(call: &Call, scope: &Scope, plan: Plan) -> Result<Batches> {
+    let named = |source| if let Source::Named(name) = source { Some(name) } else { None };
+    let names = plan.sources().into_iter().filter_map(named).collect();
+    let subqueries = AtomicUsize::new(0);
+    let what_if = WhatIf::default();
+    let (asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, &what_if).await?;
+    Ok(strategy::answer_keeping(call, plan, &asked, &database, false).await?.flow.batches)
 }
 
 /// What the statements mean to the capture of this name.

@@ -16,6 +16,13 @@ pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Resul
     Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
 }
 
+/// The value that `column` would store for an expression over one row of a table.
+pub(crate) fn assigned_from_row(written: &ast::Expr, column: &TableColumn, table: &Table) -> Result<Expr> {
+    let row = Scope::of_table(&table.name, table);
+    Binder::new(&BTreeMap::new(), &[])
+        .within(row, Clause::Plain("USING"), |binder| binder.stored_value(Some(written), column))
+}
+
 /// `PARTITION BY`, which is any expression over one row.
 pub(crate) fn partition_key(written: &ast::Expr, table: &Table) -> Result<Expr> {
     let row = Scope::of_table(&table.name, table);

@@ -45,7 +45,7 @@ use std::collections::BTreeMap;
 use algebra::{Plan, Source};
 use exact::{Code, Error, Expr, Result, Type, Value};
 
-pub(crate) use self::change::{column_default, free_constant, partition_key};
+pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
 use self::order::Consumer;
 use self::query::BoundQuery;

@@ -1,6 +1,8 @@
 //! From text to statements. `sqlparser` reads queries, expressions and types; we drive it through the rest.
 
+mod alter;
 mod capture;
+mod copy;
 mod dialect;
 mod exclusion;
 mod explore;
@@ -92,7 +94,7 @@ impl<'a> Reader<'a> {
             } else if !explain && self.word("scenario") {
                 return self.create_scenario(or_replace);
             } else if !explain && !or_replace && self.word("table") {
-                return self.create_table().map(Command::CreateTable);
+                return self.create_table();
             }
             return Err(self
                 .unsupported_since(position)
@@ -115,8 +117,10 @@ impl<'a> Reader<'a> {
             self.drop(position)
         } else if self.word("copy") {
             self.copy()
-        } else if self.words(&["insert", "into"]) {
-            self.insert().map(Command::Insert)
+        } else if ["insert", "update", "delete"].iter().any(|verb| self.at_word(verb)) {
+            self.change()
+        } else if self.words(&["alter", "table"]) {
+            self.alter_table().map(Command::AlterTable)
         } else if self.word("truncate") {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {
@@ -127,8 +131,6 @@ impl<'a> Reader<'a> {
             self.relation().map(Command::DescribeCapture)
         } else if self.words(&["show", "polynomial"]) {
             self.show_polynomial()
-        } else if self.at_word("update") || self.at_word("delete") {
-            Err(self.change_outside_what_if())
         } else if let Some(command) = self.session_command()? {
             Ok(command)
         } else if UNSUPPORTED_VERBS.split(' ').any(|verb| self.at_word(verb)) {

@@ -1,4 +1,6 @@
-//! `CREATE TABLE` and `COPY`.
+//! `CREATE TABLE` and `TRUNCATE`.
+
+use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use sqlparser::ast;
@@ -7,10 +9,8 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Location, Span, Token};
 
 use super::Reader;
-use crate::limits::{MAX_COLUMNS, too_complex};
-use crate::{
-    Command, CopyFrom, CopyOptions, CopyTo, CreateTable, Format, Layout, Name, Select, Table, TableColumn, bind,
-};
+use crate::alteration::Storage;
+use crate::{Command, CreateTable, CreateTableAs, Layout, Name, Select, Table, TableColumn, bind};
 
 impl Reader<'_> {
     /// The name of a table or a capture that is to be made.
@@ -24,13 +24,25 @@ impl Reader<'_> {
         Ok(name)
     }
 
-    pub(super) fn create_table(&mut self) -> Result<CreateTable> {
-        let if_not_exists = self.words(&["if", "not", "exists"]);
-        let mut table = Table { name: self.new_relation()?.text, columns: Vec::new() };
-        if self.at_word("as") {
-            let hint = "Create the table with its columns, then COPY into it.";
-            return Err(Error::unsupported("CREATE TABLE … AS").with_hint(hint).at(self.position()));
+    /// A new name without a schema. A dot would make it look like one that has.
+    pub(super) fn simple_name(&mut self) -> Result<Name> {
+        let name = self.name()?;
+        if name.text.contains('.') || name.text.is_empty() {
+            let error = Error::new(Code::new(b"42602"), format!("cannot create \"{}\"", name.text));
+            return Err(error.with_hint("A name here holds no dot.").at(name.position));
         }
+        Ok(name)
+    }
+
+    pub(super) fn create_table(&mut self) -> Result<Command> {
+        let if_not_exists = self.words(&["if", "not", "exists"]);
+        let name = self.new_relation()?;
+        // A list of names, where a list of columns would go on with a type.
+        let is_only_names = matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen);
+        if *self.peek() != Token::LParen || is_only_names {
+            return self.create_table_as(name, if_not_exists).map(Command::CreateTableAs);
+        }
+        let mut table = Table { name: name.text, columns: Vec::new() };
         let mut constraints = Constraints::default();
         self.enclosed(|reader| match reader.constraint(None, &mut constraints)? {
             true => Ok(()),
@@ -39,23 +51,42 @@ impl Reader<'_> {
         for position in constraints.primary_key.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()? {
             table.columns[position].not_null = true;
         }
-        let mut layout = None;
-        let mut partition_by = None;
-        while !self.at_end() {
-            if layout.is_none() && self.word("distributed") {
-                layout = Some(self.layout(&table)?);
-            } else if partition_by.is_none() && self.words(&["partition", "by"]) {
-                if ["range", "list", "hash"].iter().any(|word| self.at_word(word)) {
-                    let hint =
-                        "Partitions come and go by themselves. Give an expression, such as date_trunc('month', day).";
-                    return Err(Error::unsupported("declaring partitions").with_hint(hint).at(self.position()));
-                }
-                partition_by = Some(bind::partition_key(&self.expr()?, &table)?);
+        let create = self.storage(Storage::default())?.of(table, if_not_exists)?;
+        Ok(Command::CreateTable(CreateTable { unenforced: constraints.written, ..create }))
+    }
+
+    /// How the table is stored may be said before `AS`, or at the end where the query cannot take it for its own.
+    fn create_table_as(&mut self, name: Name, if_not_exists: bool) -> Result<CreateTableAs> {
+        let columns = if *self.peek() == Token::LParen { self.enclosed(Self::name)? } else { Vec::new() };
+        let storage = self.storage(Storage::default())?;
+        self.expect_word("as")?;
+        let what_if = self.what_if()?;
+        let select = self.select()?;
+        let with_data = self.words(&["with", "data"]) || !self.words(&["with", "no", "data"]);
+        let storage = self.storage(storage)?;
+        Ok(CreateTableAs { name, what_if, select, if_not_exists, with_data, columns, storage })
+    }
+
+    fn storage(&mut self, mut storage: Storage) -> Result<Storage> {
+        loop {
+            if self.words(&["distributed", "replicated"]) {
+                storage.layout = Some(Layout::Replicated);
+            } else if self.words(&["distributed", "randomly"]) {
+                storage.layout = Some(Layout::Randomly);
+            } else if self.words(&["distributed", "by"]) {
+                storage.keys = self.enclosed(Self::name)?;
+            } else if self.word("distributed") {
+                return Err(self.unexpected("BY (column), REPLICATED or RANDOMLY"));
+            } else if !self.words(&["partition", "by"]) {
+                return Ok(storage);
+            } else if ["range", "list", "hash"].iter().any(|word| self.at_word(word)) {
+                let hint =
+                    "Partitions come and go by themselves. Give an expression, such as date_trunc('month', day).";
+                return Err(Error::unsupported("declaring partitions").with_hint(hint).at(self.position()));
             } else {
-                return Err(self.unexpected("DISTRIBUTED or PARTITION BY"));
+                storage.partition_by = Some(Arc::new(self.expr()?));
             }
         }
-        Ok(CreateTable { table, layout, partition_by, if_not_exists, unenforced: constraints.written })
     }
 
     pub(super) fn truncate(&mut self) -> Result<Command> {
@@ -70,12 +101,10 @@ impl Reader<'_> {
         Ok(Command::Truncate(names))
     }
 
-    fn table_column(&mut self, table: &mut Table, constraints: &mut Constraints) -> Result<()> {
+    pub(super) fn table_column(&mut self, table: &mut Table, constraints: &mut Constraints) -> Result<()> {
         let name = self.name()?;
         if table.columns.iter().any(|column| column.name == name.text) {
             return Err(crate::table::repeated_column(&name));
-        } else if table.columns.len() == MAX_COLUMNS {
-            return Err(too_complex("columns", MAX_COLUMNS));
         }
         let position = self.position();
         let ty = self.read(Parser::parse_data_type)?;
@@ -87,14 +116,13 @@ impl Reader<'_> {
             } else if self.word("default") {
                 column.default = bind::column_default(&self.literal()?, &column)?;
             } else if !self.word("null") && !self.constraint(Some(&name), constraints)? {
-                table.columns.push(TableColumn { not_null, ..column });
-                return Ok(());
+                return table.add_column(TableColumn { not_null, ..column });
             }
         }
     }
 
     /// Takes a constraint of the table, or of this column, if one comes next.
-    fn constraint(&mut self, column: Option<&Name>, constraints: &mut Constraints) -> Result<bool> {
+    pub(super) fn constraint(&mut self, column: Option<&Name>, constraints: &mut Constraints) -> Result<bool> {
         let is_named = self.word("constraint");
         if is_named {
             self.name()?;
@@ -142,152 +170,14 @@ impl Reader<'_> {
         }
         Ok(())
     }
-
-    fn layout(&mut self, table: &Table) -> Result<Layout> {
-        if self.word("replicated") {
-            return Ok(Layout::Replicated);
-        } else if self.word("randomly") {
-            return Ok(Layout::Randomly);
-        } else if !self.word("by") {
-            return Err(self.unexpected("BY (column), REPLICATED or RANDOMLY"));
-        }
-        // Rows that agree on several columns agree on the first, so it alone keeps them together.
-        Ok(Layout::By(table.positions(&self.enclosed(Self::name)?)?[0]))
-    }
-
-    pub(super) fn copy(&mut self) -> Result<Command> {
-        if self.take(Token::LParen) {
-            let (what_if, select) = (self.what_if()?, self.select()?);
-            self.expect(Token::RParen)?;
-            return self.copy_to(what_if, select);
-        }
-        let table = self.read(|parser| parser.parse_object_name(false))?;
-        let columns = if *self.peek() == Token::LParen { self.enclosed(Self::name)? } else { Vec::new() };
-        if !self.word("from") {
-            return self.copy_to(None, Select::of(select_from(&table, &columns)));
-        }
-        if self.at_word("program") {
-            return Err(Error::unsupported("COPY FROM PROGRAM").at(self.position()));
-        }
-        let path = if self.word("stdin") { None } else { Some(self.string()?) };
-        let position = self.position();
-        let options = self.copy_options()?;
-        if path.is_none() && options.format == Format::Parquet {
-            let hint = "Name a file or a folder: COPY … FROM 'path' (FORMAT parquet).";
-            return Err(Error::unsupported("Parquet from STDIN").with_hint(hint).at(position));
-        }
-        Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options }))
-    }
-
-    fn copy_to(&mut self, what_if: Option<crate::WhatIf>, select: Select) -> Result<Command> {
-        self.expect_word("to")?;
-        let position = self.position();
-        if !self.word("stdout") {
-            let hint = "Use COPY … TO STDOUT, or psql's \\copy.";
-            return Err(Error::unsupported("COPY to a file on the server").with_hint(hint).at(position));
-        }
-        let options = self.copy_options()?;
-        if options.format == Format::Parquet {
-            return Err(Error::unsupported("Parquet to STDOUT").at(position));
-        }
-        Ok(Command::CopyTo(CopyTo { what_if, select, options }))
-    }
-
-    /// `[WITH] (FORMAT csv, HEADER)`, or the older `[WITH] CSV HEADER DELIMITER AS ';'`.
-    fn copy_options(&mut self) -> Result<CopyOptions> {
-        self.word("with");
-        let mut given = GivenOptions::default();
-        if *self.peek() == Token::LParen {
-            self.enclosed(|reader| reader.copy_option(&mut given))?;
-        } else {
-            while !self.at_end() {
-                self.copy_option(&mut given)?;
-            }
-        }
-        let format = given.format.unwrap_or(Format::Text);
-        let (delimiter, null) = if format == Format::Csv { (b',', "") } else { (b'\t', "\\N") };
-        let (delimiter, quote) = (given.delimiter.unwrap_or(delimiter), given.quote.unwrap_or(b'"'));
-        if format != Format::Csv && given.quote.or(given.escape).is_some() {
-            return Err(Error::new(Code::UNSUPPORTED, "COPY quote and escape are available only in CSV mode"));
-        } else if delimiter == quote || matches!(delimiter, b'\n' | b'\r') {
-            return Err(Error::new(Code::BAD_ARGUMENT, "COPY delimiter cannot be the quote or a line's end"));
-        }
-        let null = given.null.unwrap_or_else(|| null.to_owned());
-        Ok(CopyOptions { format, header: given.header, delimiter, null, quote, escape: given.escape.unwrap_or(quote) })
-    }
-
-    fn copy_option(&mut self, given: &mut GivenOptions) -> Result<()> {
-        let option = self.name()?;
-        self.word("as");
-        match option.text.as_str() {
-            "csv" => given.format = Some(Format::Csv),
-            "format" => {
-                given.format = Some(match self.option_word()?.as_str() {
-                    "csv" => Format::Csv,
-                    "text" => Format::Text,
-                    "parquet" => Format::Parquet,
-                    other => {
-                        let error = Error::unsupported(format!("COPY format \"{other}\""));
-                        return Err(error.with_hint("Use csv, text or parquet.").at(option.position));
-                    }
-                });
-            }
-            "header" => given.header = self.option_switch()?,
-            // Rows are never rewritten, so they are as good as frozen.
-            "freeze" => drop(self.option_switch()?),
-            "delimiter" => given.delimiter = Some(self.option_byte(&option)?),
-            "quote" => given.quote = Some(self.option_byte(&option)?),
-            "escape" => given.escape = Some(self.option_byte(&option)?),
-            "null" => given.null = Some(self.string()?),
-            "encoding" if matches!(self.option_word()?.as_str(), "utf8" | "utf-8") => {}
-            other => return Err(Error::unsupported(format!("this use of COPY option \"{other}\"")).at(option.position)),
-        }
-        Ok(())
-    }
-
-    fn option_word(&mut self) -> Result<String> {
-        let word = if matches!(self.peek(), Token::Word(_)) { self.name()?.text } else { self.string()? };
-        Ok(word.to_lowercase())
-    }
-
-    fn option_switch(&mut self) -> Result<bool> {
-        let word = self.peek().to_string().to_lowercase();
-        let on = match word.trim_matches('\'') {
-            "true" | "on" | "1" => true,
-            "false" | "off" | "0" => false,
-            _ => return Ok(true),
-        };
-        self.parser.advance_token();
-        Ok(on)
-    }
-
-    fn option_byte(&mut self, option: &Name) -> Result<u8> {
-        match self.string()?.as_bytes() {
-            [byte] => Ok(*byte),
-            _ => {
-                let message = format!("COPY {} must be a single one-byte character", option.text);
-                Err(Error::new(Code::UNSUPPORTED, message).at(option.position))
-            }
-        }
-    }
 }
 
 /// Those that are accepted and not enforced.
 #[derive(Default)]
-struct Constraints {
-    written: Vec<String>,
+pub(super) struct Constraints {
+    pub written: Vec<String>,
     /// Its columns are `NOT NULL`, which is enforced.
-    primary_key: Vec<Name>,
-}
-
-#[derive(Default)]
-struct GivenOptions {
-    format: Option<Format>,
-    header: bool,
-    delimiter: Option<u8>,
-    null: Option<String>,
-    quote: Option<u8>,
-    escape: Option<u8>,
+    pub primary_key: Vec<Name>,
 }
 
 /// The query for these columns of a relation, or for all.

@@ -1,4 +1,4 @@
-//! `WHAT IF (…)`, and the `INSERT` that it shares with loading.
+//! `WHAT IF (…)`, whose statements can also be sent by themselves.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use crate::syntax::{Inserted, Step, Verb};
-use crate::{Insert, Name, WhatIf};
+use crate::{Command, Insert, Name, WhatIf};
 
 impl Reader<'_> {
     pub(super) fn what_if(&mut self) -> Result<Option<WhatIf>> {
@@ -120,15 +120,11 @@ impl Reader<'_> {
         Ok(Insert { table, columns, rows })
     }
 
-    pub(super) fn change_outside_what_if(&mut self) -> Error {
-        let position = self.position();
-        let verb = if self.at_word("update") { "UPDATE" } else { "DELETE" };
-        while !self.at_end() {
-            self.parser.advance_token();
-        }
-        let hint = format!("To see its effect, ask: WHAT IF ({}) SELECT * FROM <capture>", self.text_since(position));
-        Error::new(Code::UNSUPPORTED, format!("tables only grow, so {verb} is allowed only inside WHAT IF"))
-            .with_hint(hint)
-            .at(position)
+    /// An `UPDATE`, a `DELETE` or an `INSERT` that is meant to be stored.
+    pub(super) fn change(&mut self) -> Result<Command> {
+        Ok(match self.step()? {
+            Step { verb: Verb::Insert(insert), is_joined: false, .. } => Command::Insert(insert),
+            step => Command::Change(Arc::new(step)),
+        })
     }
 }

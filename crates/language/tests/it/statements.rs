@@ -36,9 +36,8 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("22003", "WHAT IF (UPDATE a SET x = ^10000 WHERE false) SELECT 1"),
         ("22001", "INSERT INTO a (id, s) VALUES (1, ^'long')"),
         ("22023", "CREATE CAPTURE q AS SELECT 1 ALLOW (SET $n int DEFAULT ^0 BETWEEN 1 AND 3)"),
-        ("0A000", "CREATE TABLE t (x integer ^PRIMARY KEY)"),
         ("0A000", "CREATE TABLE t (x ^interval)"),
-        ("0A000", "^UPDATE a SET k = 1"),
+        ("0A000", "UPDATE a SET k = 1 ^RETURNING k"),
         ("0A000", "SELECT ^array_agg(k) OVER () FROM a"),
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
@@ -50,12 +49,6 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         assert_eq!((error.code.as_str(), error.position), (code, position), "{marked}: {error}");
         assert!(code != "WI001" || error.hint.is_some(), "{marked}");
     }
-}
-
-#[test]
-fn a_change_outside_what_if_is_shown_its_what_if_form() {
-    let hint = check("update a set k = 1;", &[]).unwrap_err().hint.unwrap();
-    assert!(hint.contains("WHAT IF (update a set k = 1) SELECT"), "{hint}");
 }
 
 #[test]

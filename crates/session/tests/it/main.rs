@@ -1,5 +1,6 @@
 //! The engine of a lone node, driven through sessions.
 
+mod changes;
 mod copy_files;
 mod copy_text;
 mod limits;

@@ -82,6 +82,8 @@ async fn an_analyst_reads_tables_and_cannot_change_them() {
     ] {
         assert_eq!(analyst.code(sql).await, "42501", "{sql}");
     }
+    let hint = analyst.error("update t set a = 2;").await.hint.unwrap();
+    assert!(hint.contains("WHAT IF (update t set a = 2) SELECT"), "{hint}");
     assert_eq!(analyst.run("SELECT * FROM t").await, "1");
 }
 

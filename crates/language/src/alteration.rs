@@ -1,0 +1,146 @@
+//! `CREATE TABLE … AS` and `ALTER TABLE`, whose meaning depends on columns that the statement does not spell out.
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Expr, Result, Type, Value};
+use sqlparser::ast;
+
+use crate::table::repeated_column;
+use crate::{CreateTable, Field, Layout, Name, Select, Table, TableColumn, WhatIf, bind};
+
+/// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
+#[derive(Clone, Debug)]
+pub struct CreateTableAs {
+    pub name: Name,
+    pub what_if: Option<WhatIf>,
+    pub select: Select,
+    pub if_not_exists: bool,
+    /// False after `WITH NO DATA`.
+    pub with_data: bool,
+    /// New names for the first columns.
+    pub(crate) columns: Vec<Name>,
+    pub(crate) storage: Storage,
+}
+
+/// `DISTRIBUTED …` and `PARTITION BY …`, as written.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Storage {
+    pub layout: Option<Layout>,
+    /// Of `DISTRIBUTED BY`.
+    pub keys: Vec<Name>,
+    pub partition_by: Option<Arc<ast::Expr>>,
+}
+
+/// `ALTER TABLE [IF EXISTS] name alteration, …`
+#[derive(Clone, Debug)]
+pub struct AlterTable {
+    pub name: Name,
+    pub if_exists: bool,
+    pub alterations: Vec<Alteration>,
+}
+
+/// One part of an `ALTER TABLE`.
+#[derive(Clone, Debug)]
+pub enum Alteration {
+    /// `RENAME TO` or `SET SCHEMA`: the whole new name.
+    Rename(Name),
+    AddColumn {
+        column: TableColumn,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        column: Name,
+        if_exists: bool,
+    },
+    RenameColumn {
+        column: Name,
+        to: Name,
+    },
+    SetDefault {
+        column: Name,
+        default: Option<Written>,
+    },
+    SetNotNull {
+        column: Name,
+        not_null: bool,
+    },
+    /// Of `to`, only the type and the length count.
+    SetType {
+        column: Name,
+        to: TableColumn,
+        using: Option<Written>,
+    },
+    /// A constraint that is accepted and not enforced, as written.
+    Unenforced(String),
+}
+
+/// An expression that is yet to be bound to a table.
+#[derive(Clone, Debug)]
+pub struct Written(pub(crate) Arc<ast::Expr>);
+
+impl Written {
+    /// As the default of this column.
+    pub fn default_of(&self, column: &TableColumn) -> Result<Value> {
+        bind::column_default(&self.0, column)
+    }
+
+    /// As the value that a column is given, from the row of a table.
+    pub fn assigned_to(&self, column: &TableColumn, table: &Table) -> Result<Expr> {
+        bind::assigned_from_row(&self.0, column, table)
+    }
+
+    /// Just a column.
+    pub fn column(name: &Name) -> Written {
+        Written(Arc::new(ast::Expr::Identifier(ast::Ident::with_quote('"', &name.text))))
+    }
+}
+
+impl Storage {
+    /// The statement that creates this table so.
+    pub(crate) fn of(&self, table: Table, if_not_exists: bool) -> Result<CreateTable> {
+        let layout = match self.keys.is_empty() {
+            true => self.layout,
+            // Rows that agree on several columns agree on the first, so it alone keeps them together.
+            false => Some(Layout::By(table.positions(&self.keys)?[0])),
+        };
+        let partition_by = self.partition_by.as_ref().map(|key| bind::partition_key(key, &table)).transpose()?;
+        Ok(CreateTable { table, layout, partition_by, if_not_exists, unenforced: vec![] })
+    }
+}
+
+impl CreateTableAs {
+    /// The table to create for a query with these fields.
+    pub fn table_for(&self, fields: &[Field]) -> Result<CreateTable> {
+        let mut table = Table::of_renamed_fields(&self.name.text, fields, &self.columns)?;
+        for column in &mut table.columns {
+            match column.ty {
+                // That all its values have one scale is true of this query, and need not be of rows that come later.
+                Type::Decimal { precision: None, .. } => column.ty = Type::Numeric,
+                Type::Interval | Type::Json => {
+                    return Err(Error::unsupported(format_args!("a column of type {}", column.ty))
+                        .with_hint(format!("Cast {} to text.", crate::quote(&column.name))));
+                }
+                _ => {}
+            }
+        }
+        self.storage.of(table, self.if_not_exists)
+    }
+}
+
+impl Table {
+    /// A query's result as a relation that is to have a name. Its first columns are called by `names`.
+    pub fn of_renamed_fields(name: &str, fields: &[Field], names: &[Name]) -> Result<Table> {
+        if let Some(surplus) = names.get(fields.len()) {
+            return Err(Error::new(Code::SYNTAX, "too many column names were specified").at(surplus.position));
+        }
+        let mut table = Table::of_fields(name, fields);
+        table.columns.iter_mut().zip(names).for_each(|(column, name)| column.name.clone_from(&name.text));
+        for (position, column) in table.columns.iter().enumerate() {
+            if table.columns[..position].iter().any(|earlier| earlier.name == column.name) {
+                let error = repeated_column(&Name { text: column.name.clone(), position: 1 });
+                return Err(Error { position: None, ..error });
+            }
+        }
+        Ok(table)
+    }
+}

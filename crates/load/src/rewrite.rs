@@ -1,0 +1,119 @@
+//! Changing a table's rows by replacing the files that hold them.
+//!
+//! Files never change, so an `UPDATE` or a `DELETE` is two queries. The first reads only what its condition needs, and
+//! counts the rows that meet it in each file. The second reads the files that have any, and its rows are loaded like new
+//! ones, so a row whose key has changed finds its new shard. A file whose rows are all deleted is simply left out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use algebra::{Plan, Source};
+use dataflow::{Batches, Executor, Input, Inputs, Priority, statistics};
+use edits::Edits;
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+use futures::TryStreamExt;
+use language::{Edit, Table};
+use statement::Call;
+use tables::{Entry, NewFiles, Relation};
+
+use crate::append::{Load, append};
+use crate::loader::Loader;
+
+/// Carries out an `UPDATE` or a `DELETE`. Gives the count of rows that it changed.
+pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> Result<u64> {
+    let (Edit::Update { condition, .. } | Edit::Delete { condition }) = edit else {
+        unreachable!("an INSERT changes no row")
+    };
+    let counts = count_by_file(call, table, condition).await?;
+    if counts.is_empty() {
+        return Ok(0);
+    }
+    let mut kept = vec![];
+    let mut replaced = vec![];
+    for (number, file) in table.relations[0].files().iter().enumerate() {
+        match counts.get(&number) {
+            None => kept.push(file.clone()),
+            Some(rows) if *rows == file.rows && matches!(edit, Edit::Delete { .. }) => {}
+            Some(_) => replaced.push(file.clone()),
+        }
+    }
+    let mut new = NewFiles::default();
+    if !replaced.is_empty() {
+        let plan = Edits { table: &table.table, edits: vec![edit] }.applied_in(scan(&table.table));
+        let rows = run(call, plan, &table.table, table.relations[0].with_files(replaced)).await?;
+        new = stage(call, loader, table, rows).await?;
+    }
+    call.transaction.put(table.rewritten(kept, &new), new.staged);
+    Ok(counts.values().sum())
+}
+
+/// Adds whole rows to a table. Gives their count.
+pub async fn insert_rows(call: &Call, loader: &Loader, table: &Entry, rows: Batches) -> Result<u64> {
+    Ok(append(call, table, stage(call, loader, table, rows).await?))
+}
+
+/// Fills `new`, which is the next version of `old` and still empty, with these values for each row of `old`.
+pub async fn refill(call: &Call, loader: &Loader, old: &Entry, new: &Entry, values: Vec<Expr>) -> Result<Entry> {
+    let rows = run(call, projection(&old.table, values), &old.table, Relation::clone(&old.relations[0])).await?;
+    let files = stage(call, loader, new, rows).await?;
+    let filled = new.appended(&files);
+    call.transaction.put(filled.clone(), files.staged);
+    Ok(filled)
+}
+
+/// Whether any row of a table meets a condition.
+pub async fn has_row(call: &Call, table: &Entry, condition: &Expr) -> Result<bool> {
+    Ok(!count_by_file(call, table, condition).await?.is_empty())
+}
+
+/// By the place of each file that has any: how many of its rows meet the condition.
+async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<BTreeMap<usize, u64>> {
+    let width = table.table.columns.len();
+    let [file, count] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
+    let mut columns = row(&table.table);
+    columns.push((width, file));
+    let conjuncts = match condition {
+        Expr::Call { function: Function::And, args, .. } => args.clone(),
+        other => vec![other.clone()],
+    };
+    let rows = Plan::Scan { source: Source::Named(table.table.name.clone()), columns }.filter(conjuncts);
+    let plan = rows.aggregate(vec![file], vec![(count, Aggregate::new(Fold::Count, true.into(), false)?)]);
+    let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;
+    let mut counts = BTreeMap::new();
+    while let Some(batch) = batches.try_next().await? {
+        for row in 0..batch.rows {
+            let [Value::Int(file), Value::Int(count)] = [0, 1].map(|column| batch.columns[column].value(row)) else {
+                unreachable!("both are integers, and never NULL")
+            };
+            counts.insert(file as usize, count as u64);
+        }
+    }
+    Ok(counts)
+}
+
+fn row(table: &Table) -> Vec<(usize, Column)> {
+    (0..table.columns.len()).map(|position| (position, table.column(position))).collect()
+}
+
+fn scan(table: &Table) -> Plan {
+    Plan::Scan { source: Source::Named(table.name.clone()), columns: row(table) }
+}
+
+fn projection(table: &Table, values: Vec<Expr>) -> Plan {
+    let ids = table.columns.len() as u32..;
+    let columns: Vec<_> = values.iter().zip(ids).map(|(value, id)| Column { id, ty: value.ty() }).collect();
+    columns.iter().zip(values).fold(scan(table), |plan, (column, value)| plan.extend(*column, value)).keep(columns)
+}
+
+/// The rows of a plan that reads nothing but this relation, under the table's name.
+async fn run(call: &Call, plan: Plan, table: &Table, relation: Relation) -> Result<Batches> {
+    let inputs = Inputs::from([(Source::Named(table.name.clone()), Input::Staged(Arc::new(relation)))]);
+    let plan = algebra::optimize(plan, &statistics(&inputs))?;
+    Ok(call.dataflow.run(plan, inputs, Executor::Tables).await?.batches)
+}
+
+async fn stage(call: &Call, loader: &Loader, table: &Entry, rows: Batches) -> Result<NewFiles> {
+    let _permit = loader.loads.statements.permit().await?;
+    let load = Load::begin(call, table, table.table.positions(&[])?).await?;
+    loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.absorb(loader.clone(), rows, None)).await
+}

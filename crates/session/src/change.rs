@@ -1,0 +1,77 @@
+//! `UPDATE`, `DELETE`, `INSERT … SELECT` and `CREATE TABLE … AS`.
+//!
+//! They are bound just as a scenario's statements are. The difference is only that their rows are stored.
+
+use algebra::Plan;
+use capture::ask;
+use dataflow::Batches;
+use exact::{Column, Expr, Result, Value};
+use futures::{StreamExt, TryStreamExt};
+use language::{BoundChange, CreateTableAs, Edit, Effect, Step, WhatIf};
+use load::Loader;
+use statement::{Call, Scope};
+use tables::Kind;
+use term_executor::Batch;
+
+use crate::outcome::Outcome;
+use crate::{definition, query};
+
+pub(crate) async fn change(call: &Call, loader: &Loader, scope: &Scope, step: &Step) -> Result<Outcome> {
+    let table = &scope.get(Kind::Table, &step.target)?.entry;
+    let tables = Tables { call, scope };
+    let bound = call.binder(scope).change(step, &table.table)?;
+    let edit = match bound {
+        BoundChange::Plain(change) => change.edit,
+        BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
+            let rows = load::insert_rows(call, loader, table, tables.run(joined.rows).await?).await?;
+            return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
+        }
+        BoundChange::Joined(joined) => edits::inline(joined, &tables).await?.edit,
+    };
+    let verb = if matches!(edit, Edit::Delete { .. }) { "DELETE" } else { "UPDATE" };
+    Ok(Outcome::Done(format!("{verb} {}", load::edit(call, loader, table, &edit).await?)))
+}
+
+pub(crate) async fn create_table_as(
+    call: &Call,
+    loader: &Loader,
+    scope: &Scope,
+    what_if: &WhatIf,
+    create: &CreateTableAs,
+) -> Result<Outcome> {
+    let fields = call.binder(scope).query(&create.select)?.fields;
+    let created = definition::create_table(call, &create.table_for(&fields)?).await?;
+    let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
+    let cast = |(field, id): (&language::Field, u32)| {
+        Expr::from(Column { id, ty: field.ty }).cast(table.table.columns[id as usize].ty)
+    };
+    let casts = fields.iter().zip(0..).map(cast).collect::<Result<Vec<_>>>()?;
+    let stored = move |batch: Batch| {
+        let columns =
+            casts.iter().map(|cast| cast.evaluate(batch.rows, &|column| batch.columns[column.id as usize].clone()));
+        std::future::ready(columns.collect::<Result<_>>().map(|columns| Batch { rows: batch.rows, columns }))
+    };
+    let rows = query::rows(call, scope, what_if, &create.select, false).await?.batches.and_then(stored).boxed();
+    Ok(Outcome::Done(format!("SELECT {}", load::insert_rows(call, loader, &table, rows).await?)))
+}
+
+/// What a statement's subqueries read.
+struct Tables<'a> {
+    call: &'a Call,
+    scope: &'a Scope,
+}
+
+impl Tables<'_> {
+    async fn run(&self, plan: Plan) -> Result<Batches> {
+        match query::reads_only_tables(self.scope) {
+            true => query::run(self.call, self.scope, plan).await,
+            false => Box::pin(ask::rows(self.call, self.scope, plan)).await,
+        }
+    }
+}
+
+impl edits::Reader for Tables<'_> {
+    async fn rows(&self, plan: Plan) -> Result<Vec<Vec<Value>>> {
+        ask::values(self.call, self.run(plan).await?).await
+    }
+}

@@ -1,0 +1,174 @@
+//! Statements that change tables, held against PostgreSQL.
+
+use oracle::Oracle;
+use oracle::postgres::SimpleQueryMessage;
+
+use crate::node::Node;
+
+/// Runs each line of the script on both, and compares the errors, the rows and the counts of rows. PostgreSQL is not told
+/// what follows a `--`.
+pub async fn agrees_with_postgresql(script: &str) {
+    let lines: Vec<_> = script.lines().map(str::trim).filter(|line| !line.is_empty()).map(str::to_owned).collect();
+    let theirs = {
+        let lines = lines.clone();
+        tokio::task::spawn_blocking(move || {
+            let oracle = Oracle::start().unwrap();
+            let mut postgres = oracle.client().unwrap();
+            let outcome = |line: &String| {
+                postgres.simple_query(line).map(shown).map_err(|error| error.code().unwrap().code().to_owned())
+            };
+            lines.iter().map(outcome).collect::<Vec<_>>()
+        })
+    };
+    let node = Node::start().await;
+    let mut client = node.client();
+    let mut differences = vec![];
+    for (line, theirs) in lines.iter().zip(theirs.await.unwrap()) {
+        let ours = client.try_run(&line.replace("--", "")).await;
+        let agrees = match (&ours, &theirs) {
+            (Ok(ours), Ok((Some(rows), _))) => ours == rows,
+            (Ok(tag), Ok((None, count))) => {
+                tag.rsplit(' ').next().and_then(|last| last.parse().ok()).unwrap_or(0) == *count
+            }
+            (Err(ours), Err(code)) => ours.code.as_str() == code,
+            _ => false,
+        };
+        differences.extend((!agrees).then(|| format!("{line}\n  ours:   {ours:?}\n  theirs: {theirs:?}")));
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+/// The last statement's rows, if it has any columns, and its count.
+fn shown(messages: Vec<SimpleQueryMessage>) -> (Option<String>, u64) {
+    let mut lines = None;
+    let mut last = (None, 0);
+    for message in messages {
+        match message {
+            SimpleQueryMessage::Row(row) => {
+                let values: Vec<_> = (0..row.len()).map(|column| row.get(column).unwrap_or("NULL")).collect();
+                lines.get_or_insert_with(Vec::new).push(values.join("|"));
+            }
+            SimpleQueryMessage::CommandComplete(count) => last = (lines.take().map(|lines| lines.join("\n")), count),
+            _ => lines = Some(vec![]),
+        }
+    }
+    last
+}
+
+#[tokio::test]
+async fn rows_change_as_in_postgresql() {
+    agrees_with_postgresql(
+        "CREATE TABLE calls (id int, customer int, price numeric(5,2) NOT NULL DEFAULT 1) --DISTRIBUTED BY (customer)
+        CREATE TABLE customers (customer int, region varchar(5)) --DISTRIBUTED BY (customer)
+        CREATE TABLE sheet (region text, factor numeric) --DISTRIBUTED REPLICATED
+        INSERT INTO customers SELECT n, CASE WHEN n % 3 = 0 THEN 'north' WHEN n % 3 = 1 THEN 'south' END FROM generate_series(1, 30) n
+        INSERT INTO calls SELECT n, n % 31, n / 7.0 FROM generate_series(1, 3000) n
+        INSERT INTO calls (id) SELECT max(id) + 1 FROM calls
+        INSERT INTO calls SELECT * FROM calls WHERE id < 5
+        INSERT INTO sheet VALUES ('north', 1.5), ('south', (SELECT count(*) FROM customers) / 100.0)
+        UPDATE calls SET price = price / 3 WHERE id % 5 = 0
+        UPDATE calls SET customer = customer + 1, id = -id WHERE customer < 10
+        UPDATE calls SET price = price * 100
+        UPDATE calls SET price = NULL WHERE id = 20
+        UPDATE calls SET price = NULL WHERE id = 99999
+        UPDATE calls SET price = DEFAULT WHERE customer = 12
+        UPDATE customers SET region = 'far too long' WHERE customer = 1
+        UPDATE calls c SET price = price * factor FROM customers JOIN sheet USING (region) WHERE c.customer = customers.customer
+        UPDATE sheet SET factor = (SELECT sum(price) FROM calls JOIN customers USING (customer) WHERE region = sheet.region)
+        DELETE FROM calls WHERE 10 / (id - 20) > 0
+        DELETE FROM calls WHERE price > (SELECT avg(price) * 2 FROM calls)
+        DELETE FROM calls USING customers c WHERE c.customer = calls.customer AND region IS NULL
+        DELETE FROM customers c WHERE NOT EXISTS (SELECT FROM calls WHERE calls.customer = c.customer)
+        SELECT region, count(*), sum(id), sum(price) FROM calls LEFT JOIN customers USING (customer) GROUP BY 1 ORDER BY 1
+        SELECT * FROM sheet ORDER BY 1
+        BEGIN; UPDATE calls SET id = 0; INSERT INTO calls VALUES (1, 1, 1); DELETE FROM calls WHERE id = 0
+        SELECT * FROM calls
+        ROLLBACK; DELETE FROM calls
+        SELECT count(*) FROM calls
+        CREATE TABLE copy (who) AS SELECT customer, region, customer / 7.0 AS share, customer * 1.5 AS more FROM customers
+        INSERT INTO copy VALUES (0, 'x', 1, 0.12345)
+        SELECT who, region, share, more FROM copy ORDER BY 1
+        CREATE TABLE copy AS SELECT 1
+        CREATE TABLE IF NOT EXISTS copy AS SELECT 1
+        CREATE TABLE twice AS SELECT 1 AS a, 2 AS a
+        CREATE TABLE failing AS SELECT 1 / (who - who) FROM copy
+        SELECT * FROM failing
+        CREATE TABLE bare AS SELECT * FROM copy WITH NO DATA
+        SELECT count(who) FROM bare",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn tables_are_altered_as_in_postgresql() {
+    agrees_with_postgresql(
+        "CREATE TABLE t (a int, k int, day date) --DISTRIBUTED BY (k) PARTITION BY day
+        INSERT INTO t SELECT n, n % 7, DATE '2026-01-01' + n % 3 FROM generate_series(1, 20) n
+        ALTER TABLE t ADD COLUMN b numeric(4,1) DEFAULT 2.55, ADD c text
+        ALTER TABLE t ADD d int NOT NULL
+        ALTER TABLE t ADD b int
+        ALTER TABLE t ADD IF NOT EXISTS b int, ALTER b SET DEFAULT 7
+        INSERT INTO t (a, c) VALUES (21, 'new')
+        SELECT count(*) FROM t WHERE b = 2.6 AND c IS NULL
+        UPDATE t SET c = 'old' WHERE a < 3
+        ALTER TABLE t ALTER c SET NOT NULL
+        ALTER TABLE t ALTER b SET NOT NULL, ALTER b DROP DEFAULT
+        INSERT INTO t (a) VALUES (22)
+        ALTER TABLE t RENAME c TO note
+        ALTER TABLE t ALTER k TYPE numeric(3,1) USING k / 2.0
+        ALTER TABLE t ALTER note TYPE varchar(2)
+        ALTER TABLE t ALTER note TYPE int
+        SELECT * FROM t ORDER BY 1
+        ALTER TABLE t DROP a, DROP IF EXISTS none
+        INSERT INTO t VALUES (1.5, '2026-02-01', 1, 'last')
+        SELECT * FROM t WHERE k = 1.5 ORDER BY 2
+        ALTER TABLE t DROP k
+        BEGIN; ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT day FROM old; INSERT INTO old VALUES (NULL, 1); COMMIT
+        ALTER TABLE t RENAME TO old
+        ALTER TABLE IF EXISTS none RENAME TO other
+        SELECT (SELECT count(*) FROM t), count(*), sum(b) FROM old",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn only_the_files_that_change_are_rewritten() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (n int, month int) DISTRIBUTED BY (n) PARTITION BY month").await;
+    client.run("INSERT INTO t SELECT n, n % 12 FROM generate_series(1, 12000) n").await;
+    let segments = async || node.engine.cluster().lookup("t").await.unwrap().unwrap().segments().to_vec();
+    for (change, files_gone, files_new) in
+        [("DELETE FROM t WHERE month = 0", 8, 0), ("DELETE FROM t WHERE n = 77", 1, 1)]
+    {
+        let before = segments().await;
+        client.run(change).await;
+        let after = segments().await;
+        let missing = |from: &[_], all: &[_]| all.iter().filter(|segment| !from.contains(*segment)).count();
+        assert_eq!((missing(&after, &before), missing(&before, &after)), (files_gone, files_new), "{change}");
+    }
+}
+
+#[tokio::test]
+async fn no_update_is_lost_and_none_conflicts_with_an_append() {
+    let node = Node::start().await;
+    node.client().run("CREATE TABLE t (id int, n int); INSERT INTO t VALUES (0, 0)").await;
+    let client = async |id: usize| {
+        let change = format!("UPDATE t SET n = n + 1 WHERE id = 0; INSERT INTO t VALUES ({id}, 100);");
+        node.client().run(&change.repeat(5)).await
+    };
+    futures::future::join_all((1..=4).map(client)).await;
+    assert_eq!(node.client().run("SELECT count(*), sum(n) FROM t").await, "21|2020");
+}
+
+#[tokio::test]
+async fn answers_can_be_stored() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 10, |_| 1).await;
+    client.run("CREATE CAPTURE c AS SELECT sum(k) FROM t ALLOW (UPDATE t SET k)").await;
+    client.run("CREATE TABLE kept AS WHAT IF (UPDATE t SET k = 2) SELECT * FROM c").await;
+    client.run("INSERT INTO kept SELECT * FROM what_if('c', 'UPDATE t SET k = 3')").await;
+    client.run("UPDATE kept SET sum = kept.sum - c.sum FROM c").await;
+    assert_eq!(client.run("SELECT * FROM kept ORDER BY 1").await, "10\n20");
+}
