@@ -17,7 +17,7 @@ const TEXT_BYTES_MAX: usize = 256 << 10;
 /// `CREATE SCENARIO`
 pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     let name = &create.name.text;
-    tables::check_name(name)?;
+    call.transaction.check_no_schema(name).await?;
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();

@@ -7,7 +7,7 @@ use exact::{Code, Error, Result, Value};
 
 use crate::parse::quoted;
 use crate::syntax::ANSWER_FUNCTIONS;
-use crate::{Argument, Command, Condition, Name, Statement, WhatIf};
+use crate::{Argument, Command, Condition, Name, Qualifier, Statement, WhatIf};
 
 /// What a call stands for. Each but `answer` takes only its own scenario, whatever surrounds it.
 #[derive(Clone, Debug)]
@@ -22,7 +22,7 @@ pub enum Answer {
 
 impl Answer {
     /// Absent if the name is that of no call. While an argument is pending, only the columns are right.
-    pub fn named(name: &str, arguments: &[Argument]) -> Result<Option<Answer>> {
+    pub fn named(name: &str, arguments: &[Argument], qualifier: Option<Qualifier>) -> Result<Option<Answer>> {
         let Some((function, _)) = name.split_once('(').filter(|(function, _)| ANSWER_FUNCTIONS.contains(function))
         else {
             return Ok(None);
@@ -31,29 +31,34 @@ impl Answer {
         // An error's position would count from the start of some string.
         let within =
             |error: Error| Error { message: format!("{}, in {function}(…)", error.message), position: None, ..error };
-        texts.collect::<Result<Vec<_>>>().and_then(|texts| Answer::called(function, &texts)).map(Some).map_err(within)
+        texts
+            .collect::<Result<Vec<_>>>()
+            .and_then(|texts| Answer::called(function, &texts, qualifier))
+            .map(Some)
+            .map_err(within)
     }
 
-    fn called(function: &str, texts: &[Option<String>]) -> Result<Answer> {
-        let statements =
-            |rest: &[Option<String>]| quoted::what_if(rest.iter().flatten().next().map_or("", String::as_str));
-        let condition = |text: &Option<String>| quoted::condition(text.as_deref().unwrap_or("true"));
+    fn called(function: &str, texts: &[Option<String>], qualifier: Option<Qualifier>) -> Result<Answer> {
+        let statements = |rest: &[Option<String>]| {
+            quoted::what_if(rest.iter().flatten().next().map_or("", String::as_str), qualifier)
+        };
+        let condition = |text: &Option<String>| quoted::condition(text.as_deref().unwrap_or("true"), qualifier);
         Ok(match (function, texts) {
             ("what_if", [capture, rest @ ..]) if rest.len() <= 1 => {
-                Answer::WhatIf { capture: quoted::relation(known(capture)?)?, what_if: statements(rest)? }
+                Answer::WhatIf { capture: quoted::relation(known(capture)?, qualifier)?, what_if: statements(rest)? }
             }
             ("sources", [capture, table, row, rest @ ..]) if rest.len() <= 1 => Answer::Sources {
-                capture: quoted::relation(known(capture)?)?,
-                table: quoted::relation(known(table)?)?,
+                capture: quoted::relation(known(capture)?, qualifier)?,
+                table: quoted::relation(known(table)?, qualifier)?,
                 condition: condition(row)?,
                 what_if: statements(rest)?,
             },
             ("why_not", [capture, row, rest @ ..]) if rest.len() <= 1 => {
-                let capture = quoted::relation(known(capture)?)?;
+                let capture = quoted::relation(known(capture)?, qualifier)?;
                 let command = Command::WhyNot { what_if: Some(statements(rest)?), capture, condition: condition(row)? };
-                Answer::Statement(Box::new(Statement { text: String::new(), placeholders: 0, command }))
+                Answer::Statement(Box::new(Statement { text: String::new(), position: 1, placeholders: 0, command }))
             }
-            ("answer", [text]) => Answer::Statement(Box::new(quoted::question(known(text)?)?)),
+            ("answer", [text]) => Answer::Statement(Box::new(quoted::question(known(text)?, qualifier)?)),
             _ => {
                 let message = format!("no such function takes {} arguments", texts.len());
                 return Err(Error::new(Code::UNKNOWN_FUNCTION, message).with_hint(

@@ -10,6 +10,7 @@ mod bind;
 mod build;
 mod declaration;
 mod limits;
+mod mention;
 mod parse;
 mod query;
 mod relaxable;
@@ -24,13 +25,16 @@ pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{Argument, Binder, Relations};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
+pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use parse::parse;
 pub use query::{Field, Query};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
-    AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, Exploration,
-    Format, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
+    AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, CreateView,
+    DropNames, Exploration, Format, Kind, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
-pub use syntax::{Condition, Insert, Name, Select, Step, WhatIf, in_schema, quote, quote_relation};
+pub use syntax::{
+    Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,
+};
 pub use table::{Table, TableColumn};

@@ -1,8 +1,10 @@
 //! Every statement that we take.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use exact::{Error, Expr, Result};
+use serde::{Deserialize, Serialize};
 
 use crate::syntax::{Allow, quote_relation};
 use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, Step, Table, WhatIf};
@@ -11,6 +13,8 @@ use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, St
 pub struct Statement {
     /// As written, without the semicolon.
     pub text: String,
+    /// Where it starts in what the client sent.
+    pub position: u32,
     /// The highest `$n` in it.
     pub placeholders: usize,
     pub command: Command,
@@ -20,10 +24,14 @@ pub struct Statement {
 #[derive(Clone, Debug)]
 pub enum Command {
     CreateTable(CreateTable),
-    DropTables {
-        names: Vec<Name>,
-        if_exists: bool,
+    CreateView(CreateView),
+    CreateSchema {
+        name: Name,
+        if_not_exists: bool,
     },
+    Drop(DropNames),
+    /// `CREATE INDEX`, `ANALYZE` or `VACUUM`, for which there is nothing to do. It has its command tag.
+    Needless(&'static str),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     Insert(Insert),
@@ -35,15 +43,7 @@ pub enum Command {
     CreateCapture(CreateCapture),
     RefreshCapture(Name),
     AlterCapture(AlterCapture),
-    DropCaptures {
-        names: Vec<Name>,
-        if_exists: bool,
-    },
     CreateScenario(CreateScenario),
-    DropScenarios {
-        names: Vec<Name>,
-        if_exists: bool,
-    },
     /// `[WHAT IF (…)] COMPARE …`, `SWEEP …` or `SEEK …`
     Explore {
         what_if: Option<WhatIf>,
@@ -86,10 +86,55 @@ pub enum Command {
     Show(Option<String>),
     Reset(Option<String>),
     Deallocate(Option<String>),
-    /// `DISCARD ALL`, or one of the forms that find nothing to discard here.
+    /// `DISCARD ALL`, `DISCARD TEMP`, or one of the forms that find nothing to discard here.
     Discard {
         all: bool,
+        temporary: bool,
     },
+}
+
+/// What can have a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Table,
+    Capture,
+    Scenario,
+    View,
+    Schema,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Kind::Table => "table",
+            Kind::Capture => "capture",
+            Kind::Scenario => "scenario",
+            Kind::View => "view",
+            Kind::Schema => "schema",
+        })
+    }
+}
+
+/// `DROP kind [IF EXISTS] name, … [CASCADE]`
+#[derive(Clone, Debug)]
+pub struct DropNames {
+    pub kind: Kind,
+    pub names: Vec<Name>,
+    pub if_exists: bool,
+    /// Whether what depends on them goes too.
+    pub cascade: bool,
+}
+
+/// `CREATE [OR REPLACE] VIEW name [(column, …)] AS SELECT …`
+#[derive(Clone, Debug)]
+pub struct CreateView {
+    pub name: Name,
+    pub or_replace: bool,
+    /// New names for the first columns.
+    pub columns: Vec<Name>,
+    pub select: Select,
+    /// The query as written.
+    pub query_text: String,
 }
 
 /// `CREATE [OR REPLACE] SCENARIO name AS (…)`
@@ -224,6 +269,11 @@ pub struct AlterCapture {
 }
 
 impl Statement {
+    /// The one statement of a text that was made from one.
+    pub fn parse(text: &str) -> Result<Statement> {
+        crate::parse(text)?.pop().ok_or_else(|| Error::internal("a statement's text is empty"))
+    }
+
     /// The tables, captures and views that binding it will look up. `public.x` is `x`, and a relation of any other
     /// schema is `schema.x`. The tables that `WHAT IF` changes are not among them: each capture knows its own.
     pub fn relations(&self) -> BTreeSet<String> {
@@ -234,6 +284,7 @@ impl Statement {
             Command::Select { select, .. }
             | Command::Explore { select, .. }
             | Command::CopyTo(CopyTo { select, .. })
+            | Command::CreateView(CreateView { select, .. })
             | Command::CreateTableAs(CreateTableAs { select, .. }) => select.relations(),
             Command::Change(step) => step.relations().into_iter().chain([step.target.text.clone()]).collect(),
             Command::CreateCapture(create) => create.relations(),
@@ -282,8 +333,8 @@ impl CreateCapture {
 
     /// The inverse of [`CreateCapture::definition`].
     pub fn parse(definition: &str) -> Result<CreateCapture> {
-        match crate::parse(definition)?.pop().map(|statement| statement.command) {
-            Some(Command::CreateCapture(create)) => Ok(create),
+        match Statement::parse(definition)?.command {
+            Command::CreateCapture(create) => Ok(create),
             _ => Err(Error::internal("a capture's definition creates no capture")),
         }
     }

@@ -10,6 +10,8 @@ use std::sync::{Arc, LazyLock};
 use sqlparser::ast::{self, Visit, Visitor};
 use sqlparser::tokenizer::Span;
 
+use crate::mention::{Mention, Role};
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Name {
     pub text: String,
@@ -186,7 +188,7 @@ impl Name {
         let idents: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).collect();
         let parts: Vec<_> = idents.iter().map(|ident| ident.value.as_str()).collect();
         let text = match parts[..] {
-            ["public", name] | ["whatif", "public", name] => name.to_owned(),
+            [schema, name] | ["whatif", schema, name] => in_schema(schema, name),
             _ => parts.join("."),
         };
         Name { text, position: idents.first().map_or(1, |ident| start(ident.span)) }
@@ -199,6 +201,14 @@ pub fn quote(name: &str) -> String {
         && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
         && !is_reserved(name);
     if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// The schema of each session's own tables and views.
+pub const TEMPORARY_SCHEMA: &str = "pg_temp";
+
+/// Whether the name is in that schema.
+pub fn is_temporary(name: &str) -> bool {
+    name.split_once('.').is_some_and(|(schema, _)| schema == TEMPORARY_SCHEMA)
 }
 
 /// The name by which a relation of this schema is known.
@@ -262,13 +272,21 @@ impl Select {
 pub(crate) fn relations_in(syntax: &impl Visit) -> BTreeSet<String> {
     let mut mentions = Mentions::default();
     _ = syntax.visit(&mut mentions);
-    mentions.names
+    mentions.answers.into_iter().chain(mentions.relations.into_iter().map(|mention| mention.name)).collect()
+}
+
+pub(crate) fn mentions_in(syntax: &impl Visit) -> Vec<Mention> {
+    let mut mentions = Mentions::default();
+    _ = syntax.visit(&mut mentions);
+    mentions.relations
 }
 
 /// Collects the names in `FROM` that no `WITH` explains.
 #[derive(Default)]
 struct Mentions {
-    names: BTreeSet<String>,
+    relations: Vec<Mention>,
+    /// The calls of [`ANSWER_FUNCTIONS`].
+    answers: Vec<String>,
     /// For each query around, the names of its `WITH`, and how many of them have been defined so far.
     withs: Vec<(Vec<String>, usize)>,
 }
@@ -292,14 +310,14 @@ impl Visitor for Mentions {
     }
 
     fn pre_visit_table_factor(&mut self, source: &ast::TableFactor) -> ControlFlow<Self::Break> {
-        let ast::TableFactor::Table { name: relation, args: None, .. } = source else {
-            self.names.extend(answer_name(source).and_then(Result::ok).map(|name| name.text));
+        let ast::TableFactor::Table { name: relation, args: None, alias, .. } = source else {
+            self.answers.extend(answer_name(source).and_then(Result::ok).map(|name| name.text));
             return ControlFlow::Continue(());
         };
-        let name = Name::of_relation(relation).text;
+        let mention = Mention::of(relation, Role::Read { has_alias: alias.is_some() });
         let mut defined = self.withs.iter().flat_map(|(names, defined)| names.iter().take(*defined));
-        if relation.0.len() > 1 || !defined.any(|cte| *cte == name) {
-            self.names.insert(name);
+        if !mention.is_bare || !defined.any(|cte| *cte == mention.name) {
+            self.relations.push(mention);
         }
         ControlFlow::Continue(())
     }

@@ -209,6 +209,7 @@ impl Conversation {
             user: self.session.user().clone(),
             pid: self.backend.pid,
             settings: self.session.settings(),
+            search_path: self.session.search_path(),
             contents: Contents { listing: self.session.listing().await?, users: users::list(engine.cluster()).await? },
             sessions: vec![],
         })

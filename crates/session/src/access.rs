@@ -1,7 +1,8 @@
 //! What each command writes, which decides who may send it and when.
 
-use exact::{Code, Error};
-use language::Command;
+use exact::{Code, Error, Result};
+use language::{AlterTable, Command, CopyFrom, CreateTableAs, CreateView, DropNames, Insert, Kind, Name, is_temporary};
+use statement::{Role, User};
 
 /// What a command changes of what is stored.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,7 +18,9 @@ impl Writes {
     pub fn of(command: &Command) -> Writes {
         match command {
             Command::CreateTable(_)
-            | Command::DropTables { .. }
+            | Command::CreateView(_)
+            | Command::CreateSchema { .. }
+            | Command::Drop(DropNames { kind: Kind::Table | Kind::View | Kind::Schema, .. })
             | Command::CopyFrom(_)
             | Command::Insert(_)
             | Command::Change(_)
@@ -28,9 +31,8 @@ impl Writes {
             Command::CreateCapture(_)
             | Command::RefreshCapture(_)
             | Command::AlterCapture(_)
-            | Command::DropCaptures { .. }
             | Command::CreateScenario(_)
-            | Command::DropScenarios { .. }
+            | Command::Drop(_)
             | Command::User(_) => Writes::Alone,
             _ => Writes::Nothing,
         }
@@ -46,9 +48,28 @@ pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
     }
 }
 
-/// The error for a user who may not send this write.
-pub(crate) fn not_permitted(command: &Command) -> Error {
+/// An analyst may write to no tables and views but the session's own, and may load no file of the server's.
+pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
+    let are_temporary = |names: &[Name]| names.iter().all(|name| is_temporary(&name.text));
+    let is_permitted = match command {
+        _ if user.role == Role::Administrator || Writes::of(command) != Writes::Tables => true,
+        Command::CreateTable(create) => is_temporary(&create.table.name),
+        Command::CreateTableAs(CreateTableAs { name, .. })
+        | Command::CreateView(CreateView { name, .. })
+        | Command::AlterTable(AlterTable { name, .. })
+        | Command::CopyFrom(CopyFrom { table: name, path: None, .. })
+        | Command::Insert(Insert { table: name, .. }) => is_temporary(&name.text),
+        Command::Change(step) => is_temporary(&step.target.text),
+        Command::Truncate(names) | Command::Drop(DropNames { names, .. }) => are_temporary(names),
+        _ => false,
+    };
+    if is_permitted {
+        return Ok(());
+    }
     let statement = if let Command::Change(step) = command { step.text.as_str() } else { "…" };
-    Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a table")
-        .with_hint(format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>"))
+    Err(Error::new(
+        Code::NOT_PERMITTED,
+        "only an administrator can create, change or drop a table that is not temporary",
+    )
+    .with_hint(format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>")))
 }

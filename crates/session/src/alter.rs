@@ -26,7 +26,9 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> R
 }
 
 async fn apply(call: &Call, loader: &Loader, entry: Entry, alteration: &Alteration) -> Result<Entry> {
-    entry.expect(Kind::Table)?;
+    if entry.kind() != Kind::View || !matches!(alteration, Alteration::Rename(_)) {
+        entry.expect(Kind::Table)?;
+    }
     let mut table = entry.table.clone();
     let has = |name: &str| entry.table.columns.iter().any(|column| column.name == name);
     match alteration {
@@ -88,6 +90,15 @@ async fn replace_column(
     replacement: Option<(TableColumn, Expr)>,
 ) -> Result<Entry> {
     let position = entry.table.position(column)?;
+    for view in call.transaction.views_over(&entry.table.name).await? {
+        let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
+        if inputs.any(|input| input.name == entry.table.name && position < input.columns.len()) {
+            let message = format!("view {} may depend on column \"{}\"", view.table.name, column.text);
+            return Err(
+                Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")
+            );
+        }
+    }
     let mut partition_by = entry.version().and_then(|version| version.partition_by.clone());
     if partition_by.iter().flat_map(Expr::columns).any(|read| read.id as usize == position) {
         return Err(Error::new(

@@ -1,17 +1,17 @@
-//! Creating and emptying tables, and dropping whatever has a name.
+//! Creating, renaming and emptying tables, and creating views and schemas.
 
 use algebra::Distribution;
-use exact::{Error, Result};
-use language::{CreateTable, Layout, Name, Table};
-use statement::{Call, Role, Scope};
-use tables::{Entry, Kind, NewFiles, UNREADABLE, check_name, unknown};
+use exact::{Code, Error, Result};
+use language::{CreateTable, CreateView, Field, Layout, Name, Table, is_temporary};
+use statement::{Call, Scope};
+use tables::{Body, Entry, Kind, NewFiles};
 
 use crate::outcome::Outcome;
 
 /// Gives the new table, unless `IF NOT EXISTS` found its name taken.
 pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Option<Entry>> {
     let table = &create.table;
-    if !claim_name(call, &table.name, create.if_not_exists).await? {
+    if !claim_name(call, Kind::Table, &table.name, create.if_not_exists).await? {
         return Ok(None);
     }
     let distribution = distribution(table, create.layout)?;
@@ -22,8 +22,8 @@ pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Op
 }
 
 /// Whether something can be given this name. That it is taken is an error, or else a notice.
-async fn claim_name(call: &Call, name: &str, if_not_exists: bool) -> Result<bool> {
-    check_name(name)?;
+async fn claim_name(call: &Call, kind: Kind, name: &str, if_not_exists: bool) -> Result<bool> {
+    call.transaction.check_schema_of(kind, name).await?;
     let Some(found) = call.transaction.find(name).await? else { return Ok(true) };
     if !if_not_exists {
         return Err(found.entry.already_exists());
@@ -38,7 +38,11 @@ pub(crate) fn notice_unenforced(call: &Call, constraint: &str) {
 
 /// Frees the entry's name, and gives it with the new one.
 pub(crate) async fn rename(call: &Call, mut entry: Entry, to: &Name) -> Result<Entry> {
-    claim_name(call, &to.text, false).await?;
+    if is_temporary(&entry.table.name) != is_temporary(&to.text) {
+        return Err(Error::unsupported("moving a relation into or out of the temporary schema"));
+    }
+    claim_name(call, entry.kind(), &to.text, false).await?;
+    call.transaction.follow_rename(&entry.table.name, &to.text).await?;
     call.transaction.remove(&entry.table.name);
     entry.table.name.clone_from(&to.text);
     Ok(entry)
@@ -64,19 +68,45 @@ pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Out
     Ok(Outcome::Done("TRUNCATE TABLE".into()))
 }
 
-pub(crate) async fn drop(call: &Call, kind: Kind, names: &[Name], if_exists: bool) -> Result<Outcome> {
-    for name in names {
-        match call.transaction.find(&name.text).await {
-            Ok(Some(found)) => {
-                call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?
+/// `fields` are those of its query.
+pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateView) -> Result<Outcome> {
+    let name = &create.name.text;
+    let table = Table::of_renamed_fields(name, fields, &create.columns)?;
+    let mut owner = call.user.name.clone();
+    match call.transaction.find(name).await? {
+        Some(old) if create.or_replace => {
+            call.user.check_may_remove(&old.entry, Kind::View)?;
+            if !table.columns.starts_with(&old.entry.table.columns) {
+                let message = format!("view \"{name}\" can only gain columns, at its end");
+                return Err(Error::new(Code::new(b"42P16"), message).with_hint("Drop it, and create it again."));
             }
-            Ok(None) if if_exists => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),
-            Ok(None) => return Err(unknown(kind, name)),
-            // Nobody can tell what it is, or whose.
-            Err(error) if error.code == UNREADABLE && call.user.role == Role::Administrator => {}
-            Err(error) => return Err(error),
+            owner.clone_from(&old.entry.owner);
         }
+        _ => _ = claim_name(call, Kind::View, name, false).await?,
     }
-    names.iter().for_each(|name| call.transaction.remove(&name.text));
-    Ok(Outcome::Done(format!("DROP {}", kind.to_string().to_uppercase())))
+    let columns: Vec<_> = create.columns.iter().map(|column| language::quote(&column.text)).collect();
+    let query = match columns.is_empty() {
+        true => create.query_text.clone(),
+        false => format!("SELECT * FROM ({}) AS query ({})", create.query_text, columns.join(", ")),
+    };
+    let view = call.transaction.view_of(query).await?;
+    if !is_temporary(name) && view.inputs.iter().any(|input| is_temporary(&input.name)) {
+        return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
+    }
+    call.transaction.put(Entry { owner, table, relations: vec![], body: Body::View(view) }, vec![]);
+    Ok(Outcome::Done("CREATE VIEW".into()))
+}
+
+pub(crate) async fn create_schema(call: &Call, name: &Name, if_not_exists: bool) -> Result<Outcome> {
+    if let Some(found) = call.transaction.find(&name.text).await?.filter(|found| found.entry.kind() == Kind::Scenario) {
+        return Err(found.entry.already_exists().with_hint("A named scenario shows as a schema."));
+    }
+    match call.transaction.check_no_schema(&name.text).await {
+        Ok(()) => call.transaction.put(Entry::new_schema(call.user.name.clone(), &name.text), vec![]),
+        Err(error) if if_not_exists && error.code.as_str() == "42P06" => {
+            call.notice(format!("{}, skipping", error.message))
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(Outcome::Done("CREATE SCHEMA".into()))
 }

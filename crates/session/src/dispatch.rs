@@ -4,50 +4,57 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use capture::{ask, build, explore, scenarios, why_not};
-use cluster::Cluster;
 use dataflow::Input;
 use exact::{Code, Error, Result};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use language::{Argument, Binder, Command, CopyTo, Field, Statement, Table, WhatIf};
+use language::{Binder, Command, CopyTo, Field, Statement, Table, WhatIf};
 use load::{Copying, Loader};
 use statement::{Call, Rows, Scope};
-use tables::{Kind, Transaction};
+use tables::Kind;
 
 use crate::access::{self, Writes};
-use crate::names::Names;
+use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
-use crate::{alter, change, definition, query};
+use crate::resolve::{Resolved, without_position};
+use crate::{alter, change, definition, drop, query};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
 const INNER_DEPTH_MAX: usize = 8;
 
-/// Checks a statement without running it. It is inside `depth` others, and `selected` is the session's scenario.
+/// Checks a statement without running it. It is inside `depth` others.
 pub(crate) fn describe<'a>(
-    cluster: &'a Cluster,
-    transaction: &'a Transaction,
+    resolver: Resolver<'a>,
     statement: &'a Statement,
-    arguments: &'a [Argument],
-    selected: Option<&'a str>,
     depth: usize,
 ) -> BoxFuture<'a, Result<Description>> {
     let describing = async move {
-        let Names { mut scope, mentioned, what_if, inner } =
-            Names::of(cluster, transaction, statement, arguments, selected).await?;
-        for (name, inner) in inner {
-            let description =
-                describe(cluster, transaction, &inner, arguments, None, deeper(depth)?).await.map_err(of_inner)?;
-            let fields = description.fields.expect("only a statement with rows can stand in FROM");
-            scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
-        }
-        let mut binder = Binder::new(&scope, arguments);
-        let fields = fields(&mut binder, &scope, &what_if, statement)?;
-        if !matches!(statement.command, Command::Explore { .. }) {
-            ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-        }
-        Ok(Description { parameters: binder.argument_types(), fields })
+        let (resolved, names) = resolver.resolve(statement, depth).await?;
+        describe_resolved(resolver, resolved.statement(), names, depth).await.map_err(|error| resolved.blame(error))
     };
     describing.boxed()
+}
+
+async fn describe_resolved(
+    resolver: Resolver<'_>,
+    statement: &Statement,
+    names: Names,
+    depth: usize,
+) -> Result<Description> {
+    let Names { mut scope, mentioned, what_if, inner } = names;
+    for (name, inner) in inner {
+        let description = describe(Resolver { scenario: None, ..resolver }, &inner, deeper(depth)?)
+            .await
+            .map_err(without_position)?;
+        let fields = description.fields.expect("only a statement with rows can stand in FROM");
+        scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
+    }
+    let mut binder = Binder::new(&scope, resolver.arguments);
+    let fields = fields(&mut binder, &scope, &what_if, statement)?;
+    if !matches!(statement.command, Command::Explore { .. }) {
+        ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
+    }
+    Ok(Description { parameters: binder.argument_types(), fields })
 }
 
 fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
@@ -89,31 +96,51 @@ pub(crate) fn run<'a>(
         if Writes::of(&statement.command) != Writes::Nothing {
             call.transaction.open_fresh().await?;
         }
-        let names = Names::of(&call.dataflow.cluster, &call.transaction, statement, &call.arguments, selected).await?;
-        let Names { mut scope, mentioned, what_if, inner } = names;
-        if call.settings.is_serializable() {
-            let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
-            read.for_each(|name| call.transaction.note_read(name));
-        }
-        if !call.is_autocommit && scope.views.is_empty() {
-            // A block's snapshot dates from its first query, even one that reads nothing.
-            call.transaction.open(&BTreeSet::new()).await?;
-        }
-        for (name, inner) in inner {
-            let holding = async { hold(call, &name, run(call, loader, &inner, None, deeper(depth)?).await?).await };
-            let view = holding.await.map_err(of_inner)?;
-            scope.views.insert(name, view);
-        }
-        let scope = Arc::new(scope);
-        match carry_out(call, loader, &scope, &what_if, statement).await {
-            // The statements of a sweep or a search mean nothing apart from a point.
-            Err(error) if !what_if.is_empty() && !matches!(statement.command, Command::Explore { .. }) => {
-                Err(ask::first_fault(call, &scope, &mentioned, &what_if, error).boxed().await)
-            }
-            outcome => outcome,
-        }
+        let search_path = call.settings.search_path(&call.user.name);
+        let resolver = Resolver {
+            cluster: &call.dataflow.cluster,
+            transaction: &call.transaction,
+            arguments: &call.arguments,
+            search_path: &search_path,
+            scenario: selected,
+        };
+        let (resolved, names) = resolver.resolve(statement, depth).await?;
+        run_resolved(call, loader, &resolved, names, depth).await.map_err(|error| resolved.blame(error))
     };
     running.boxed()
+}
+
+async fn run_resolved(
+    call: &Call,
+    loader: &Loader,
+    resolved: &Resolved<'_>,
+    names: Names,
+    depth: usize,
+) -> Result<Outcome> {
+    let statement = resolved.statement();
+    access::check_rights(&call.user, &statement.command)?;
+    let Names { mut scope, mentioned, what_if, inner } = names;
+    if call.settings.is_serializable() {
+        let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
+        read.for_each(|name| call.transaction.note_read(name));
+    }
+    if !call.is_autocommit && scope.views.is_empty() {
+        // A block's snapshot dates from its first query, even one that reads nothing.
+        call.transaction.open(&BTreeSet::new()).await?;
+    }
+    for (name, inner) in inner {
+        let holding = async { hold(call, &name, run(call, loader, &inner, None, deeper(depth)?).await?).await };
+        let view = holding.await.map_err(without_position)?;
+        scope.views.insert(name, view);
+    }
+    let scope = Arc::new(scope);
+    match carry_out(call, loader, &scope, &what_if, resolved).await {
+        // The statements of a sweep or a search mean nothing apart from a point.
+        Err(error) if !what_if.is_empty() && !matches!(statement.command, Command::Explore { .. }) => {
+            Err(ask::first_fault(call, &scope, &mentioned, &what_if, error).boxed().await)
+        }
+        outcome => outcome,
+    }
 }
 
 async fn carry_out(
@@ -121,17 +148,22 @@ async fn carry_out(
     loader: &Loader,
     scope: &Arc<Scope>,
     what_if: &WhatIf,
-    statement: &Statement,
+    resolved: &Resolved<'_>,
 ) -> Result<Outcome> {
-    match &statement.command {
+    match &resolved.statement().command {
         Command::CreateTable(create) => {
             definition::create_table(call, create).await.map(|_| Outcome::Done("CREATE TABLE".into()))
         }
         Command::CreateTableAs(create) => change::create_table_as(call, loader, scope, what_if, create).boxed().await,
         Command::AlterTable(table) => alter::alter(call, loader, table).boxed().await,
         Command::Change(step) => change::change(call, loader, scope, step).boxed().await,
-        Command::DropTables { names, if_exists } => definition::drop(call, Kind::Table, names, *if_exists).await,
-        Command::DropCaptures { names, if_exists } => definition::drop(call, Kind::Capture, names, *if_exists).await,
+        Command::CreateView(create) => {
+            let Command::CreateView(written) = &resolved.qualified.command else { unreachable!("the command stays") };
+            let fields = call.binder(&**scope).query(&create.select)?.fields;
+            definition::create_view(call, &fields, written).await
+        }
+        Command::CreateSchema { name, if_not_exists } => definition::create_schema(call, name, *if_not_exists).await,
+        Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Truncate(names) => definition::truncate(call, scope, names),
         Command::RefreshCapture(name) => {
             build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
@@ -142,7 +174,6 @@ async fn carry_out(
         Command::CreateScenario(create) => {
             scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
         }
-        Command::DropScenarios { names, if_exists } => definition::drop(call, Kind::Scenario, names, *if_exists).await,
         Command::Explore { how, select, .. } => {
             explore::answer(call, scope, what_if, how, select).boxed().await.map(Outcome::Rows)
         }
@@ -160,7 +191,10 @@ async fn carry_out(
             query::rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
         }
         Command::CreateCapture(create) => {
-            let sizes = build::create(call, scope, create).boxed().await?;
+            let Command::CreateCapture(written) = &resolved.qualified.command else {
+                unreachable!("the command stays")
+            };
+            let sizes = build::create(call, scope, create, written).boxed().await?;
             Ok(sizes.map_or_else(|| Outcome::Done("CREATE CAPTURE".into()), Outcome::Rows))
         }
         Command::ShowPolynomial { capture, condition, limit } => {
@@ -181,11 +215,6 @@ fn deeper(depth: usize) -> Result<usize> {
         return Ok(depth + 1);
     }
     Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {INNER_DEPTH_MAX} statements stand in each other's FROM")))
-}
-
-/// An inner statement's positions count from its own start.
-fn of_inner(error: Error) -> Error {
-    Error { position: None, ..error }
 }
 
 fn no_rows(fields: &[Field]) -> Input {

@@ -54,7 +54,7 @@ fn machine_bytes() -> usize {
     limits.fold(physical[0].saturating_mul(physical[1]), usize::min)
 }
 
-/// A table or a capture, as `pg_catalog` shows it.
+/// A schema, a table, a view or a capture, as `pg_catalog` shows it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Listed {
     pub kind: Kind,

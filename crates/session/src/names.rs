@@ -8,11 +8,22 @@ use std::collections::BTreeSet;
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
-use language::{Answer, Argument, Name, Statement, WhatIf};
+use language::{Answer, Argument, Name, Qualifier, Statement, WhatIf};
 use statement::Scope;
 use tables::{Kind, Transaction};
 
 use crate::views::Views;
+
+/// What the names in a session's statements are resolved by.
+#[derive(Clone, Copy)]
+pub(crate) struct Resolver<'a> {
+    pub cluster: &'a Cluster,
+    pub transaction: &'a Transaction,
+    pub arguments: &'a [Argument],
+    pub search_path: &'a [String],
+    /// The named scenario under which the session asks captures.
+    pub scenario: Option<&'a str>,
+}
 
 /// A statement's names, looked up.
 pub(crate) struct Names {
@@ -26,17 +37,19 @@ pub(crate) struct Names {
 }
 
 impl Names {
-    /// `selected` is the named scenario under which the session asks captures.
-    pub async fn of(
-        cluster: &Cluster,
-        transaction: &Transaction,
-        statement: &Statement,
-        arguments: &[Argument],
-        selected: Option<&str>,
-    ) -> Result<Names> {
+    /// `qualifier` is for the names inside strings.
+    pub async fn of(resolver: &Resolver<'_>, statement: &Statement, qualifier: Option<Qualifier<'_>>) -> Result<Names> {
+        let Resolver { cluster, transaction, arguments, scenario: selected, .. } = *resolver;
         let mentioned = statement.relations();
-        let mut lookup =
-            Lookup { cluster, transaction, arguments, scope: Scope::default(), seen: BTreeSet::new(), inner: vec![] };
+        let mut lookup = Lookup {
+            cluster,
+            transaction,
+            arguments,
+            qualifier,
+            scope: Scope::default(),
+            seen: BTreeSet::new(),
+            inner: vec![],
+        };
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
         let mut what_if = WhatIf::default();
@@ -65,6 +78,7 @@ struct Lookup<'a> {
     cluster: &'a Cluster,
     transaction: &'a Transaction,
     arguments: &'a [Argument],
+    qualifier: Option<Qualifier<'a>>,
     scope: Scope,
     seen: BTreeSet<String>,
     inner: Vec<(String, Statement)>,
@@ -75,15 +89,13 @@ impl Lookup<'_> {
     async fn open(&self, mentioned: &BTreeSet<String>) -> Result<()> {
         let mut wanted = BTreeSet::new();
         for name in mentioned {
-            match (Answer::named(name, self.arguments)?, name.split_once('.')) {
+            match (Answer::named(name, self.arguments, self.qualifier)?, name.split_once('.')) {
                 (Some(Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. }), _) => {
                     wanted.extend([capture.text])
                 }
                 (Some(Answer::Statement(statement)), _) => wanted.extend(statement.relations()),
                 (None, Some(("whatif" | "pg_catalog", _))) => {}
-                (None, Some((schema, capture)))
-                    if is_scenario(&Transaction::new(self.cluster.clone(), ""), schema).await? =>
-                {
+                (None, Some((schema, capture))) if is_scenario(&Transaction::reading(self.cluster), schema).await? => {
                     wanted.extend([schema, capture].map(str::to_owned));
                 }
                 (None, _) => wanted.extend([name.clone()]),
@@ -98,7 +110,7 @@ impl Lookup<'_> {
             if self.seen.contains(&name) {
                 continue;
             }
-            let answer = match Answer::named(&name, self.arguments)? {
+            let answer = match Answer::named(&name, self.arguments, self.qualifier)? {
                 Some(answer) => Some(answer),
                 None if self.add_stored(&name).await? => None,
                 None => self.under_scenario(&name).await?,

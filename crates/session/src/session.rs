@@ -10,11 +10,12 @@ use language::{Argument, Command, Field, Statement, Transaction as Control};
 use load::{Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
 use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Settings, User};
-use tables::{CONFLICT, Kind, Transaction};
+use tables::{CONFLICT, Kind, Temporary, Transaction};
 
-use crate::access::{self, Writes};
+use crate::access::Writes;
 use crate::dispatch::{describe, run};
 use crate::engine::Listed;
+use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
 use crate::transaction::{BlockStatus, State};
 
@@ -27,12 +28,20 @@ pub struct Session {
     loads: Arc<Loads>,
     user: Arc<User>,
     state: State,
+    temporary: Arc<Temporary>,
     canceller: Canceller,
 }
 
 impl Session {
     pub(crate) fn new(dataflow: Dataflow, loads: Arc<Loads>, user: User) -> Session {
-        Session { dataflow, loads, user: Arc::new(user), state: State::default(), canceller: Canceller::default() }
+        Session {
+            dataflow,
+            loads,
+            user: Arc::new(user),
+            state: State::default(),
+            temporary: Arc::default(),
+            canceller: Canceller::default(),
+        }
     }
 
     pub fn user(&self) -> &User {
@@ -91,7 +100,14 @@ impl Session {
         if let Command::Show(name) = &statement.command {
             return Ok(Description { parameters: vec![], fields: Some(self.show(name.as_deref())?.fields) });
         }
-        describe(&self.dataflow().cluster, &self.transaction(), statement, &arguments, settings.scenario(), 0).await
+        let resolver = Resolver {
+            cluster: &self.dataflow().cluster,
+            transaction: &self.transaction(),
+            arguments: &arguments,
+            search_path: &self.search_path(),
+            scenario: settings.scenario(),
+        };
+        describe(resolver, statement, 0).await
     }
 
     /// Runs a statement. Dropping the future, or the outcome, frees its work on every node.
@@ -125,14 +141,26 @@ impl Session {
                 self.state.reset_all();
                 "RESET"
             }
-            Command::Discard { all: true } if self.block_status() != BlockStatus::Idle && !self.state.is_implicit() => {
+            Command::Discard { all: true, .. }
+                if self.block_status() != BlockStatus::Idle && !self.state.is_implicit() =>
+            {
                 return Err(Error::new(Code::IN_TRANSACTION, "DISCARD ALL cannot run inside a transaction block"));
             }
-            Command::Discard { all: true } => {
-                self.state.reset_all();
-                "DISCARD ALL"
+            Command::Discard { all, temporary } => {
+                if *temporary {
+                    self.discard_temporary().await?;
+                }
+                if *all {
+                    self.state.reset_all();
+                }
+                if *all { "DISCARD ALL" } else { "DISCARD" }
             }
-            Command::Discard { all: false } => "DISCARD",
+            Command::Needless(tag) => {
+                notices(format!(
+                    "{tag} has nothing to do here: every file has its statistics, and old ones go by themselves"
+                ));
+                tag
+            }
             Command::Deallocate(Some(_)) => "DEALLOCATE",
             Command::Deallocate(None) => "DEALLOCATE ALL",
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
@@ -168,6 +196,17 @@ impl Session {
         }
     }
 
+    async fn discard_temporary(&self) -> Result<()> {
+        let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
+        call.transaction.remove_temporary();
+        if call.is_autocommit { load::commit(&call, &self.loader()).await } else { Ok(()) }
+    }
+
+    /// The schemas in which bare names are looked for. Some may not exist.
+    pub fn search_path(&self) -> Vec<String> {
+        self.state.settings().search_path(&self.user.name)
+    }
+
     /// Has the next statement be part of a block, which lasts until [`Session::end_implicit_block`] if there is none.
     pub fn begin_implicit_block(&mut self) {
         self.state.begin_implicit();
@@ -189,7 +228,7 @@ impl Session {
         Ok(())
     }
 
-    /// All tables and committed captures, by name.
+    /// All schemas, tables, views and committed captures, by name.
     pub async fn listing(&self) -> Result<Vec<Listed>> {
         let entries = self.transaction().entries().await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
         let listed =
@@ -199,7 +238,7 @@ impl Session {
 
     /// The block's transaction, or else a new one.
     fn transaction(&self) -> Arc<Transaction> {
-        let new = || Transaction::new(self.dataflow().cluster, &self.user.name);
+        let new = || Transaction::new(self.dataflow().cluster, &self.user.name, self.temporary.clone());
         self.state.transaction(new).cloned().unwrap_or_else(|| Arc::new(new()))
     }
 
@@ -234,7 +273,7 @@ impl Session {
         }
     }
 
-    /// Whether the transaction and the role allow the command now. The server asks too, for those that it runs itself.
+    /// Whether the transaction allows the command now. The server asks too, for those that it runs itself.
     pub fn admit(&self, command: &Command) -> Result<()> {
         if let Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) = command {
             return Ok(());
@@ -252,9 +291,6 @@ impl Session {
                 let message = "captures, scenarios and users cannot be changed inside a transaction block";
                 Err(Error::new(Code::IN_TRANSACTION, message)
                     .with_hint("Such a change is atomic and commits by itself. Turn on autocommit in your driver."))
-            }
-            _ if writes == Writes::Tables && self.user.role != Role::Administrator => {
-                Err(access::not_permitted(command))
             }
             _ => Ok(()),
         }

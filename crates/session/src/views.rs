@@ -85,7 +85,7 @@ impl Views<'_> {
         let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
         // Like the writes, these are as of now, whatever snapshot the client reads.
-        let now = Transaction::new(self.cluster.clone(), "");
+        let now = Transaction::reading(self.cluster);
         for entry in now.entries().await? {
             let Some(origin) = entry.origin() else { continue };
             // The files of a table that it keeps for its variables take no more room than they did.

@@ -12,7 +12,10 @@ use tables::{Found, Kind, Transaction, unknown};
 #[derive(Default)]
 pub struct Scope {
     pub stored: BTreeMap<String, Found>,
+    /// System views, and other rows that are at hand.
     pub views: BTreeMap<String, (Table, Input)>,
+    /// The names that turned out to be those of users' views. These have to be written out before anything is bound.
+    pub to_write_out: BTreeSet<String>,
     /// Calls of `what_if` and `sources`, and captures under a named scenario's schema, each with its columns.
     pub answers: BTreeMap<String, (Table, Answer)>,
 }
@@ -32,7 +35,11 @@ impl Scope {
                 let message = format!("\"{name}\" is a scenario, and has no rows");
                 return Err(Error::new(Code::new(b"42809"), message).with_hint(hint));
             }
-            self.stored.insert(name, found);
+            match found.entry.kind() {
+                Kind::View => _ = self.to_write_out.insert(name),
+                Kind::Schema => {}
+                _ => _ = self.stored.insert(name, found),
+            }
         }
         Ok(())
     }

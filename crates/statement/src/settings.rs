@@ -26,8 +26,6 @@ enum Accepts {
     Anything,
     /// Only these values, without case.
     OneOf(&'static [&'static str]),
-    /// Lists of schemas in which a bare name means what it does in `public`.
-    SearchPath,
     /// Only these other spellings of the default, without case or spaces.
     Only(&'static [&'static str]),
     Milliseconds,
@@ -64,7 +62,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("merge_limit_terms", "400000", Accepts::Count),
     ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
-    ("search_path", "\"$user\", public", Accepts::SearchPath),
+    ("search_path", "\"$user\", public", Accepts::Anything),
     ("server_encoding", "UTF8", Accepts::Nothing),
     ("server_version", "15.0", Accepts::Nothing),
     ("server_version_num", "150000", Accepts::Nothing),
@@ -174,8 +172,6 @@ impl Settings {
             Accepts::Anything => value.to_owned(),
             Accepts::OneOf(values) if values.contains(&lower.as_str()) => lower,
             Accepts::OneOf(values) => return Err(refused(format!("Available values: {}.", values.join(", ")))),
-            Accepts::SearchPath if leads_to_public(value) => value.to_owned(),
-            Accepts::SearchPath => return Err(refused("Bare names are always those of the schema public.".into())),
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
             Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
@@ -201,6 +197,12 @@ impl Settings {
     /// The named scenario under which captures are asked.
     pub fn scenario(&self) -> Option<&str> {
         self.changed.get("scenario").map(String::as_str).filter(|name| !name.is_empty())
+    }
+
+    /// The schemas in which a user's bare names are looked for. Some may not exist.
+    pub fn search_path(&self, user: &str) -> Vec<String> {
+        let listed = self.get("search_path").expect("it is known").split(',');
+        listed.map(|schema| schema.trim().trim_matches('"').replace("$user", user)).collect()
     }
 
     /// Whether writes are refused.
@@ -281,12 +283,6 @@ impl Settings {
 /// `whatif.scenario` is no name of the client's own: whoever sets it expects an effect.
 fn known_or_custom(name: &str) -> Result<(&'static str, &'static Accepts)> {
     if name.contains('.') && !name.starts_with("whatif.") { Ok(("", &Accepts::Anything)) } else { known(name) }
-}
-
-/// As in PostgreSQL, a schema that does not exist is skipped.
-fn leads_to_public(search_path: &str) -> bool {
-    let schemas: Vec<_> = search_path.split(',').map(|schema| schema.trim_matches([' ', '"'])).collect();
-    schemas.contains(&"public") && !schemas.contains(&"whatif") && !schemas.contains(&"information_schema")
 }
 
 fn known(name: &str) -> Result<(&'static str, &'static Accepts)> {

@@ -23,7 +23,7 @@ impl User {
     /// Whether they may drop or replace the entry as a `kind`.
     pub fn check_may_remove(&self, entry: &Entry, kind: Kind) -> Result<()> {
         entry.expect(kind)?;
-        if self.role == Role::Administrator || (kind != Kind::Table && entry.owner == self.name) {
+        if self.role == Role::Administrator || entry.owner == self.name {
             return Ok(());
         }
         Err(Error::new(Code::NOT_PERMITTED, format!("must be owner of {kind} {}", entry.table.name))

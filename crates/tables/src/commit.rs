@@ -17,13 +17,15 @@ use std::collections::{BTreeSet, HashSet};
 use async_trait::async_trait;
 use cluster::{Change, Decision, Names, WriteId};
 use exact::{Error, Result};
+use language::{Kind, is_temporary};
 
-use crate::entry::{Entry, Found, Kind, begin};
+use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
-use crate::pins::{PinnedTable, pins_of_capture, pins_of_table};
+use crate::pins::{pins_of_capture, pins_of_table};
+use crate::records::{PinnedTable, TableId, Version};
 use crate::transaction::{Changes, State, Transaction};
-use crate::version::{NewFiles, TableId, Tail, Version};
+use crate::version::{NewFiles, Tail};
 
 /// What a commit needs from the statement that asks for it.
 #[async_trait]
@@ -41,11 +43,19 @@ pub trait Committing: Sync {
 impl Transaction {
     /// Makes all its changes at once, or none. Gives the names that it wrote to.
     pub async fn commit(&self, statement: &dyn Committing) -> Result<Vec<String>> {
-        let State { changes, mut staged, read } = std::mem::take(&mut *self.state.lock());
+        let mut state = std::mem::take(&mut *self.state.lock());
+        let temporary = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
+        state.read.retain(|name| !is_temporary(name));
+        let written = self.commit_to_cluster(state, statement).await?;
+        self.temporary.apply(temporary).await;
+        Ok(written)
+    }
+
+    async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
+        let State { changes, mut staged, read } = state;
         let Some(first) = changes.keys().next() else { return Ok(vec![]) };
         let base = self.snapshot().await?;
-        let begun = self.write.lock().await.take();
-        let write = match begun {
+        let write = match self.write.take().await {
             Some(write) => write,
             None => begin(&self.cluster, Kind::Table, first, &self.user).await?,
         };

@@ -1,19 +1,17 @@
 //! What names stand for. Tables, captures and scenarios share one space of names.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::sync::Arc;
 
 use cluster::{Change, Cluster, Names, Snapshot, Write};
 use exact::{Code, Error, Result};
-use language::{Name, Table};
+use language::{Kind, Name, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::encoded::Encoded;
 use crate::errors::{decode, encode, from_cluster};
-use crate::pins::Origin;
+use crate::records::{Origin, Version, View};
 use crate::relation::Relation;
-use crate::version::Version;
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
 /// one may have this much, besides an allowance for each file that it lists.
@@ -38,6 +36,8 @@ pub enum Body {
     Capture(Origin, Encoded),
     /// Its statements, as written.
     Scenario(String),
+    View(View),
+    Schema,
 }
 
 /// What is noted in the catalog about a write while it runs.
@@ -45,23 +45,6 @@ pub enum Body {
 pub struct Note {
     pub kind: Kind,
     pub owner: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Kind {
-    Table,
-    Capture,
-    Scenario,
-}
-
-impl fmt::Display for Kind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Kind::Table => "table",
-            Kind::Capture => "capture",
-            Kind::Scenario => "scenario",
-        })
-    }
 }
 
 impl Entry {
@@ -111,6 +94,8 @@ impl Entry {
             Body::Table(_) => Kind::Table,
             Body::Capture(..) => Kind::Capture,
             Body::Scenario(_) => Kind::Scenario,
+            Body::View(_) => Kind::View,
+            Body::Schema => Kind::Schema,
         }
     }
 
@@ -132,6 +117,11 @@ impl Entry {
         if let Body::Capture(origin, _) = &self.body { Some(origin) } else { None }
     }
 
+    /// Absent unless it is a view's.
+    pub fn view(&self) -> Option<&View> {
+        if let Body::View(view) = &self.body { Some(view) } else { None }
+    }
+
     /// A named scenario's statements, as written.
     pub fn scenario_text(&self) -> Option<&str> {
         if let Body::Scenario(text) = &self.body { Some(text) } else { None }
@@ -144,9 +134,14 @@ impl Entry {
 }
 
 pub fn unknown(kind: Kind, name: &Name) -> Error {
-    Error::new(Code::UNKNOWN_RELATION, format!("{kind} \"{}\" does not exist", name.text))
-        .with_hint(format!("SELECT name FROM whatif.{kind}s lists those that do."))
-        .at(name.position)
+    let message = format!("{kind} \"{}\" does not exist", name.text);
+    let error = match kind {
+        Kind::Schema => Error::new(Code::new(b"3F000"), message),
+        Kind::View => Error::new(Code::UNKNOWN_RELATION, message),
+        _ => Error::new(Code::UNKNOWN_RELATION, message)
+            .with_hint(format!("SELECT name FROM whatif.{kind}s lists those that do.")),
+    };
+    error.at(name.position)
 }
 
 /// An entry whose segments stay readable while this is held.
@@ -183,14 +178,4 @@ pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
 /// Registers a write with the cluster. It fails if it is dropped.
 pub async fn begin(cluster: &Cluster, kind: Kind, name: &str, owner: &str) -> Result<Write> {
     cluster.begin(name, encode(&Note { kind, owner: owner.to_owned() })).await.map_err(from_cluster)
-}
-
-/// Whether a table or a capture may be given this name.
-pub fn check_name(name: &str) -> Result<()> {
-    match name.split_once('.') {
-        Some((schema @ ("whatif" | "pg_catalog" | "information_schema"), _)) => {
-            Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for schema {schema}")))
-        }
-        _ => Ok(()),
-    }
 }

@@ -12,41 +12,16 @@
 //! A capture's pins come and go in the commit that makes, replaces or drops it, and a table's go in the commit that drops
 //! the table. The capture's commit also names each table, so of two such commits the later knows of the earlier.
 
-use std::sync::Arc;
-
 use cluster::{Change, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
-use language::Argument;
-use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, Found};
 use crate::errors::{UNREADABLE, from_cluster, to_cluster};
+use crate::records::{Origin, PinnedTable, TableId};
 use crate::transaction::Transaction;
-use crate::version::TableId;
 
 /// Nothing can be created in the schema `whatif`.
 const PINS: &str = "whatif.pins.";
-
-/// What a capture was made from.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Origin {
-    /// The `CREATE CAPTURE` statement that would make it again.
-    pub definition: String,
-    /// The values that were bound to its `$1`, `$2` and so on.
-    pub arguments: Arc<[Argument]>,
-    /// When it was made or last refreshed, as a timestamp.
-    pub captured_at: exact::Value,
-    pub tables: Vec<PinnedTable>,
-}
-
-/// The version of a table that a capture stands for.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PinnedTable {
-    /// As the capture knows it.
-    pub name: String,
-    pub id: TableId,
-    pub number: u64,
-}
 
 impl PinnedTable {
     /// Absent unless the entry is a table's.

@@ -7,15 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cluster::{Cluster, Names, Staged, Write, WriteId};
+use cluster::{Cluster, Names, Staged, WriteId};
 use exact::Result;
 use futures::future::join_all;
+use language::is_temporary;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::entry::{Entry, Found, Kind, begin};
+use crate::entry::{Entry, Found};
 use crate::errors::{UNREADABLE, from_cluster};
 use crate::pins::{capture_of, is_pin};
+use crate::temporary::{LazyWrite, Temporary};
 
 /// What each name is to stand for, if anything.
 pub(crate) type Changes = BTreeMap<String, Option<Arc<Entry>>>;
@@ -24,9 +26,9 @@ pub(crate) type Changes = BTreeMap<String, Option<Arc<Entry>>>;
 pub struct Transaction {
     pub(crate) cluster: Cluster,
     pub(crate) user: String,
-    snapshot: OnceCell<Names>,
-    /// Begun when the first file is staged.
-    pub(crate) write: tokio::sync::Mutex<Option<Write>>,
+    pub(crate) snapshot: OnceCell<Names>,
+    pub(crate) write: LazyWrite,
+    pub(crate) temporary: Arc<Temporary>,
     pub(crate) state: Mutex<State>,
 }
 
@@ -45,9 +47,20 @@ pub struct Savepoint(Changes);
 
 impl Transaction {
     /// Costs nothing until it is used.
-    pub fn new(cluster: Cluster, user: &str) -> Transaction {
-        let user = user.to_owned();
-        Transaction { cluster, user, snapshot: OnceCell::new(), write: Default::default(), state: Mutex::default() }
+    pub fn new(cluster: Cluster, user: &str, temporary: Arc<Temporary>) -> Transaction {
+        Transaction {
+            cluster,
+            user: user.to_owned(),
+            snapshot: OnceCell::new(),
+            write: LazyWrite::default(),
+            temporary,
+            state: Mutex::default(),
+        }
+    }
+
+    /// One that is only for looking at what is committed now.
+    pub fn reading(cluster: &Cluster) -> Transaction {
+        Transaction::new(cluster.clone(), "", Arc::default())
     }
 
     /// Takes the snapshot, unless that is done, for a statement that reads these names. No I/O in the usual case.
@@ -55,7 +68,7 @@ impl Transaction {
         let is_wanted = |name: &str| wanted.contains(capture_of(name).unwrap_or(name));
         let take = async || {
             let names = self.cluster.names(is_wanted).await?;
-            if wanted.iter().all(|name| names.contains(name)) {
+            if wanted.iter().all(|name| names.contains(name) || is_temporary(name)) {
                 return Ok(names);
             }
             // So that what one node shows, all do, even if its writer died before telling them.
@@ -83,6 +96,14 @@ impl Transaction {
         if let Some(changed) = self.state.lock().changes.get(name) {
             return Ok(changed.clone().map(|entry| Found { entry, snapshot: None }));
         }
+        if is_temporary(name) {
+            return Ok(self
+                .temporary
+                .entries
+                .lock()
+                .get(name)
+                .map(|entry| Found { entry: entry.clone(), snapshot: None }));
+        }
         if is_pin(name) { Ok(None) } else { Found::among(self.snapshot().await?, name).await }
     }
 
@@ -94,6 +115,7 @@ impl Transaction {
     /// Every entry, by name, but for those that are [`unreadable`](crate::unreadable).
     pub async fn entries(&self) -> Result<Vec<Arc<Entry>>> {
         let mut names: BTreeSet<_> = self.snapshot().await?.starting_with("").map(str::to_owned).collect();
+        names.extend(self.temporary.entries.lock().keys().cloned());
         names.extend(self.state.lock().changes.keys().cloned());
         let mut entries = vec![];
         for found in join_all(names.iter().map(|name| self.find(name))).await {
@@ -107,11 +129,16 @@ impl Transaction {
 
     /// The write under which a table's new files are to be staged.
     pub async fn write_id(&self, table: &str) -> Result<WriteId> {
-        let mut write = self.write.lock().await;
-        if write.is_none() {
-            *write = Some(begin(&self.cluster, Kind::Table, table, &self.user).await?);
-        }
-        Ok(write.as_ref().expect("it was begun").id())
+        let write = if is_temporary(table) { &self.temporary.write } else { &self.write };
+        write.id(&self.cluster, table, &self.user).await
+    }
+
+    /// Removes all of the session's own tables and views.
+    pub fn remove_temporary(&self) {
+        let mut changes = std::mem::take(&mut self.state.lock().changes);
+        changes.retain(|name, _| !is_temporary(name));
+        changes.extend(self.temporary.entries.lock().keys().map(|name| (name.clone(), None)));
+        self.state.lock().changes = changes;
     }
 
     /// Gives the entry its name. `staged` are the files that it is the first to list.
@@ -142,16 +169,5 @@ impl Transaction {
     /// Forgets the changes since.
     pub fn roll_back_to(&self, savepoint: &Savepoint) {
         self.state.lock().changes = savepoint.0.clone();
-    }
-}
-
-impl Drop for Transaction {
-    fn drop(&mut self) {
-        // Otherwise it would be listed as a failure, in the place of one that somebody wants to read.
-        if let Some(write) = self.write.get_mut().take()
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            runtime.spawn(write.discard());
-        }
     }
 }

@@ -17,27 +17,8 @@ use term_executor::Summary;
 
 use crate::entry::{Body, Entry};
 use crate::file::File;
+use crate::records::{TableId, Version};
 use crate::relation::{Format, Relation};
-
-/// Tells a table from all others that have had, or will have, its name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableId(pub(crate) u64);
-
-/// Which state of which table an entry is.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Version {
-    pub table: TableId,
-    /// Grows whenever the rows or the columns change.
-    pub number: u64,
-    /// The number of the last version that did more than append.
-    pub rewritten_in: u64,
-    /// The number of the last version that changed the columns.
-    pub altered_in: u64,
-    /// `PARTITION BY`. Rows that differ in it never share a file.
-    pub partition_by: Option<Expr>,
-    /// Has seen all of its rows, and perhaps some that have been deleted since.
-    pub summary: Summary,
-}
 
 /// Files that a write has staged for a table.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -24,25 +24,32 @@ pub use explain::size_fields;
 pub use refresh::{alter, refresh};
 pub(crate) use why_not::switches;
 
-/// Makes the capture, or with `EXPLAIN` gives its estimated sizes.
-pub async fn create(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Option<Rows>> {
+/// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement before its views were
+/// written out.
+pub async fn create(
+    call: &Call,
+    scope: &Scope,
+    create: &CreateCapture,
+    written: &CreateCapture,
+) -> Result<Option<Rows>> {
     if create.explain {
         return explain::sizes(call, &bind(call, scope, create)?, &statistics(&scope.inputs())).map(Some);
     }
-    tables::check_name(&create.name.text)?;
+    call.transaction.check_schema_of(Kind::Capture, &create.name.text).await?;
     let may_replace = |current: Option<&Found>| match current {
         Some(found) if create.or_replace => call.user.check_may_remove(&found.entry, Kind::Capture),
         Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
     };
-    let made = Made { by: call.user.name.clone(), at: now() };
+    let made = Made { by: call.user.name.clone(), at: now(), definition: written.definition() };
     make(call, scope, create, made, may_replace).await.map(|()| None)
 }
 
-/// Whose a capture is, and the time that it stands for.
+/// Whose a capture is, the time that it stands for, and how to make it again.
 struct Made {
     by: String,
     at: Value,
+    definition: String,
 }
 
 fn now() -> Value {
@@ -55,6 +62,10 @@ fn bind(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Definition
     if let Some(name) = scope.views.keys().chain(scope.answers.keys()).chain(captures).next() {
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
+    }
+    if let Some(name) = scope.stored.keys().find(|name| language::is_temporary(name)) {
+        return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
+            .with_hint("A capture outlives its session, and a temporary table does not."));
     }
     call.binder(scope).capture(create)
 }
@@ -94,8 +105,13 @@ async fn make(
     let table = Table::of_fields(name, &capture.fields);
     let versions: Vec<_> = scope.stored.values().cloned().collect();
     let tables = versions.iter().filter_map(|found| PinnedTable::of(&found.entry)).collect();
-    let origin =
-        Origin { definition: create.definition(), arguments: call.arguments.clone(), captured_at: made.at, tables };
+    let origin = Origin {
+        definition: made.definition,
+        over_tables: create.definition(),
+        arguments: call.arguments.clone(),
+        captured_at: made.at,
+        tables,
+    };
     let entry = Entry { owner: made.by, table, relations, body: Body::Capture(origin, Encoded::new(&capture)) };
     call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
     call.notice(match call.dataflow.cluster.losses_survived() {

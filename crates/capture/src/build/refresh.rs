@@ -12,10 +12,11 @@ use super::{Made, make, now};
 /// `REFRESH CAPTURE`
 pub async fn refresh(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
     let (old, origin) = own_capture(call, scope, name)?;
-    let create = CreateCapture::parse(&origin.definition)?;
+    let over_tables = call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?;
+    let create = CreateCapture::parse(&over_tables.text)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
-    let made = Made { by: old.entry.owner.clone(), at: now() };
+    let made = Made { by: old.entry.owner.clone(), at: now(), definition: origin.definition.clone() };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
@@ -24,14 +25,15 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
 /// `ALTER CAPTURE … ALLOW`
 pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
-    let create = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?;
+    let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
+    let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let mut tables = Scope::default();
     for table in &origin.tables {
         tables.stored.insert(table.name.clone(), call.transaction.pinned(&old.entry, &table.name).await?);
     }
     // A new class may name a table that the capture has not read.
     tables.add(&call.transaction, create.relations()).await?;
-    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone() };
+    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)

@@ -63,7 +63,8 @@ impl Scope {
     pub fn of_table(name: &str, table: &Table) -> Scope {
         let columns =
             table.columns.iter().enumerate().map(|(at, column)| (column.name.clone(), table.column(at).into()));
-        Scope::of(Some(Name { text: name.to_owned(), position: 1 }), columns.collect())
+        let without_schema = name.rsplit('.').next().unwrap_or(name);
+        Scope::of(Some(Name { text: without_schema.to_owned(), position: 1 }), columns.collect())
     }
 
     pub fn append(&mut self, other: Scope) -> Result<()> {

@@ -16,7 +16,7 @@ use crate::{AlterCapture, CreateCapture, Name};
 
 impl Reader<'_> {
     pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<CreateCapture> {
-        let name = self.new_relation()?;
+        let name = self.new_relation(false)?;
         self.expect_word("as")?;
         let position = self.position();
         let select = self.select()?;

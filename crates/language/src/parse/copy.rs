@@ -5,7 +5,7 @@ use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use super::table::select_from;
-use crate::{Command, CopyFrom, CopyOptions, CopyTo, Format, Name, Select};
+use crate::{Command, CopyFrom, CopyOptions, CopyTo, Format, Name, Role, Select};
 
 impl Reader<'_> {
     pub(super) fn copy(&mut self) -> Result<Command> {
@@ -14,7 +14,7 @@ impl Reader<'_> {
             self.expect(Token::RParen)?;
             return self.copy_to(what_if, select);
         }
-        let table = self.read(|parser| parser.parse_object_name(false))?;
+        let table = self.object_name(Role::Named)?;
         let columns = if *self.peek() == Token::LParen { self.enclosed(Self::name)? } else { Vec::new() };
         if !self.word("from") {
             return self.copy_to(None, Select::of(select_from(&table, &columns)));

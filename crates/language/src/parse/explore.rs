@@ -9,7 +9,7 @@ use crate::{Axis, Command, CreateScenario, Exploration, Select, WhatIf};
 
 impl Reader<'_> {
     pub(super) fn create_scenario(&mut self, or_replace: bool) -> Result<Command> {
-        let name = self.relation()?;
+        let name = self.simple_name()?;
         self.expect_word("as")?;
         let (first, position) = (self.parser.index(), self.position());
         let what_if = self.steps()?;

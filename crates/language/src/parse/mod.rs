@@ -3,6 +3,7 @@
 mod alter;
 mod capture;
 mod copy;
+mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
@@ -28,8 +29,8 @@ pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written};
 use self::tokens::{is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
-use crate::syntax::{Form, Step, start};
-use crate::{Command, Condition, Name, Select, Statement, WhatIf};
+use crate::syntax::{Form, Step, mentions_in, start};
+use crate::{Command, Condition, Mention, Name, Role, Select, Statement, WhatIf};
 
 /// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
@@ -53,17 +54,35 @@ pub(crate) fn scope_text(line: &str) -> Option<String> {
     Some(line.chars().skip(start(condition.span) as usize - 1).collect())
 }
 
+/// Where a statement names relations.
+pub(crate) fn mentions(text: &str) -> Result<Vec<Mention>> {
+    mentions_of(text, |reader| reader.command())
+}
+
+fn mentions_of<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<Vec<Mention>> {
+    with_reader(text, |reader| {
+        reader.mentions = Some(vec![]);
+        read(reader)?;
+        let mut mentions = reader.mentions.take().unwrap_or_default();
+        mentions.sort_by_key(Mention::position);
+        mentions.dedup_by_key(|mention| mention.position());
+        Ok(mentions)
+    })
+}
+
 fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let tokens = tokenize(text)?;
     let dialect = Ours::for_tokens(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
-    read(&mut Reader { text, ascii: text.is_ascii(), parser })
+    read(&mut Reader { text, ascii: text.is_ascii(), parser, mentions: None })
 }
 
 struct Reader<'a> {
     text: &'a str,
     ascii: bool,
     parser: Parser<'a>,
+    /// Those so far, if they are wanted.
+    mentions: Option<Vec<Mention>>,
 }
 
 impl<'a> Reader<'a> {
@@ -78,7 +97,7 @@ impl<'a> Reader<'a> {
             return Err(self.unexpected("the end of the statement"));
         }
         let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
-        Ok(Some(Statement { text, placeholders, command }))
+        Ok(Some(Statement { text, position, placeholders, command }))
     }
 
     fn command(&mut self) -> Result<Command> {
@@ -91,14 +110,10 @@ impl<'a> Reader<'a> {
             let or_replace = self.words(&["or", "replace"]);
             if self.word("capture") {
                 return self.create_capture(explain, or_replace).map(Command::CreateCapture);
-            } else if !explain && self.word("scenario") {
-                return self.create_scenario(or_replace);
-            } else if !explain && !or_replace && self.word("table") {
-                return self.create_table();
+            } else if explain {
+                return Err(self.unexpected("CAPTURE"));
             }
-            return Err(self
-                .unsupported_since(position)
-                .with_hint("Tables, captures, scenarios and users can be created."));
+            return self.create(position, or_replace);
         }
         let what_if = self.what_if()?;
         if self.at_query() {
@@ -119,8 +134,10 @@ impl<'a> Reader<'a> {
             self.copy()
         } else if ["insert", "update", "delete"].iter().any(|verb| self.at_word(verb)) {
             self.change()
-        } else if self.words(&["alter", "table"]) {
+        } else if self.words(&["alter", "table"]) || self.words(&["alter", "view"]) {
             self.alter_table().map(Command::AlterTable)
+        } else if let Some(verb) = self.one_of(&["analyze", "vacuum"]) {
+            Ok(self.needless(if verb == "analyze" { "ANALYZE" } else { "VACUUM" }))
         } else if self.word("truncate") {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {
@@ -138,23 +155,6 @@ impl<'a> Reader<'a> {
         } else {
             Err(self.unexpected("a statement"))
         }
-    }
-
-    fn drop(&mut self, position: u32) -> Result<Command> {
-        let Some(kind) = self.one_of(&["table", "capture", "scenario"]) else {
-            return Err(self
-                .unsupported_since(position)
-                .with_hint("Tables, captures, scenarios and users can be dropped."));
-        };
-        let if_exists = self.words(&["if", "exists"]);
-        let names = self.list(Self::relation)?;
-        // Nothing depends on a table or a capture, so both mean the same.
-        self.one_of(&["cascade", "restrict"]);
-        Ok(match kind {
-            "table" => Command::DropTables { names, if_exists },
-            "capture" => Command::DropCaptures { names, if_exists },
-            _ => Command::DropScenarios { names, if_exists },
-        })
     }
 
     fn why_not(&mut self, what_if: Option<WhatIf>) -> Result<Command> {
@@ -177,7 +177,8 @@ impl<'a> Reader<'a> {
     fn select(&mut self) -> Result<Select> {
         let [select, star, from, name, end] = self.parser.peek_tokens_ref().map(|next| &next.token);
         // A keyword in the place of the name may begin something else.
-        let is_bare = is_word(select, "select")
+        let is_bare = self.mentions.is_none()
+            && is_word(select, "select")
             && *star == Token::Mul
             && is_word(from, "from")
             && matches!(name, Token::Word(name) if name.keyword == Keyword::NoKeyword)
@@ -191,7 +192,7 @@ impl<'a> Reader<'a> {
 
     fn tree(&mut self) -> Result<Box<ast::Query>> {
         if self.word("table") {
-            return Ok(table::select_from(&self.read(|parser| parser.parse_object_name(false))?, &[]));
+            return Ok(table::select_from(&self.object_name(Role::Named)?, &[]));
         }
         self.read(Parser::parse_query)
     }
@@ -212,10 +213,16 @@ impl<'a> Reader<'a> {
     }
 
     fn relation(&mut self) -> Result<Name> {
+        self.object_name(Role::Named).map(|name| Name::of_relation(&name))
+    }
+
+    fn object_name(&mut self, role: Role) -> Result<ast::ObjectName> {
         if !matches!(self.peek(), Token::Word(_)) {
             return Err(self.unexpected("a name"));
         }
-        self.read(|parser| parser.parse_object_name(false)).map(|name| Name::of_relation(&name))
+        let name = self.read(|parser| parser.parse_object_name(false))?;
+        self.mentions.iter_mut().for_each(|mentions| mentions.push(Mention::of(&name, role)));
+        Ok(name)
     }
 
     fn string(&mut self) -> Result<String> {
@@ -338,9 +345,13 @@ impl<'a> Reader<'a> {
     }
 
     /// Lets `sqlparser` read something.
-    fn read<T>(&mut self, part: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
+    fn read<T: Visit>(&mut self, part: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
         let (first, position) = (self.parser.index(), self.position());
-        part(&mut self.parser).map_err(|error| {
+        let read = part(&mut self.parser);
+        if let (Ok(read), Some(mentions)) = (&read, &mut self.mentions) {
+            mentions.extend(mentions_in(read));
+        }
+        read.map_err(|error| {
             let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
                 return too_complex("levels of nesting", MAX_PARSER_DEPTH).at(position);
             };
@@ -381,8 +392,8 @@ impl<'a> Reader<'a> {
 }
 
 /// PostgreSQL's other statements.
-const UNSUPPORTED_VERBS: &str = "alter analyze call checkpoint close cluster comment declare do execute fetch grant \
-    import listen load lock merge move notify prepare reassign refresh reindex revoke unlisten vacuum";
+const UNSUPPORTED_VERBS: &str = "alter call checkpoint close cluster comment declare do execute fetch grant \
+    import listen load lock merge move notify prepare reassign refresh reindex revoke unlisten";
 
 /// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
 pub(crate) fn is_shallow(tree: &impl Visit) -> bool {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use exact::{Error, Result};
 use sqlparser::tokenizer::Token;
 
-use super::{Reader, with_reader};
+use super::{Reader, mentions_of, with_reader};
 use crate::syntax::{Origin, Step};
-use crate::{Command, Condition, Name, Statement, WhatIf};
+use crate::{Command, Condition, Name, Qualifier, Rewritten, Statement, WhatIf};
 
 /// An argument of such a function.
 pub(crate) enum Text {
@@ -26,33 +26,36 @@ pub(crate) fn arguments(call: &str) -> Result<Vec<Text>> {
     Ok(super::tokenize(call)?.into_iter().filter_map(text).collect())
 }
 
-pub(crate) fn relation(text: &str) -> Result<Name> {
-    whole(text, |reader| reader.relation())
+pub(crate) fn relation(text: &str, qualifier: Option<Qualifier>) -> Result<Name> {
+    whole(text, qualifier, |reader| reader.relation())
 }
 
-pub(crate) fn condition(text: &str) -> Result<Condition> {
-    whole(text, |reader| reader.expr()).map(|condition| Condition(Arc::new(condition)))
+pub(crate) fn condition(text: &str, qualifier: Option<Qualifier>) -> Result<Condition> {
+    whole(text, qualifier, |reader| reader.expr()).map(|condition| Condition(Arc::new(condition)))
 }
 
 /// Statements parted by semicolons.
-pub(crate) fn what_if(text: &str) -> Result<WhatIf> {
+pub(crate) fn what_if(text: &str, qualifier: Option<Qualifier>) -> Result<WhatIf> {
     // The line's end closes a comment.
-    let steps = whole(&format!("({text}\n)"), |reader| reader.lines(Reader::step))?;
+    let steps = whole(&format!("({text}\n)"), qualifier, |reader| reader.lines(Reader::step))?;
     Ok(WhatIf(steps.into_iter().map(|step| Arc::new(Step { origin: Origin::Quoted, ..step })).collect()))
 }
 
 /// A statement that only asks, and gives rows.
-pub(crate) fn question(text: &str) -> Result<Statement> {
-    let command = whole(text, |reader| reader.command())?;
+pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<Statement> {
+    let command = whole(text, qualifier, |reader| reader.command())?;
     if !matches!(command, Command::Select { .. } | Command::Explore { .. } | Command::WhyNot { .. }) {
         return Err(Error::unsupported("this statement in FROM")
             .with_hint("It takes SELECT, WHY NOT, COMPARE, SWEEP and SEEK."));
     }
-    Ok(Statement { text: text.to_owned(), placeholders: 0, command })
+    Ok(Statement { text: text.to_owned(), position: 1, placeholders: 0, command })
 }
 
 /// Reads all of the text as one part.
-fn whole<T>(text: &str, part: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
+fn whole<T>(text: &str, qualifier: Option<Qualifier>, part: impl Fn(&mut Reader) -> Result<T>) -> Result<T> {
+    if let Some(qualifier) = qualifier {
+        return whole(&Rewritten::qualified(text, mentions_of(text, &part)?, qualifier)?.text, None, part);
+    }
     with_reader(text, |reader| {
         let read = part(reader)?;
         if *reader.peek() != Token::EOF {

@@ -22,7 +22,8 @@ impl Reader<'_> {
             Command::Deallocate(self.all_or(|reader| Ok(reader.name()?.text))?)
         } else if self.word("discard") {
             let what = self.one_of(&["all", "plans", "sequences", "temp", "temporary"]);
-            Command::Discard { all: what.ok_or_else(|| self.unexpected("ALL"))? == "all" }
+            let what = what.ok_or_else(|| self.unexpected("ALL"))?;
+            Command::Discard { all: what == "all", temporary: !matches!(what, "plans" | "sequences") }
         } else {
             return Ok(None);
         }))

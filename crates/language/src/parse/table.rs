@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Result};
+use exact::{Error, Result};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -13,30 +13,9 @@ use crate::alteration::Storage;
 use crate::{Command, CreateTable, CreateTableAs, Layout, Name, Select, Table, TableColumn, bind};
 
 impl Reader<'_> {
-    /// The name of a table or a capture that is to be made.
-    pub(super) fn new_relation(&mut self) -> Result<Name> {
-        let name = self.relation()?;
-        if name.text.contains('.') || name.text.is_empty() {
-            let hint = "Tables and captures are in the schema public, and their names hold no dot.";
-            let message = format!("cannot create \"{}\"", name.text);
-            return Err(Error::new(Code::new(b"3F000"), message).with_hint(hint).at(name.position));
-        }
-        Ok(name)
-    }
-
-    /// A new name without a schema. A dot would make it look like one that has.
-    pub(super) fn simple_name(&mut self) -> Result<Name> {
-        let name = self.name()?;
-        if name.text.contains('.') || name.text.is_empty() {
-            let error = Error::new(Code::new(b"42602"), format!("cannot create \"{}\"", name.text));
-            return Err(error.with_hint("A name here holds no dot.").at(name.position));
-        }
-        Ok(name)
-    }
-
-    pub(super) fn create_table(&mut self) -> Result<Command> {
+    pub(super) fn create_table(&mut self, is_temporary: bool) -> Result<Command> {
         let if_not_exists = self.words(&["if", "not", "exists"]);
-        let name = self.new_relation()?;
+        let name = self.new_relation(is_temporary)?;
         // A list of names, where a list of columns would go on with a type.
         let is_only_names = matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen);
         if *self.peek() != Token::LParen || is_only_names {
@@ -77,6 +56,8 @@ impl Reader<'_> {
                 storage.keys = self.enclosed(Self::name)?;
             } else if self.word("distributed") {
                 return Err(self.unexpected("BY (column), REPLICATED or RANDOMLY"));
+            } else if self.words(&["on", "commit", "preserve", "rows"]) {
+                continue;
             } else if !self.words(&["partition", "by"]) {
                 return Ok(storage);
             } else if ["range", "list", "hash"].iter().any(|word| self.at_word(word)) {

@@ -42,7 +42,7 @@ impl Reader<'_> {
             }
             (parameter, None, Verb::Set(self.value()?))
         } else if self.word("scenario") {
-            (self.relation()?, None, Verb::Scenario)
+            (self.name()?, None, Verb::Scenario)
         } else {
             for verb in ["with", "merge", "truncate"] {
                 self.refuse_word(verb)?;

@@ -37,7 +37,7 @@ const VARCHAR_OID: i32 = 1043;
 
 /// Each relation, and the query that makes it. `declared` has a row for each column in the listing, and
 /// `users` one for each user.
-const DERIVED: [(&str, &str); 7] = [
+const DERIVED: [(&str, &str); 9] = [
     (
         "pg_catalog.pg_roles",
         "SELECT (row_number() OVER ())::int AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit,
@@ -47,15 +47,28 @@ const DERIVED: [(&str, &str); 7] = [
     ),
     (
         "pg_catalog.pg_class",
-        "SELECT c.* REPLACE (coalesce(d.owner, c.relowner) AS relowner), NULL::text AS reloptions
-         FROM pg_catalog.pg_class c
-         LEFT JOIN declared d ON d.relation = c.relname AND d.position = 1",
+        "SELECT c.* REPLACE (coalesce(d.owner, c.relowner) AS relowner, coalesce(d.kind, c.relkind) AS relkind),
+                NULL::text AS reloptions
+         FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+         LEFT JOIN declared d ON d.namespace = n.nspname AND d.relation = c.relname AND d.position = 1",
     ),
     (
         "pg_catalog.pg_attribute",
         "SELECT a.* REPLACE (coalesce(d.type, a.atttypid) AS atttypid, coalesce(d.modifier, a.atttypmod) AS atttypmod)
          FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
-         LEFT JOIN declared d ON d.relation = c.relname AND d.position = a.attnum",
+         LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+         LEFT JOIN declared d ON d.namespace = n.nspname AND d.relation = c.relname AND d.position = a.attnum",
+    ),
+    (
+        "pg_catalog.pg_views",
+        "SELECT namespace AS schemaname, relation AS viewname, NULL::text AS viewowner, NULL::text AS definition
+         FROM declared WHERE kind = 'v' AND position = 1",
+    ),
+    (
+        "pg_catalog.pg_tables",
+        "SELECT t.* FROM pg_catalog.pg_tables t
+         LEFT JOIN pg_catalog.pg_views v ON v.schemaname = t.schemaname AND v.viewname = t.tablename
+         WHERE v.viewname IS NULL",
     ),
     (
         "pg_catalog.pg_database",
@@ -69,7 +82,7 @@ const DERIVED: [(&str, &str); 7] = [
     (
         "information_schema.tables",
         "SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-                'BASE TABLE' AS table_type
+                CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type
          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace",
     ),
     (
@@ -90,6 +103,8 @@ const DERIVED: [(&str, &str); 7] = [
 #[derive(Default)]
 pub struct Identities {
     owners: Vec<String>,
+    /// Of each relation.
+    pub schemas: HashMap<String, String>,
     pub comments: HashMap<String, String>,
     /// By name.
     pub types: HashMap<String, String>,
@@ -144,10 +159,20 @@ impl Context {
         let listing = &contents.listing;
         self.shown = None;
         let [public, pg_catalog, information] = [(); 3].map(|()| Arc::new(MemorySchemaProvider::new()));
-        for Listed { table, .. } in listing {
+        let mut schemas = HashMap::from([
+            ("public", public),
+            ("pg_catalog", pg_catalog.clone()),
+            ("information_schema", information),
+        ]);
+        for Listed { table, kind, .. } in listing {
+            let (schema, name) = schema_and_name(&table.name);
+            let schema = schemas.entry(schema).or_default();
+            if *kind == Kind::Schema {
+                continue;
+            }
             let fields = table.columns.iter().map(|c| Field::new(&c.name, shown_type(c.ty), !c.not_null));
             let empty = MemTable::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), vec![vec![]])?;
-            public.register_table(table.name.clone(), Arc::new(empty))?;
+            schema.register_table(name.to_owned(), Arc::new(empty))?;
         }
         for name in self.library.table_names() {
             if let Some(table) = self.library.table(&name).await? {
@@ -155,7 +180,10 @@ impl Context {
             }
         }
         // Only when they are full, since queries that are running may list them.
-        for (name, schema) in [("public", public), ("pg_catalog", pg_catalog), ("information_schema", information)] {
+        for dropped in self.catalog.schema_names().iter().filter(|name| !schemas.contains_key(name.as_str())) {
+            self.catalog.deregister_schema(dropped, true)?;
+        }
+        for (name, schema) in schemas {
             self.catalog.register_schema(name, schema)?;
         }
         self.derive(contents).await?;
@@ -180,10 +208,14 @@ impl Context {
     }
 
     async fn identify(&self, listing: &[Listed]) -> Result<Identities> {
-        let relations = self.pairs("SELECT relname, oid FROM pg_catalog.pg_class").await?;
+        let relations = "FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace";
+        let schemas = self.pairs(&format!("SELECT c.oid, nspname {relations}")).await?;
+        let whole_name = "CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname";
+        let relations = self.pairs(&format!("SELECT {whole_name}, c.oid {relations}")).await?;
         let captures = listing.iter().filter(|listed| listed.kind == Kind::Capture);
         let captures = captures.filter_map(|listed| relations.get(&listed.table.name));
         Ok(Identities {
+            schemas,
             owners: listing.iter().map(|listed| listed.owner.clone()).collect(),
             comments: captures.map(|oid| (oid.clone(), "capture".to_owned())).collect(),
             types: self.pairs("SELECT typname, oid FROM pg_catalog.pg_type").await?,
@@ -236,22 +268,28 @@ pub async fn collect(planned: DataFrame) -> Result<(SchemaRef, Vec<RecordBatch>)
     Ok((stream.schema(), batches))
 }
 
+fn schema_and_name(name: &str) -> (&str, &str) {
+    name.split_once('.').unwrap_or(("public", name))
+}
+
 /// As a `WITH` clause, since a table would list itself.
 fn declared(Contents { listing, users }: &Contents) -> String {
     let quoted = |name: &str| format!("'{}'", name.replace('\'', "''"));
     let users: Vec<_> =
         users.iter().map(|user| format!("({}, {})", quoted(&user.name), user.role == Role::Administrator)).collect();
-    let columns = listing.iter().zip(FIRST_OWNER_OID..).flat_map(|(Listed { table, .. }, owner)| {
+    let columns = listing.iter().zip(FIRST_OWNER_OID..).flat_map(|(Listed { table, kind, .. }, owner)| {
+        let (schema, name) = schema_and_name(&table.name);
+        let kind = if *kind == Kind::View { "'v'" } else { "'r'" };
         table.columns.iter().zip(1..).map(move |(column, position)| {
             let (oid, modifier) = oid_and_modifier(column);
-            format!(", ({}, {owner}, {position}, {oid}, {modifier})", quoted(&table.name))
+            format!(", ({}, {owner}, {position}, {oid}, {modifier}, {}, {kind})", quoted(name), quoted(schema))
         })
     });
     format!(
         "WITH declared AS (
            SELECT column1 AS relation, column2::int AS owner, column3 AS position, column4::int AS type,
-                  column5::int AS modifier
-           FROM (VALUES ('', 0, 0, 0, 0){})),
+                  column5::int AS modifier, column6 AS namespace, column7 AS kind
+           FROM (VALUES ('', 0, 0, 0, 0, '', ''){})),
          users AS (SELECT column1 AS name, column2 AS is_administrator FROM (VALUES {}))",
         columns.collect::<String>(),
         users.join(", ")

@@ -27,8 +27,15 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         settings.get("server_version").map_or("", String::as_str),
         env!("CARGO_PKG_VERSION")
     );
-    let [owners, comments, types] = [(); 3].map(|()| identities.clone());
+    let [owners, comments, types, relations] = [(); 4].map(|()| identities.clone());
+    let is_listed =
+        |schema: &&String| query.contents.listing.iter().any(|it| it.table.name.strip_suffix('.') == Some(schema));
+    let current_schema = query.search_path.iter().find(|schema| *schema == "public" || is_listed(schema));
+    let visible = [&query.search_path[..], &["pg_catalog".into(), language::TEMPORARY_SCHEMA.into()]].concat();
+    let is_visible = move |oid: &str| Some(visible.contains(relations.schemas.get(oid)?).to_string());
     vec![
+        constant("current_schema", DataType::Utf8, current_schema.map(String::as_str)),
+        lookup("pg_table_is_visible", DataType::Boolean, is_visible),
         constant("version", DataType::Utf8, Some(&version)),
         constant("session_user", DataType::Utf8, Some(&query.user.name)),
         constant("pg_backend_pid", DataType::Int32, Some(&query.pid.to_string())),

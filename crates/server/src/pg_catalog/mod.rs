@@ -92,6 +92,7 @@ pub struct Query {
     /// The process id of the session that asks.
     pub pid: i32,
     pub settings: Vec<(String, String)>,
+    pub search_path: Vec<String>,
     pub contents: Contents,
     /// Empty unless it [needs them](needs_sessions).
     pub sessions: Vec<Activity>,

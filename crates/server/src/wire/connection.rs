@@ -280,7 +280,7 @@ impl Connection {
                 self.prepared.get(name)?;
                 self.prepared.remove(name);
             }
-            Command::Deallocate(None) | Command::Discard { all: true } => self.prepared = Default::default(),
+            Command::Deallocate(None) | Command::Discard { all: true, .. } => self.prepared = Default::default(),
             _ => {}
         }
         Ok(())

@@ -4,6 +4,7 @@ mod changes;
 mod copy_files;
 mod copy_text;
 mod limits;
+mod names;
 mod node;
 mod sessions;
 mod tables;

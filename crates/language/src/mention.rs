@@ -1,0 +1,125 @@
+//! Where a text names relations, and the same text with something else in those places.
+//!
+//! The binder knows neither search paths nor views. Both are dealt with before it, by writing the statement out: a bare
+//! name gets its schema, and a view's name gives way to its query. So whatever is kept as text (a capture, a view, a
+//! named scenario) means the same in every session, and `WHY NOT` can relax a condition inside a view like any other.
+//!
+//! ```text
+//! SELECT * FROM big JOIN plans USING (id)
+//! SELECT * FROM sales.big JOIN plans USING (id)
+//! SELECT * FROM (SELECT id FROM sales.calls WHERE seconds > 60) AS big JOIN plans USING (id)
+//! ```
+
+use std::ops::Range;
+
+use exact::{Error, Result};
+use sqlparser::ast;
+
+use crate::Name;
+
+/// One place where a relation is named.
+#[derive(Clone, Debug)]
+pub struct Mention {
+    /// As [`crate::Statement::relations`] has it.
+    pub name: String,
+    /// Whether it was written without a schema.
+    pub is_bare: bool,
+    pub role: Role,
+    /// Positions, which count characters from 1.
+    span: Range<u32>,
+}
+
+/// What a statement does with a relation that it names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    /// It is an item of `FROM`, so a subquery could stand in its place.
+    Read { has_alias: bool },
+    /// It is changed, described or dropped.
+    Named,
+    /// It is to be made.
+    Created,
+}
+
+/// Gives the name to write in the place of a mention, if that is another.
+pub type Qualifier<'a> = &'a (dyn Fn(&Mention) -> Result<Option<String>> + Sync);
+
+impl Mention {
+    pub(crate) fn of(name: &ast::ObjectName, role: Role) -> Mention {
+        let Name { text, position } = Name::of_relation(name);
+        let last = name.0.last().and_then(ast::ObjectNamePart::as_ident);
+        let end = last.map_or(position, |ident| ident.span.end.column as u32);
+        Mention { name: text, is_bare: name.0.len() == 1, role, span: position..end }
+    }
+
+    /// Where it starts.
+    pub fn position(&self) -> u32 {
+        self.span.start
+    }
+
+    /// Those of one statement, in the order written.
+    pub fn all_in(statement: &str) -> Result<Vec<Mention>> {
+        crate::parse::mentions(statement)
+    }
+}
+
+/// A text in which some mentions have been replaced.
+pub struct Rewritten {
+    pub text: String,
+    /// The span of each mention in the original, and the length of what replaced it.
+    replaced: Vec<(Range<u32>, u32)>,
+}
+
+impl Rewritten {
+    /// The mentions must be in the order written.
+    pub fn new(original: &str, replacements: Vec<(Mention, String)>) -> Rewritten {
+        let mut rewritten = Rewritten { text: String::new(), replaced: vec![] };
+        let mut rest = original.chars();
+        let mut position = 1;
+        for (Mention { span, .. }, replacement) in replacements {
+            rewritten.text.extend(rest.by_ref().take((span.start - position) as usize));
+            rest.by_ref().take(span.len()).for_each(drop);
+            // A quoted name needs no space around it, and its replacement may.
+            let gap = |neighbour: Option<char>| if neighbour.is_some_and(is_part_of_name) { " " } else { "" };
+            let replacement = [gap(rewritten.text.chars().last()), &replacement, gap(rest.clone().next())].concat();
+            rewritten.text.push_str(&replacement);
+            position = span.end;
+            rewritten.replaced.push((span, replacement.chars().count() as u32));
+        }
+        rewritten.text.extend(rest);
+        rewritten
+    }
+
+    /// With the names that a qualifier gives.
+    pub fn qualified(original: &str, mentions: Vec<Mention>, qualifier: Qualifier) -> Result<Rewritten> {
+        let mut replacements = vec![];
+        for mention in mentions {
+            let name = qualifier(&mention).map_err(|error| error.at(mention.position()))?;
+            replacements.extend(name.map(|name| (mention, crate::quote_relation(&name))));
+        }
+        Ok(Rewritten::new(original, replacements))
+    }
+
+    /// Whether it differs from the original.
+    pub fn is_changed(&self) -> bool {
+        !self.replaced.is_empty()
+    }
+
+    /// An error in this text, as one in the original. Whatever is wrong inside a replacement is the mention's fault.
+    pub fn blame(&self, error: Error) -> Error {
+        let original = |mut position: u32| {
+            for (span, length) in &self.replaced {
+                match position.checked_sub(span.start) {
+                    None => break,
+                    Some(offset) if offset < *length => return span.start,
+                    Some(offset) => position = span.end + offset - length,
+                }
+            }
+            position
+        };
+        Error { position: error.position.map(original), ..error }
+    }
+}
+
+fn is_part_of_name(character: char) -> bool {
+    character.is_alphanumeric() || matches!(character, '_' | '"')
+}

@@ -1,0 +1,104 @@
+//! `CREATE` and `DROP`, and the names of what is created.
+
+use exact::{Code, Error, Result};
+use sqlparser::ast::ObjectNamePart;
+use sqlparser::tokenizer::Token;
+
+use super::Reader;
+use crate::{Command, CreateView, DropNames, Kind, Name, Role, TEMPORARY_SCHEMA, in_schema};
+
+const KINDS_HINT: &str = "There are tables, views, schemas, captures, scenarios and users.";
+
+impl Reader<'_> {
+    /// Anything but a capture or a user. The statement starts at `position`.
+    pub(super) fn create(&mut self, position: u32, or_replace: bool) -> Result<Command> {
+        if self.word("scenario") {
+            return self.create_scenario(or_replace);
+        } else if !or_replace && self.word("schema") {
+            let if_not_exists = self.words(&["if", "not", "exists"]);
+            return Ok(Command::CreateSchema { name: self.simple_name()?, if_not_exists });
+        } else if !or_replace && self.word("index") {
+            return Ok(self.needless("CREATE INDEX"));
+        }
+        self.one_of(&["global", "local"]);
+        let is_temporary = self.one_of(&["temporary", "temp", "unlogged"]).is_some_and(|word| word != "unlogged");
+        if self.word("view") {
+            self.create_view(or_replace, is_temporary).map(Command::CreateView)
+        } else if !or_replace && self.word("table") {
+            self.create_table(is_temporary)
+        } else {
+            Err(self.unsupported_since(position).with_hint(KINDS_HINT))
+        }
+    }
+
+    fn create_view(&mut self, or_replace: bool, is_temporary: bool) -> Result<CreateView> {
+        let name = self.new_relation(is_temporary)?;
+        let columns = if *self.peek() == Token::LParen { self.enclosed(Self::name)? } else { Vec::new() };
+        self.expect_word("as")?;
+        let first_token = self.parser.index();
+        let position = self.position();
+        let select = self.select()?;
+        if self.placeholders_since(first_token)? > 0 {
+            let hint = "It is kept as it is written, so write the values into it.";
+            return Err(Error::unsupported("a bound parameter in a view").with_hint(hint).at(position));
+        }
+        Ok(CreateView { name, or_replace, columns, select, query_text: self.text_since(position).to_owned() })
+    }
+
+    /// Passes over the rest of a statement for which there is nothing to do.
+    pub(super) fn needless(&mut self, tag: &'static str) -> Command {
+        while !self.at_end() {
+            self.parser.advance_token();
+        }
+        Command::Needless(tag)
+    }
+
+    pub(super) fn drop(&mut self, position: u32) -> Result<Command> {
+        let kinds = [Kind::Table, Kind::View, Kind::Capture, Kind::Scenario, Kind::Schema];
+        let Some(kind) = kinds.into_iter().find(|kind| self.word(&kind.to_string())) else {
+            return match self.word("index") {
+                true => Ok(self.needless("DROP INDEX")),
+                false => Err(self.unsupported_since(position).with_hint(KINDS_HINT)),
+            };
+        };
+        let if_exists = self.words(&["if", "exists"]);
+        let names =
+            self.list(if matches!(kind, Kind::Scenario | Kind::Schema) { Self::name } else { Self::relation })?;
+        let cascade = self.one_of(&["cascade", "restrict"]) == Some("cascade");
+        Ok(Command::Drop(DropNames { kind, names, if_exists, cascade }))
+    }
+
+    /// The name of a table, a view or a capture that is to be made.
+    pub(super) fn new_relation(&mut self, is_temporary: bool) -> Result<Name> {
+        if is_temporary {
+            if self.word(TEMPORARY_SCHEMA) {
+                self.expect(Token::Period)?;
+            }
+            let name = self.simple_name()?;
+            if *self.peek() == Token::Period {
+                return Err(
+                    Error::new(Code::new(b"42P16"), "a temporary relation can be in no other schema").at(name.position)
+                );
+            }
+            return Ok(Name { text: in_schema(TEMPORARY_SCHEMA, &name.text), ..name });
+        }
+        let written = self.object_name(Role::Created)?;
+        written.0.iter().filter_map(ObjectNamePart::as_ident).try_for_each(|part| check_simple(&Name::of(part)))?;
+        Ok(Name::of_relation(&written))
+    }
+
+    /// A new name without a schema.
+    pub(super) fn simple_name(&mut self) -> Result<Name> {
+        let name = self.name()?;
+        check_simple(&name).map(|()| name)
+    }
+}
+
+/// A dot would make a name look like one that has a schema.
+fn check_simple(name: &Name) -> Result<()> {
+    if name.text.contains('.') || name.text.is_empty() {
+        let error = Error::new(Code::new(b"42602"), format!("cannot create \"{}\"", name.text));
+        return Err(error.with_hint("A name here holds no dot.").at(name.position));
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! A statement as the binder can take it: each name with its schema, views written out, and all names looked up.
+
+use std::borrow::Cow;
+
+use exact::{Code, Error, Result};
+use language::{Command, Mention, Qualifier, Rewritten, Statement};
+use tables::Transaction;
+
+use crate::names::{Names, Resolver};
+
+/// A statement at each step of being written out. Most need none.
+pub(crate) struct Resolved<'a> {
+    /// With schemas, as it is to be kept.
+    pub qualified: Cow<'a, Statement>,
+    over_tables: Option<Statement>,
+    steps: Vec<Rewritten>,
+    /// Where it starts in what the client sent.
+    position: u32,
+}
+
+impl Resolved<'_> {
+    /// What is to be bound.
+    pub fn statement(&self) -> &Statement {
+        self.over_tables.as_ref().unwrap_or(&self.qualified)
+    }
+
+    /// An error in [`Resolved::statement`], as one in what the client sent.
+    pub fn blame(&self, error: Error) -> Error {
+        if self.steps.is_empty() {
+            return error;
+        }
+        self.in_message(self.steps.iter().rev().fold(error, |error, step| step.blame(error)))
+    }
+
+    fn in_message(&self, error: Error) -> Error {
+        Error { position: error.position.map(|position| position + self.position - 1), ..error }
+    }
+
+    fn qualify(&mut self, qualifier: Qualifier) -> Result<()> {
+        let text = &self.qualified.text;
+        let rewritten = Mention::all_in(text).and_then(|mentions| Rewritten::qualified(text, mentions, qualifier));
+        let rewritten = rewritten.map_err(|error| self.in_message(error))?;
+        if rewritten.is_changed() {
+            self.qualified = Cow::Owned(Statement::parse(&rewritten.text)?);
+            self.steps.push(rewritten);
+        }
+        Ok(())
+    }
+
+    async fn write_out_views(&mut self, transaction: &Transaction) -> Result<()> {
+        let rewritten = transaction.write_out_views(&self.qualified.text).await.map_err(without_position)?;
+        self.over_tables = Some(Statement::parse(&rewritten.text).map_err(without_position)?);
+        self.steps.push(rewritten);
+        Ok(())
+    }
+}
+
+impl Resolver<'_> {
+    /// The statement is inside `depth` others. One that stands in `FROM` got its schemas when its string was read.
+    pub async fn resolve<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
+        let qualified = Cow::Borrowed(statement);
+        let mut resolved = Resolved { qualified, over_tables: None, steps: vec![], position: statement.position };
+        let path = match reads_nothing_stored(statement) {
+            true => None,
+            false => self.transaction.search_path(self.search_path).await?,
+        };
+        let qualify = path.map(|path| move |mention: &Mention| path.qualify(mention));
+        let qualifier = qualify.as_ref().map(|qualify| qualify as Qualifier);
+        if let Some(qualifier) = qualifier.filter(|_| depth == 0) {
+            resolved.qualify(qualifier)?;
+        }
+        let mut names =
+            Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
+        if !names.scope.to_write_out.is_empty() && depth == 0 {
+            resolved.write_out_views(self.transaction).await?;
+            names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
+        }
+        match names.scope.to_write_out.first() {
+            None => Ok((resolved, names)),
+            Some(view) => Err(Error::new(Code::new(b"42809"), format!("\"{view}\" is a view"))
+                .with_hint("A view can be read in FROM, outside any string. To change its rows, name its tables.")),
+        }
+    }
+}
+
+/// Such a query must be answered even by a node that is cut off from the catalog.
+fn reads_nothing_stored(statement: &Statement) -> bool {
+    matches!(&statement.command, Command::Select { what_if: None, select, .. }
+        if select.relations().iter().all(|name| name.starts_with("whatif.")))
+}
+
+pub(crate) fn without_position(error: Error) -> Error {
+    Error { position: None, ..error }
+}

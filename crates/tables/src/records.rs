@@ -1,0 +1,71 @@
+//! What the entries of tables, captures and views record about themselves.
+
+use std::sync::Arc;
+
+use exact::{Expr, Value};
+use language::Argument;
+use serde::{Deserialize, Serialize};
+use term_executor::Summary;
+
+/// Tells a table from all others that have had, or will have, its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableId(pub(crate) u64);
+
+/// Which state of which table an entry is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Version {
+    pub table: TableId,
+    /// Grows whenever the rows or the columns change.
+    pub number: u64,
+    /// The number of the last version that did more than append.
+    pub rewritten_in: u64,
+    /// The number of the last version that changed the columns.
+    pub altered_in: u64,
+    /// `PARTITION BY`. Rows that differ in it never share a file.
+    pub partition_by: Option<Expr>,
+    /// Has seen all of its rows, and perhaps some that have been deleted since.
+    pub summary: Summary,
+}
+
+/// What a capture was made from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Origin {
+    /// The `CREATE CAPTURE` statement that would make it again.
+    pub definition: String,
+    /// The same with the views that it reads written out, as they were then.
+    pub over_tables: String,
+    /// The values that were bound to its `$1`, `$2` and so on.
+    pub arguments: Arc<[Argument]>,
+    /// When it was made or last refreshed, as a timestamp.
+    pub captured_at: Value,
+    pub tables: Vec<PinnedTable>,
+}
+
+/// The version of a table that a capture stands for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PinnedTable {
+    /// As the capture knows it.
+    pub name: String,
+    pub id: TableId,
+    pub number: u64,
+}
+
+/// A query that has a name.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct View {
+    /// As written, but that a bare name is one of the schema `public`.
+    pub query: String,
+    /// The tables, views and captures that it names.
+    pub inputs: Vec<ViewInput>,
+}
+
+/// A relation that a view reads. The view goes on reading it as it was, whatever is renamed or added.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ViewInput {
+    /// Its name in the view's query.
+    pub written: String,
+    /// Its name now.
+    pub name: String,
+    /// The names of its columns when the view was made.
+    pub columns: Vec<String>,
+}

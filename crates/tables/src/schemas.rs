@@ -1,0 +1,120 @@
+//! Schemas, and the search path by which a bare name finds its own.
+//!
+//! A relation's name holds its schema, as in `sales.calls`, unless that is `public`. The schema itself is an entry named
+//! `sales.`, so a table can be called `sales` too.
+
+use std::collections::BTreeMap;
+
+use cluster::Names;
+use exact::{Code, Error, Result};
+use language::{Kind, Mention, Name, Role, TEMPORARY_SCHEMA, Table, in_schema, is_temporary};
+
+use crate::entry::{Body, Entry, unknown};
+use crate::errors::from_cluster;
+use crate::transaction::Transaction;
+
+const PUBLIC: &str = "public";
+
+/// The name of a schema's entry, with which the names of all its relations start.
+pub fn schema_entry(schema: &str) -> String {
+    format!("{schema}.")
+}
+
+/// Whether nobody can create this schema, or anything in it.
+fn is_reserved(schema: &str) -> bool {
+    schema.starts_with("pg_") || matches!(schema, "whatif" | "information_schema")
+}
+
+impl Entry {
+    /// A schema's entry.
+    pub fn new_schema(owner: String, schema: &str) -> Entry {
+        Entry { owner, table: Table::of_fields(&schema_entry(schema), &[]), relations: vec![], body: Body::Schema }
+    }
+}
+
+impl Transaction {
+    /// Fails unless a relation of this kind can be in the schema that the name has.
+    pub async fn check_schema_of(&self, kind: Kind, name: &str) -> Result<()> {
+        let Some((schema, _)) = name.rsplit_once('.') else { return Ok(()) };
+        if schema == TEMPORARY_SCHEMA && kind != Kind::Capture {
+            Ok(())
+        } else if is_reserved(schema) {
+            Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for schema {schema}")))
+        } else if self.find(&schema_entry(schema)).await?.is_none() {
+            Err(Error { position: None, ..unknown(Kind::Schema, &Name { text: schema.into(), position: 1 }) })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails if a schema has this name, or if nobody may give it to one. A named scenario shows as a schema too.
+    pub async fn check_no_schema(&self, schema: &str) -> Result<()> {
+        if is_reserved(schema) {
+            Err(Error::new(Code::new(b"42939"), format!("the name \"{schema}\" is reserved")))
+        } else if schema == PUBLIC || self.find(&schema_entry(schema)).await?.is_some() {
+            Err(Error::new(Code::new(b"42P06"), format!("schema \"{schema}\" already exists")))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// How bare names are to be looked up among these schemas. Absent if each means just what it does in `public`.
+    pub async fn search_path(&self, listed: &[String]) -> Result<Option<SearchPath>> {
+        let mut own: BTreeMap<_, _> = self.temporary.entries.lock().keys().map(|name| (name.clone(), true)).collect();
+        own.extend(self.state.lock().changes.iter().map(|(name, entry)| (name.clone(), entry.is_some())));
+        let has_temporary = own.keys().any(|name| is_temporary(name));
+        let mut schemas: Vec<_> = listed.iter().filter(|schema| !is_reserved(schema)).cloned().collect();
+        if schemas == [PUBLIC] && !has_temporary {
+            return Ok(None);
+        }
+        let committed = match self.snapshot.get() {
+            Some(snapshot) => snapshot.clone(),
+            None => self.cluster.names(|_| false).await.map_err(from_cluster)?,
+        };
+        let path = SearchPath { schemas: vec![], committed, own };
+        schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));
+        Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
+    }
+}
+
+/// The schemas in which a bare name is looked for, after the session's own.
+pub struct SearchPath {
+    /// Those that exist, in order.
+    schemas: Vec<String>,
+    committed: Names,
+    /// Whether each name stands for anything, where the session knows better.
+    own: BTreeMap<String, bool>,
+}
+
+impl SearchPath {
+    /// The whole name that a mention stands for, unless it is as written.
+    pub fn qualify(&self, mention: &Mention) -> Result<Option<String>> {
+        let whole = match mention.name.split_once('.') {
+            _ if mention.is_bare && mention.role == Role::Created => {
+                let schema = self.schemas.first();
+                let none = || Error::new(Code::new(b"3F000"), "no schema has been selected to create in");
+                in_schema(schema.ok_or_else(none)?, &mention.name)
+            }
+            _ if mention.is_bare => self.find(&mention.name),
+            // In a named scenario's schema, a capture is found as it would be without.
+            Some((scenario, capture))
+                if self.exists(scenario) && !self.exists(&schema_entry(scenario)) && !is_reserved(scenario) =>
+            {
+                in_schema(scenario, &if capture.contains('.') { capture.to_owned() } else { self.find(capture) })
+            }
+            _ => return Ok(None),
+        };
+        Ok((whole != mention.name).then_some(whole))
+    }
+
+    /// A name that stands for nothing may still be that of a table which a capture knows.
+    fn find(&self, bare: &str) -> String {
+        let schemas = [TEMPORARY_SCHEMA].into_iter().chain(self.schemas.iter().map(String::as_str));
+        let found = schemas.map(|schema| in_schema(schema, bare)).find(|name| self.exists(name));
+        found.unwrap_or_else(|| in_schema(self.schemas.first().map_or(TEMPORARY_SCHEMA, String::as_str), bare))
+    }
+
+    fn exists(&self, name: &str) -> bool {
+        self.own.get(name).copied().unwrap_or_else(|| self.committed.contains(name))
+    }
+}
