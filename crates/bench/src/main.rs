@@ -79,6 +79,9 @@ struct FuzzFlags {
     /// Also shrink refusals and outcomes that depend on the plan.
     #[arg(long)]
     picky: bool,
+    /// Really change the tables, and refresh the capture, between scenarios.
+    #[arg(long)]
+    with_changes: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -216,8 +219,8 @@ fn main() -> Result<()> {
     }
 }
 
-fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike }: FuzzFlags) -> Result<()> {
-    let report = fuzz::run(&fuzz::Options { campaign: flags.campaign(), picky, max_alike }, |finding| {
+fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike, with_changes }: FuzzFlags) -> Result<()> {
+    let report = fuzz::run(&fuzz::Options { campaign: flags.campaign(), picky, max_alike, with_changes }, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;
         Ok(std::fs::write(path.with_extension("slt"), &finding.sqllogictest_script)?)
     })?;

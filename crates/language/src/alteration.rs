@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Expr, Result, Type, Value};
+use algebra::{Plan, Source};
+use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use crate::table::repeated_column;
-use crate::{CreateTable, Field, Layout, Name, Select, Table, TableColumn, WhatIf, bind};
+use crate::{CreateTable, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
 
 /// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
 #[derive(Clone, Debug)]
@@ -109,13 +110,15 @@ impl Storage {
 }
 
 impl CreateTableAs {
-    /// The table to create for a query with these fields.
-    pub fn table_for(&self, fields: &[Field]) -> Result<CreateTable> {
-        let mut table = Table::of_renamed_fields(&self.name.text, fields, &self.columns)?;
-        for column in &mut table.columns {
+    /// The table to create for its query. `tables` finds those that the query reads, and no capture.
+    pub fn table_for<'a>(&self, query: &Query, tables: &dyn Fn(&str) -> Option<&'a Table>) -> Result<CreateTable> {
+        let mut table = Table::of_renamed_fields(&self.name.text, &query.fields, &self.columns)?;
+        for (column, output) in table.columns.iter_mut().zip(query.plan.columns()) {
+            let declared = declaration(&query.plan, output, tables);
+            column.max_chars = declared.and_then(|(_, max_chars)| max_chars);
             match column.ty {
                 // That all its values have one scale is true of this query, and need not be of rows that come later.
-                Type::Decimal { precision: None, .. } => column.ty = Type::Numeric,
+                Type::Decimal { .. } if declared.is_none() => column.ty = Type::Numeric,
                 Type::Interval | Type::Json => {
                     return Err(Error::unsupported(format_args!("a column of type {}", column.ty))
                         .with_hint(format!("Cast {} to text.", crate::quote(&column.name))));
@@ -124,6 +127,38 @@ impl CreateTableAs {
             }
         }
         self.storage.of(table, self.if_not_exists)
+    }
+}
+
+/// The type and length that someone wrote for a column of a plan: in a table that it comes straight from, or in a cast.
+fn declaration<'a>(
+    plan: &Plan,
+    wanted: Column,
+    tables: &dyn Fn(&str) -> Option<&'a Table>,
+) -> Option<(Type, Option<u32>)> {
+    match plan {
+        Plan::Scan { source: Source::Named(name), columns } => {
+            let (position, _) = columns.iter().find(|(_, column)| *column == wanted)?;
+            tables(name).map(|table| (wanted.ty, table.columns[*position].max_chars))
+        }
+        Plan::Extend { input, column, value } if *column == wanted => match value {
+            Expr::Column(other) => declaration(input, *other, tables),
+            Expr::Call { function: Function::Cast, ty: Type::Decimal { precision: Some(_), .. }, .. } => {
+                Some((wanted.ty, None))
+            }
+            _ => None,
+        },
+        Plan::Union { inputs, columns } => {
+            let place = columns.iter().position(|column| *column == wanted)?;
+            let mut declared = inputs.iter().map(|input| declaration(input, input.columns()[place], tables));
+            // A branch that was cast to the others' type looks like one that was declared so.
+            let is_cast = plan.contains(&|node| matches!(node, Plan::Extend { value: Expr::Call { function: Function::Cast, ty, .. }, .. } if *ty == wanted.ty));
+            declared.next()?.filter(|first| !is_cast && declared.all(|other| other == Some(*first)))
+        }
+        _ => {
+            let input = plan.inputs().into_iter().find(|input| input.columns().contains(&wanted))?;
+            declaration(input, wanted, tables)
+        }
     }
 }
 

@@ -40,6 +40,8 @@ pub enum Command {
     CreateTableAs(CreateTableAs),
     AlterTable(AlterTable),
     Truncate(Vec<Name>),
+    /// `PURGE TABLE name, …`
+    Purge(Vec<Name>),
     CreateCapture(CreateCapture),
     RefreshCapture(Name),
     AlterCapture(AlterCapture),
@@ -288,7 +290,7 @@ impl Statement {
             | Command::CreateTableAs(CreateTableAs { select, .. }) => select.relations(),
             Command::Change(step) => step.relations().into_iter().chain([step.target.text.clone()]).collect(),
             Command::CreateCapture(create) => create.relations(),
-            Command::Truncate(names) => names.iter().map(|name| name.text.clone()).collect(),
+            Command::Truncate(names) | Command::Purge(names) => names.iter().map(|name| name.text.clone()).collect(),
             Command::CopyFrom(CopyFrom { table: name, .. })
             | Command::Insert(Insert { table: name, .. })
             | Command::DescribeCapture(name)

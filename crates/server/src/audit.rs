@@ -131,6 +131,7 @@ fn kind(command: &Command) -> &'static str {
         Command::Explore { .. } => "explore",
         Command::WhyNot { .. } => "why_not",
         Command::CreateCapture(_) => "capture",
+        Command::Change(step) if !step.is_insert() => "change",
         Command::CopyFrom(_) | Command::Insert(_) | Command::Change(_) | Command::CreateTableAs(_) => "load",
         _ => "other",
     }

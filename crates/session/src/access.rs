@@ -30,6 +30,7 @@ impl Writes {
             Command::CreateCapture(create) if create.explain => Writes::Nothing,
             Command::CreateCapture(_)
             | Command::RefreshCapture(_)
+            | Command::Purge(_)
             | Command::AlterCapture(_)
             | Command::CreateScenario(_)
             | Command::Drop(_)
@@ -52,7 +53,9 @@ pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
 pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
     let are_temporary = |names: &[Name]| names.iter().all(|name| is_temporary(&name.text));
     let is_permitted = match command {
-        _ if user.role == Role::Administrator || Writes::of(command) != Writes::Tables => true,
+        _ if user.role == Role::Administrator => true,
+        Command::Purge(_) => false,
+        _ if Writes::of(command) != Writes::Tables => true,
         Command::CreateTable(create) => is_temporary(&create.table.name),
         Command::CreateTableAs(CreateTableAs { name, .. })
         | Command::CreateView(CreateView { name, .. })

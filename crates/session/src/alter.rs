@@ -73,7 +73,10 @@ async fn apply(call: &Call, loader: &Loader, entry: Entry, alteration: &Alterati
         Alteration::SetType { column, to, using } => {
             let old = &table.columns[table.position(column)?];
             let mut new = TableColumn { not_null: old.not_null, ..to.clone() };
-            new.default = Expr::Literal(old.default.clone(), old.ty).cast(new.ty)?.evaluate_row(&|_| Value::Null)?;
+            if !old.default.is_null() {
+                new.default =
+                    Written::column(column).assigned_to(&new, &table)?.evaluate_row(&|_| old.default.clone())?;
+            }
             let value = using.clone().unwrap_or_else(|| Written::column(column)).assigned_to(&new, &table)?;
             return replace_column(call, loader, &entry, column, Some((new, value))).await;
         }

@@ -39,13 +39,16 @@ pub(crate) async fn create_table_as(
     what_if: &WhatIf,
     create: &CreateTableAs,
 ) -> Result<Outcome> {
-    let fields = call.binder(scope).query(&create.select)?.fields;
-    let created = definition::create_table(call, &create.table_for(&fields)?).await?;
+    let query = call.binder(scope).query(&create.select)?;
+    let tables =
+        |name: &str| scope.stored.get(name).filter(|_| !scope.is_capture(name)).map(|found| &found.entry.table);
+    let definition = create.table_for(&query, &tables)?;
+    let created = definition::create_table(call, &definition).await?;
     let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
     let cast = |(field, id): (&language::Field, u32)| {
         Expr::from(Column { id, ty: field.ty }).cast(table.table.columns[id as usize].ty)
     };
-    let casts = fields.iter().zip(0..).map(cast).collect::<Result<Vec<_>>>()?;
+    let casts = query.fields.iter().zip(0..).map(cast).collect::<Result<Vec<_>>>()?;
     let stored = move |batch: Batch| {
         let columns =
             casts.iter().map(|cast| cast.evaluate(batch.rows, &|column| batch.columns[column.id as usize].clone()));

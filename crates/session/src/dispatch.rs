@@ -17,7 +17,7 @@ use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::{Resolved, without_position};
-use crate::{alter, change, definition, drop, query};
+use crate::{alter, change, definition, drop, purge, query};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
 const INNER_DEPTH_MAX: usize = 8;
@@ -164,6 +164,7 @@ async fn carry_out(
         }
         Command::CreateSchema { name, if_not_exists } => definition::create_schema(call, name, *if_not_exists).await,
         Command::Drop(drop) => drop::drop(call, drop).await,
+        Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
         Command::Truncate(names) => definition::truncate(call, scope, names),
         Command::RefreshCapture(name) => {
             build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))

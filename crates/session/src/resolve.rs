@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use exact::{Code, Error, Result};
-use language::{Command, Mention, Qualifier, Rewritten, Statement};
+use language::{Command, Mention, Qualifier, Rewritten, Statement, is_temporary};
 use tables::Transaction;
 
 use crate::names::{Names, Resolver};
@@ -69,6 +69,7 @@ impl Resolver<'_> {
         if let Some(qualifier) = qualifier.filter(|_| depth == 0) {
             resolved.qualify(qualifier)?;
         }
+        refuse_temporary_in_lasting(&resolved.qualified)?;
         let mut names =
             Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
         if !names.scope.to_write_out.is_empty() && depth == 0 {
@@ -79,6 +80,20 @@ impl Resolver<'_> {
             None => Ok((resolved, names)),
             Some(view) => Err(Error::new(Code::new(b"42809"), format!("\"{view}\" is a view"))
                 .with_hint("A view can be read in FROM, outside any string. To change its rows, name its tables.")),
+        }
+    }
+}
+
+/// A capture or a named scenario outlives the session, and means the same to all others.
+fn refuse_temporary_in_lasting(statement: &Statement) -> Result<()> {
+    if !matches!(statement.command, Command::CreateCapture(_) | Command::AlterCapture(_) | Command::CreateScenario(_)) {
+        return Ok(());
+    }
+    match Mention::all_in(&statement.text)?.into_iter().find(|mention| is_temporary(&mention.name)) {
+        None => Ok(()),
+        Some(mention) => {
+            Err(Error::unsupported(format_args!("a capture or a named scenario that names \"{}\"", mention.name))
+                .with_hint("It would outlive the session, and what is temporary does not."))
         }
     }
 }

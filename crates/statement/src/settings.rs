@@ -26,6 +26,8 @@ enum Accepts {
     Anything,
     /// Only these values, without case.
     OneOf(&'static [&'static str]),
+    /// A list of schemas, but none whose relations have to be named in full.
+    SearchPath,
     /// Only these other spellings of the default, without case or spaces.
     Only(&'static [&'static str]),
     Milliseconds,
@@ -62,7 +64,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("merge_limit_terms", "400000", Accepts::Count),
     ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
-    ("search_path", "\"$user\", public", Accepts::Anything),
+    ("search_path", "\"$user\", public", Accepts::SearchPath),
     ("server_encoding", "UTF8", Accepts::Nothing),
     ("server_version", "15.0", Accepts::Nothing),
     ("server_version_num", "150000", Accepts::Nothing),
@@ -172,6 +174,12 @@ impl Settings {
             Accepts::Anything => value.to_owned(),
             Accepts::OneOf(values) if values.contains(&lower.as_str()) => lower,
             Accepts::OneOf(values) => return Err(refused(format!("Available values: {}.", values.join(", ")))),
+            Accepts::SearchPath
+                if schemas_in(value).any(|schema| ["whatif", "information_schema"].contains(&schema)) =>
+            {
+                return Err(refused("Name the relations of whatif and information_schema with their schema.".into()));
+            }
+            Accepts::SearchPath => value.to_owned(),
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
             Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
@@ -201,8 +209,7 @@ impl Settings {
 
     /// The schemas in which a user's bare names are looked for. Some may not exist.
     pub fn search_path(&self, user: &str) -> Vec<String> {
-        let listed = self.get("search_path").expect("it is known").split(',');
-        listed.map(|schema| schema.trim().trim_matches('"').replace("$user", user)).collect()
+        schemas_in(self.get("search_path").expect("it is known")).map(|schema| schema.replace("$user", user)).collect()
     }
 
     /// Whether writes are refused.
@@ -283,6 +290,10 @@ impl Settings {
 /// `whatif.scenario` is no name of the client's own: whoever sets it expects an effect.
 fn known_or_custom(name: &str) -> Result<(&'static str, &'static Accepts)> {
     if name.contains('.') && !name.starts_with("whatif.") { Ok(("", &Accepts::Anything)) } else { known(name) }
+}
+
+fn schemas_in(search_path: &str) -> impl Iterator<Item = &str> {
+    search_path.split(',').map(|schema| schema.trim().trim_matches('"'))
 }
 
 fn known(name: &str) -> Result<(&'static str, &'static Accepts)> {

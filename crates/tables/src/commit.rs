@@ -103,6 +103,9 @@ impl Merge<'_> {
                     None => ours.manifest([])?,
                     Some(place) => {
                         let (base, theirs) = tables.swap_remove(place);
+                        if ours.table_version().purged_in > base.entry.table_version().number {
+                            self.remove_pins_of(ours);
+                        }
                         self.merge_table(&base.entry, ours, &theirs.entry).await?.manifest([&theirs, &base])?
                     }
                 },
@@ -110,10 +113,14 @@ impl Merge<'_> {
             self.decision.changes.insert(name.clone(), change);
         }
         for (dropped, _) in tables {
-            let pins = pins_of_table(self.now, dropped.entry.table_version().table);
-            self.decision.changes.extend(pins.into_iter().map(|pin| (pin, Change::Remove)));
+            self.remove_pins_of(&dropped.entry);
         }
         self.statement.pass_point_of_no_return().map(|()| self.decision)
+    }
+
+    fn remove_pins_of(&mut self, table: &Entry) {
+        let pins = pins_of_table(self.now, table.table_version().table);
+        self.decision.changes.extend(pins.into_iter().map(|pin| (pin, Change::Remove)));
     }
 
     /// Fails unless the name stands for what it stood for. If that is a table, gives it as it was and as it is.

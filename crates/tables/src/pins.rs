@@ -10,13 +10,13 @@
 //! ```
 //!
 //! A capture's pins come and go in the commit that makes, replaces or drops it, and a table's go in the commit that drops
-//! the table. The capture's commit also names each table, so of two such commits the later knows of the earlier.
+//! or purges the table. The capture's commit also names each table, so of two such commits the later knows of the earlier.
 
 use cluster::{Change, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
 
 use crate::entry::{Entry, Found};
-use crate::errors::{UNREADABLE, from_cluster, to_cluster};
+use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
 use crate::records::{Origin, PinnedTable, TableId};
 use crate::transaction::Transaction;
 
@@ -93,6 +93,12 @@ pub async fn publish(
         for table in tables {
             let id = table.entry.table_version().table;
             if let Some(now) = find_table(&names, &table.entry.table.name, id).await? {
+                if now.entry.table_version().purged_in > table.entry.table_version().number {
+                    let message = format!("\"{}\" was purged while it was captured", now.entry.table.name);
+                    return Err(
+                        Error::new(CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
+                    );
+                }
                 let version = table.snapshot.clone().expect("a capture reads only what is committed");
                 decision.changes.insert(now.entry.table.name.clone(), Change::Keep);
                 decision.changes.insert(pin_name(id, name), Change::Alias(version));

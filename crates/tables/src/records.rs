@@ -21,6 +21,10 @@ pub struct Version {
     pub rewritten_in: u64,
     /// The number of the last version that changed the columns.
     pub altered_in: u64,
+    /// The number of the last version that took a column out, or gave one another type.
+    pub restructured_in: u64,
+    /// The number of the last version that was made to be rid of all before it.
+    pub purged_in: u64,
     /// `PARTITION BY`. Rows that differ in it never share a file.
     pub partition_by: Option<Expr>,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
@@ -66,6 +70,8 @@ pub struct ViewInput {
     pub written: String,
     /// Its name now.
     pub name: String,
+    /// If it is a table: which, and [`Version::restructured_in`]. While these stay, so do the places of its columns.
+    pub structure: Option<(TableId, u64)>,
     /// The names of its columns when the view was made.
     pub columns: Vec<String>,
 }

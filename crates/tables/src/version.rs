@@ -59,7 +59,16 @@ impl Entry {
         let types = table.columns.iter().map(|column| column.ty).collect();
         let relation = Relation::new(types, Format::Parquet, distribution, vec![], &summary);
         let id = TableId(rand::random());
-        let version = Version { table: id, number: 0, rewritten_in: 0, altered_in: 0, partition_by, summary };
+        let version = Version {
+            table: id,
+            number: 0,
+            rewritten_in: 0,
+            altered_in: 0,
+            restructured_in: 0,
+            purged_in: 0,
+            partition_by,
+            summary,
+        };
         Entry { owner, table, relations: vec![Arc::new(relation)], body: Body::Table(version) }
     }
 
@@ -101,8 +110,24 @@ impl Entry {
 
     /// The next version, with other columns and as yet no rows.
     pub fn restructured(&self, table: Table, distribution: Distribution, partition_by: Option<Expr>) -> Entry {
-        let version = Version { partition_by, summary: Summary::default(), ..self.next_alteration() };
+        let next = self.next_alteration();
+        let version = Version { restructured_in: next.number, partition_by, summary: Summary::default(), ..next };
         Entry { body: Body::Table(version), ..Entry::new_table(self.owner.clone(), table, distribution, None) }
+    }
+
+    /// The next version, which has the same rows and remembers no others. Of its split keys, only these still have rows.
+    pub fn purged(&self, split: Vec<Value>) -> Entry {
+        let next = self.next_alteration();
+        let mut version = Version { purged_in: next.number, ..next };
+        let mut relation = Relation::clone(&self.relations[0]);
+        for position in 0..relation.types.len() {
+            version.summary.narrow(position, relation.files().iter().map(|file| file.bounds(position).range));
+        }
+        if let Distribution::Sharded { split: old, .. } = &mut relation.statistics.distribution {
+            *old = split;
+        }
+        let files = relation.files().to_vec();
+        Entry { relations: vec![Arc::new(relation)], ..self.clone() }.with_files(version, files, &NewFiles::default())
     }
 
     fn next_alteration(&self) -> Version {

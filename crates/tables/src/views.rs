@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use language::{Kind, Mention, Rewritten, Role, quote, quote_relation};
 
 use crate::entry::{Body, Entry};
-use crate::records::{View, ViewInput};
+use crate::records::{TableId, View, ViewInput};
 use crate::transaction::Transaction;
 
 /// `CREATE OR REPLACE` can make a ring of views.
@@ -40,10 +40,11 @@ impl Transaction {
                 let Role::Read { has_alias } = mention.role else { continue };
                 let input = inputs.into_iter().flatten().find(|input| input.written == mention.name);
                 let found = self.find(input.map_or(&mention.name, |input| &input.name)).await?;
-                let Some(entry) =
-                    found.map(|found| found.entry).filter(|entry| input.is_some() || entry.view().is_some())
-                else {
-                    continue;
+                let entry = match (found.map(|found| found.entry), input) {
+                    (Some(entry), Some(input)) if structure(&entry) == input.structure => entry,
+                    (_, Some(input)) => return Err(outlived(input)),
+                    (Some(entry), None) if entry.view().is_some() => entry,
+                    (_, None) => continue,
                 };
                 let item = self.item_of_from(&entry, input, depth).await;
                 let mut item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
@@ -81,9 +82,8 @@ impl Transaction {
         };
         let columns = entry.table.columns.iter().map(|column| &column.name);
         let Some(input) = input.filter(|input| !input.columns.iter().eq(columns.clone())) else { return Ok(item) };
-        // A capture that was replaced may have its columns in any order. Any other entry only gains some at the end.
-        let now: Vec<_> =
-            if entry.kind() == Kind::Capture { input.columns.iter().collect() } else { columns.collect() };
+        // A table's columns keep their places, and all others their names.
+        let now: Vec<_> = if entry.kind() == Kind::Table { columns.collect() } else { input.columns.iter().collect() };
         let renamed =
             now.into_iter().zip(&input.columns).map(|(now, then)| format!("{} AS {}", quote(now), quote(then)));
         Ok(format!("(SELECT {} FROM {item} AS input)", renamed.collect::<Vec<_>>().join(", ")))
@@ -95,7 +95,7 @@ impl Transaction {
         for Mention { name, .. } in Mention::all_in(&query)? {
             if let Some(found) = self.find(&name).await?.filter(|_| inputs.iter().all(|input| input.name != name)) {
                 let columns = found.entry.table.columns.iter().map(|column| column.name.clone()).collect();
-                inputs.push(ViewInput { written: name.clone(), name, columns });
+                inputs.push(ViewInput { written: name.clone(), name, structure: structure(&found.entry), columns });
             }
         }
         Ok(View { query, inputs })
@@ -118,4 +118,14 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+fn structure(entry: &Entry) -> Option<(TableId, u64)> {
+    entry.version().map(|version| (version.table, version.restructured_in))
+}
+
+/// Whoever changed the input could not see the view: it was another session's own, or not yet committed.
+fn outlived(input: &ViewInput) -> Error {
+    let message = format!("a view reads \"{}\", which has been dropped, renamed or restructured", input.name);
+    Error::new(Code::UNKNOWN_RELATION, message).with_hint("Create the view again.")
 }

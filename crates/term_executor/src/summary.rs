@@ -53,6 +53,16 @@ impl Summary {
         column.range.merge(&bounds.range.map_or(Range::Unknown, |(min, max)| Range::Between(min, max)));
     }
 
+    /// Forgets a column's range, for that of the parts which are left of its rows. Some may be unknown.
+    pub fn narrow(&mut self, position: usize, parts: impl Iterator<Item = Option<(Value, Value)>>) {
+        if let Some(column) = self.columns.get_mut(position) {
+            column.range = Range::Empty;
+            parts.for_each(|part| {
+                column.range.merge(&part.map_or(Range::Unknown, |(min, max)| Range::Between(min, max)))
+            });
+        }
+    }
+
     /// Gives the rows that it has seen one more column, with these values among them.
     pub fn add_column(&mut self, values: &Vector) {
         self.widen(self.columns.len() + 1);

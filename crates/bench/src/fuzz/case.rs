@@ -7,6 +7,8 @@ use crate::random::Random;
 use crate::sql::{Capture, Form, Query, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
+const CHANGES_A_CASE: usize = 4;
+const REQUESTS_BETWEEN_CHANGES: usize = 6;
 const WHY_NOT_PERCENT: u32 = 40;
 
 /// Without it, a scenario that is not declared must be answered all the same.
@@ -34,6 +36,8 @@ pub struct Case {
     pub settings: Vec<&'static str>,
     pub requests: Vec<Request>,
     pub spelling: Spelling,
+    /// Transactions that really change the tables. After each, the requests are made again, and again after a refresh.
+    pub changes: Vec<Vec<Statement>>,
 }
 
 /// How scenarios are put to whatif, where they can be. None may change an answer.
@@ -77,7 +81,18 @@ impl Case {
             1 => Spelling::Sweep,
             _ => Spelling::WhatIf,
         };
-        Case { tables, capture, why_not, settings, requests, spelling }
+        Case { tables, capture, why_not, settings, requests, spelling, changes: vec![] }
+    }
+
+    /// The same case, with the statements of some of its scenarios as real changes.
+    pub fn with_changes(mut self) -> Case {
+        let later = self.requests.split_off(self.requests.len() - CHANGES_A_CASE);
+        let changes = later
+            .iter()
+            .map(|request| request.statements().iter().filter(|it| it.table().is_some()).cloned().collect());
+        self.changes = changes.filter(|statements: &Vec<_>| !statements.is_empty()).collect();
+        self.requests.truncate(REQUESTS_BETWEEN_CHANGES);
+        self
     }
 
     pub fn create_capture(&self) -> String {

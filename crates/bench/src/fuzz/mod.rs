@@ -30,6 +30,8 @@ pub struct Options {
     pub picky: bool,
     /// After this many findings with one verdict at one step, more are only counted.
     pub max_alike: usize,
+    /// Whether the tables are really changed, and the capture refreshed, between scenarios.
+    pub with_changes: bool,
 }
 
 /// A small case that shows a difference.
@@ -56,7 +58,7 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
     campaign.deal(|seeds| {
         let mut trial = Trial::new(&campaign.binary, campaign.nodes, &oracle)?;
         for seed in seeds {
-            let case = Case::new(seed);
+            let case = if options.with_changes { Case::new(seed).with_changes() } else { Case::new(seed) };
             let checks = trial.run(&case).with_context(|| format!("seed {seed}"))?;
             let shown = report.lock().record(seed, checks, options);
             if let Some(check) = shown {
@@ -69,7 +71,8 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
 }
 
 fn finding(trial: &mut Trial, seed: u64, case: Case, mut check: Check) -> Result<Finding> {
-    let case = shrink::shrink(Case { requests: vec![check.request.clone()], ..case }, |smaller| {
+    let request = if check.step == Step::Change { Request::BASELINE } else { check.request.clone() };
+    let case = shrink::shrink(Case { requests: vec![request], ..case }, |smaller| {
         let alike = trial.run(smaller)?.into_iter().find(|new| new.verdict == check.verdict);
         Ok(alike.map(|alike| check = alike).is_some())
     })?;

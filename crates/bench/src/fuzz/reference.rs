@@ -60,6 +60,20 @@ impl Reference {
         Ok(self.connection.run(&sql.join("; "))?.map(drop))
     }
 
+    /// Makes a change for good. Scopes then hold as they would for a capture that is made now.
+    pub fn change(&mut self, case: &Case, statements: &[Statement]) -> Result<Result<(), Failure>> {
+        let mut sql: Vec<_> = statements.iter().map(Statement::to_string).collect();
+        for (number, Class { table, scope, .. }) in case.capture.classes.iter().enumerate() {
+            sql.extend(scope.iter().map(|scope| format!("UPDATE {table} SET in_scope_{number} = {scope} IS TRUE")));
+        }
+        Ok(self.connection.run(&sql.join("; "))?.map(drop))
+    }
+
+    /// The outcome of any query on the tables as they are.
+    pub fn query(&mut self, sql: &str) -> Result<Outcome> {
+        self.connection.run(sql)
+    }
+
     pub fn expect(&mut self, case: &Case, request: &Request) -> Result<Expected> {
         self.rerun(case, request.statements(), case.rerun(request), "")
     }

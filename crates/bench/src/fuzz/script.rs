@@ -38,6 +38,11 @@ pub fn for_sqllogictest(case: &Case, check: &Check) -> String {
 }
 
 fn setup(case: &Case, check: &Check) -> impl Iterator<Item = String> {
-    let captures = check.step != Step::Load && !matches!(check.request, Request::Plain);
-    case.settings.iter().map(ToString::to_string).chain(case.load()).chain(captures.then(|| case.create_capture()))
+    let captures = check.step != Step::Load && (!matches!(check.request, Request::Plain) || !check.history.is_empty());
+    case.settings
+        .iter()
+        .map(ToString::to_string)
+        .chain(case.load())
+        .chain(captures.then(|| case.create_capture()))
+        .chain(check.history.clone())
 }

@@ -133,6 +133,7 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
         Query::of(Select { items: vec![Item { expr, alias: Some("c".into()) }], from, filter, ..Select::default() });
     let capture = Capture { name: "capture".into(), query, classes: Vec::new(), parameters: Vec::new() };
     Case {
+        changes: vec![],
         tables: vec![table],
         capture,
         why_not: false,

@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use itertools::Itertools;
 use oracle::Oracle;
 
 use super::case::{Case, Request};
 use super::judge::{Verdict, judge};
-use super::reference::{Expected, Reference};
-use crate::{Connection, Failure, Outcome, Service};
+use super::reference::{Admission, Expected, Reference};
+use crate::sql::Statement;
+use crate::{Agreement, Connection, Failure, Outcome, Service};
 
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -24,6 +26,18 @@ pub enum Step {
     Capture,
     Baseline,
     Scenario,
+    /// A real change: its error, or the tables after it.
+    Change,
+}
+
+impl Step {
+    fn of(request: &Request) -> Step {
+        match request {
+            Request::Plain => Step::PlainQuery,
+            _ if request.statements().is_empty() => Step::Baseline,
+            _ => Step::Scenario,
+        }
+    }
 }
 
 pub struct Check {
@@ -34,6 +48,8 @@ pub struct Check {
     pub verdict: Verdict,
     /// Which of [`WAYS`] gave the answer.
     pub ways: Vec<&'static str>,
+    /// The changes and refreshes that came between the capture and the request.
+    pub history: Vec<String>,
 }
 
 /// A service of its own, so that a crash is blamed on the right case, and a connection to PostgreSQL.
@@ -43,12 +59,14 @@ pub struct Trial {
     /// One to each node, and statements take turns. None are left once one is lost.
     connections: Vec<Connection>,
     reference: Reference,
+    /// See [`Check::history`].
+    history: Vec<String>,
 }
 
 impl Trial {
     pub fn new(binary: &Path, nodes: usize, oracle: &Oracle) -> Result<Trial> {
         let (service, connections) = start(binary, nodes)?;
-        Ok(Trial { binary: binary.into(), service, connections, reference: Reference::new(oracle)? })
+        Ok(Trial { binary: binary.into(), service, connections, reference: Reference::new(oracle)?, history: vec![] })
     }
 
     /// Every check of the case, or none if PostgreSQL cannot load it.
@@ -58,7 +76,15 @@ impl Trial {
         }
         let settings = format!("RESET ALL; {}", case.settings.join("; "));
         self.connections.iter_mut().try_for_each(|connection| connection.execute(&settings).map(drop))?;
-        let checks = self.ask(case)?;
+        self.history.clear();
+        let mut checks = self.ask(case)?;
+        for statements in &case.changes {
+            let is_captured = checks.iter().any(|check| check.step > Step::Capture);
+            let goes_on = is_captured && checks.iter().all(|check| !matches!(check.verdict, Verdict::Difference(_)));
+            if !goes_on || !self.change(case, statements, &mut checks)? {
+                break;
+            }
+        }
         if self.connections.is_empty() {
             (self.service, self.connections) = start(&self.binary, self.service.node_count())?;
         } else {
@@ -82,16 +108,13 @@ impl Trial {
                     expected,
                     verdict,
                     ways: Vec::new(),
+                    history: Vec::new(),
                 }]);
             }
         }
         let (mut checks, mut captured) = (Vec::new(), false);
         for request in &case.requests {
-            let step = match request {
-                Request::Plain => Step::PlainQuery,
-                _ if request.statements().is_empty() => Step::Baseline,
-                _ => Step::Scenario,
-            };
+            let step = Step::of(request);
             if step != Step::PlainQuery && !std::mem::replace(&mut captured, true) {
                 let mut got = self.send(&case.create_capture());
                 // The relaxed query may fail, or have too many operators. Whether it should is another fuzzer's affair.
@@ -114,6 +137,60 @@ impl Trial {
         Ok(checks)
     }
 
+    /// Makes a real change, and tells whether both systems still have the same tables and capture.
+    ///
+    /// Until its refresh the capture must answer as before, so PostgreSQL gets the change only after those requests.
+    fn change(&mut self, case: &Case, statements: &[Statement], checks: &mut Vec<Check>) -> Result<bool> {
+        // The judge knows a change as a scenario that need not be declared.
+        let unlimited = Case { settings: vec![], ..case.clone() };
+        let request = Request::Scenario { statements: statements.to_vec(), outer: None };
+        let transaction = statements.iter().join("; ");
+        let changed = self.send(&transaction);
+        let has_failed = changed.is_err();
+        self.history.extend((!has_failed).then_some(transaction));
+        let got = changed.and_then(|_| self.send(&case.sql(&Request::Plain)));
+        checks.push(self.check(&unlimited, Step::Change, &request, got)?);
+        self.ask_again(case, checks)?;
+        if self.connections.is_empty() || (!has_failed && self.reference.change(case, statements)?.is_err()) {
+            return Ok(false);
+        }
+        for table in &case.tables {
+            let sql =
+                format!("SELECT {} FROM {}", table.columns.iter().map(|column| &column.name).join(", "), table.name);
+            let got = self.send(&sql);
+            let outcome = self.reference.query(&sql)?;
+            if !matches!((&got, &outcome), (Ok(ours), Ok(theirs)) if ours.compare(theirs, false) == Agreement::Identical)
+            {
+                let expected = Expected { admission: Admission::Admitted, outcome, failed_statement: None };
+                let verdict = Verdict::Difference("a table has other rows".into());
+                let history = [&self.history[..], &[sql]].concat();
+                checks.push(Check { step: Step::Change, request, got, expected, verdict, ways: vec![], history });
+                return Ok(false);
+            }
+        }
+        let refresh = format!("REFRESH CAPTURE {}", case.capture.name);
+        let refreshed = self.send(&refresh);
+        self.history.push(refresh);
+        if refreshed.is_err() {
+            // As at its creation, it may be only the relaxed query that fails.
+            if !case.why_not || self.connections.is_empty() {
+                checks.push(self.check(case, Step::Capture, &Request::BASELINE, refreshed)?);
+            }
+            return Ok(false);
+        }
+        self.ask_again(case, checks).map(|()| !self.connections.is_empty())
+    }
+
+    fn ask_again(&mut self, case: &Case, checks: &mut Vec<Check>) -> Result<()> {
+        for request in case.requests.iter().filter(|request| !matches!(request, Request::Plain)) {
+            if !self.connections.is_empty() {
+                let got = self.send(&case.sql(request)).map(|reply| case.answer(request, reply));
+                checks.push(self.check(case, Step::of(request), request, got)?);
+            }
+        }
+        Ok(())
+    }
+
     fn check(&mut self, case: &Case, step: Step, request: &Request, got: Outcome) -> Result<Check> {
         let (verdict, expected) = judge(&mut self.reference, case, request, &got)?;
         let mut ways = Vec::new();
@@ -123,10 +200,13 @@ impl Trial {
                 WAYS.iter().filter(|way| explanation.golden_rows().concat().iter().any(|line| line.contains(*way))),
             );
         }
-        Ok(Check { step, request: request.clone(), got, expected, verdict, ways })
+        Ok(Check { step, request: request.clone(), got, expected, verdict, ways, history: self.history.clone() })
     }
 
     fn send(&mut self, sql: &str) -> Outcome {
+        if self.connections.is_empty() {
+            return Err(Failure::connection_lost("it was lost earlier".into()));
+        }
         self.connections.rotate_left(1);
         self.connections[0].run(sql).unwrap_or_else(|error| {
             self.connections.clear();

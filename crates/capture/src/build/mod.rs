@@ -63,10 +63,6 @@ fn bind(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Definition
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
-    if let Some(name) = scope.stored.keys().find(|name| language::is_temporary(name)) {
-        return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
-            .with_hint("A capture outlives its session, and a temporary table does not."));
-    }
     call.binder(scope).capture(create)
 }
 

@@ -86,7 +86,7 @@ impl Reader<'_> {
                 });
             }
             "header" => given.header = self.option_switch()?,
-            // Rows are never rewritten, so they are as good as frozen.
+            // Files never change, so their rows are as good as frozen.
             "freeze" => drop(self.option_switch()?),
             "delimiter" => given.delimiter = Some(self.option_byte(&option)?),
             "quote" => given.quote = Some(self.option_byte(&option)?),

@@ -138,6 +138,8 @@ impl<'a> Reader<'a> {
             self.alter_table().map(Command::AlterTable)
         } else if let Some(verb) = self.one_of(&["analyze", "vacuum"]) {
             Ok(self.needless(if verb == "analyze" { "ANALYZE" } else { "VACUUM" }))
+        } else if self.words(&["purge", "table"]) {
+            self.list(Self::relation).map(Command::Purge)
         } else if self.word("truncate") {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {

@@ -88,6 +88,10 @@ async fn rows_change_as_in_postgresql() {
         CREATE TABLE copy (who) AS SELECT customer, region, customer / 7.0 AS share, customer * 1.5 AS more FROM customers
         INSERT INTO copy VALUES (0, 'x', 1, 0.12345)
         SELECT who, region, share, more FROM copy ORDER BY 1
+        CREATE TABLE exact AS SELECT price, who::numeric(4,1), region FROM copy LEFT JOIN calls ON false JOIN customers USING (region)
+        INSERT INTO exact VALUES (1.239, 1.25)
+        INSERT INTO exact (region) SELECT region || 'ern' FROM customers
+        SELECT sum(price), sum(who) FROM exact
         CREATE TABLE copy AS SELECT 1
         CREATE TABLE IF NOT EXISTS copy AS SELECT 1
         CREATE TABLE twice AS SELECT 1 AS a, 2 AS a
@@ -118,6 +122,8 @@ async fn tables_are_altered_as_in_postgresql() {
         ALTER TABLE t ALTER k TYPE numeric(3,1) USING k / 2.0
         ALTER TABLE t ALTER note TYPE varchar(2)
         ALTER TABLE t ALTER note TYPE int
+        ALTER TABLE t ADD n int; UPDATE t SET n = a; ALTER TABLE t ALTER n TYPE date USING day + n
+        SELECT max(n) FROM t; ALTER TABLE t DROP n
         SELECT * FROM t ORDER BY 1
         ALTER TABLE t DROP a, DROP IF EXISTS none
         INSERT INTO t VALUES (1.5, '2026-02-01', 1, 'last')

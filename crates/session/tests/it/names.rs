@@ -72,8 +72,20 @@ async fn an_error_points_at_what_the_client_wrote() {
     let node = Node::start().await;
     let mut client = node.client();
     client.run("CREATE SCHEMA s; SET search_path = s; CREATE TABLE t (a int); CREATE VIEW v AS SELECT * FROM t").await;
-    let sql = "SELECT 1; SELECT * FROM v, t WHERE nope";
+    let sql = "SELECT 1;\nSELECT *\n  FROM v,\n t WHERE nope";
     assert_eq!(client.error(sql).await.position, sql.find("nope").map(|at| at as u32 + 1));
+}
+
+#[tokio::test]
+async fn a_view_never_shows_another_column_than_it_was_made_with() {
+    for change in ["ALTER TABLE t DROP a", "DROP TABLE t; CREATE TABLE t (b int, a int)", "ALTER TABLE t RENAME TO u"] {
+        let node = Node::start().await;
+        let mut ann = node.client();
+        ann.run("CREATE TABLE t (a int, b int); CREATE TEMP VIEW v AS SELECT a FROM t").await;
+        assert_eq!(ann.code("CREATE CAPTURE c AS SELECT count(*) FROM v").await, "0A000");
+        node.client().run(change).await;
+        assert_eq!(ann.code("SELECT * FROM v").await, "42P01", "{change}");
+    }
 }
 
 #[tokio::test]

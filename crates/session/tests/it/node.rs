@@ -36,6 +36,20 @@ impl Node {
         self.folder.path().join("import").join(name)
     }
 
+    /// Whether any file of the node's has these bytes.
+    pub fn has_on_disk(&self, wanted: &str) -> bool {
+        let mut paths = vec![self.folder.path().to_owned()];
+        while let Some(path) = paths.pop() {
+            paths.extend(std::fs::read_dir(&path).into_iter().flatten().flatten().map(|entry| entry.path()));
+            if std::fs::read(path)
+                .is_ok_and(|bytes| bytes.windows(wanted.len()).any(|bytes| bytes == wanted.as_bytes()))
+            {
+                return true;
+            }
+        }
+        false
+    }
+
     pub fn client(&self) -> Client {
         self.client_as("whatif", Role::Administrator)
     }

@@ -49,6 +49,7 @@ async fn a_setting_that_would_be_ignored_is_refused() {
         ("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE", "25001"),
         ("SET extra_float_digits = -3", "0A000"),
         ("SET datestyle = 'ISO, YMD'", "0A000"),
+        ("SET search_path = whatif", "0A000"),
         ("SET whatif.scenario = autumn", "42704"),
         ("BEGIN ONLY READ", "42601"),
     ] {

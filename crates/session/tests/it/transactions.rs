@@ -65,6 +65,7 @@ async fn appends_conflict_with_no_change_of_rows() {
             "1\n2\n3",
         ),
         ("TRUNCATE t", "INSERT INTO t VALUES (3)", "3"),
+        ("INSERT INTO t VALUES (2)", "UPDATE t SET a = a + 10", "2\n11"),
         ("INSERT INTO t VALUES (2)", "TRUNCATE t; INSERT INTO t VALUES (3)", "2\n3"),
     ] {
         let (_node, mut ann, mut bob) = start().await;
@@ -87,6 +88,9 @@ async fn rows_that_were_appended_meanwhile_are_kept_even_if_they_were_merged_wit
 async fn the_second_of_two_conflicting_commits_changes_nothing() {
     for (first, second) in [
         ("TRUNCATE t", "TRUNCATE t"),
+        ("UPDATE t SET a = 2", "DELETE FROM t"),
+        ("ALTER TABLE t ADD b integer", "INSERT INTO t VALUES (3)"),
+        ("INSERT INTO t VALUES (3)", "ALTER TABLE t ADD b integer"),
         ("DROP TABLE t; CREATE TABLE t (a integer)", "INSERT INTO t VALUES (3)"),
         ("CREATE TABLE u (a integer)", "CREATE TABLE u (a integer)"),
         ("INSERT INTO t VALUES (2)", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t"),

@@ -1,5 +1,7 @@
 //! Tables' versions, and the captures that pin them.
 
+use std::time::Duration;
+
 use session::Role;
 
 use crate::node::{Client, Node};
@@ -72,6 +74,39 @@ async fn a_version_keeps_its_space_for_as_long_as_it_is_pinned() {
         client.run(letting_go).await;
         client.wait_for("SELECT stored_bytes < 100000 FROM whatif.nodes", "t").await;
     }
+}
+
+#[tokio::test]
+async fn a_customer_who_is_erased_is_on_no_disk() {
+    // The greatest of all names, and so in the statistics too.
+    const ERASED: &str = "zQ8#kW2!vB7%";
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE calls (name text, seconds int) DISTRIBUTED BY (name)").await;
+    client.run("INSERT INTO calls SELECT 'customer ' || n, 1 FROM generate_series(1, 1000) n").await;
+    client.run(&format!("INSERT INTO calls SELECT '{ERASED}', 1 FROM generate_series(1, 30000)")).await;
+    client
+        .run("CREATE CAPTURE c AS SELECT name, sum(seconds) FROM calls GROUP BY 1 ALLOW (DELETE FROM calls; WHY NOT)")
+        .await;
+    client.run(&format!("DELETE FROM calls WHERE name = '{ERASED}'")).await;
+    assert!(node.has_on_disk(ERASED));
+    assert_eq!(node.client_as("ada", Role::Analyst).code("PURGE TABLE calls").await, "42501");
+    assert_eq!(client.run("PURGE TABLE calls; SELECT sum(sum) FROM c").await, "1000");
+    assert_eq!(client.run(STATE).await, "f");
+    let collecting = async {
+        while node.has_on_disk(ERASED) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), collecting).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_purge_names_the_capture_that_it_cannot_refresh() {
+    let (_node, mut client) = start().await;
+    client.run("ALTER TABLE t DROP k").await;
+    assert!(client.error("PURGE TABLE t").await.message.contains("capture \"c\" may still hold deleted rows"));
+    assert_eq!(client.code("ALTER CAPTURE c ALLOW (INSERT INTO t)").await, "WI001");
 }
 
 #[tokio::test]

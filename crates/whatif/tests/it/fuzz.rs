@@ -7,9 +7,9 @@ use bench::fuzz::{self, Options, WAYS};
 
 use crate::WHATIF;
 
-fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>) {
+fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, with_changes: bool) {
     let campaign = Campaign { binary: WHATIF.into(), nodes, threads, seeds };
-    let options = Options { campaign, picky: false, max_alike: 1 };
+    let options = Options { campaign, picky: false, max_alike: 1, with_changes };
     let report = fuzz::run(&options, |finding| {
         println!("seed {}:\n{}", finding.seed, finding.psql_script);
         Ok(())
@@ -21,10 +21,15 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>) {
 
 #[test]
 fn random_scenarios_on_one_node() {
-    agrees_with_postgresql(1, 4, 0..600);
+    agrees_with_postgresql(1, 4, 0..600, false);
 }
 
 #[test]
 fn random_scenarios_on_a_cluster() {
-    agrees_with_postgresql(5, 1, 600..700);
+    agrees_with_postgresql(5, 1, 600..700, false);
+}
+
+#[test]
+fn random_changes_and_refreshes_on_a_cluster() {
+    agrees_with_postgresql(3, 2, 2000..2060, true);
 }

@@ -1,0 +1,72 @@
+//! `PURGE TABLE`: erasure. Rows that were deleted from a table are made to leave every disk.
+//!
+//! They can still be in three places: the older versions that captures pin, the statistics of the current one, and the
+//! captures' own terms. One commit sees to the first two, and bars any capture that is being made from an older version.
+//! Then each capture of the table is refreshed.
+
+use std::sync::Arc;
+
+use algebra::Distribution;
+use capture::build;
+use exact::{Error, Expr, Function, Result, Value};
+use language::Name;
+use load::Loader;
+use statement::{Call, Scope};
+use tables::{Entry, Kind, Transaction};
+
+use crate::outcome::Outcome;
+
+pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[Name]) -> Result<Outcome> {
+    let mut purged = vec![];
+    for name in names {
+        let table = &scope.get(Kind::Table, name)?.entry;
+        let next = table.purged(split_keys_with_rows(call, table).await?);
+        purged.extend(next.version().map(|version| (version.table, version.number)));
+        call.transaction.put(next, vec![]);
+    }
+    load::commit(call, loader).await?;
+    call.interrupt.return_from_commit();
+
+    let now = || Transaction::new(call.dataflow.cluster.clone(), &call.user.name, Arc::default());
+    let mut first_failure = None;
+    for entry in now().entries().await? {
+        let mut pinned = entry.origin().into_iter().flat_map(|origin| &origin.tables);
+        if pinned.any(|pinned| purged.iter().any(|(id, number)| pinned.id == *id && pinned.number < *number)) {
+            let name = &entry.table.name;
+            call.notice(format!("refreshing capture \"{name}\""));
+            let refreshed = refresh(&Call { transaction: Arc::new(now()), ..call.clone() }, name).await;
+            call.interrupt.return_from_commit();
+            first_failure = first_failure.or(refreshed.err().map(|error| not_refreshed(name, error)));
+        }
+    }
+    first_failure.map_or(Ok(Outcome::Done("PURGE TABLE".into())), Err)
+}
+
+async fn split_keys_with_rows(call: &Call, table: &Entry) -> Result<Vec<Value>> {
+    let Distribution::Sharded { key: Some(key), split } = &table.relations[0].statistics.distribution else {
+        return Ok(vec![]);
+    };
+    let key = table.table.column(*key);
+    let mut with_rows = vec![];
+    for value in split {
+        let has_it = Expr::call(Function::Equal, vec![key.into(), Expr::Literal(value.clone(), key.ty)])?;
+        if value.is_null() || load::has_row(call, table, &has_it).await? {
+            with_rows.push(value.clone());
+        }
+    }
+    Ok(with_rows)
+}
+
+async fn refresh(call: &Call, capture: &str) -> Result<()> {
+    let mut scope = Scope::default();
+    scope.add(&call.transaction, [capture.to_owned()]).await?;
+    if !scope.is_capture(capture) {
+        return Ok(());
+    }
+    build::refresh(call, &scope, &Name { text: capture.to_owned(), position: 1 }).await
+}
+
+fn not_refreshed(capture: &str, error: Error) -> Error {
+    Error::new(error.code, format!("capture \"{capture}\" may still hold deleted rows: {}", error.message))
+        .with_hint("The table's older versions are gone. Mend or drop the capture, and purge again.")
+}
