@@ -1,11 +1,13 @@
 //! `CREATE TABLE … AS` and `ALTER TABLE`, whose meaning depends on columns that the statement does not spell out.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
-use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Column, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
+use crate::syntax::Form;
 use crate::table::repeated_column;
 use crate::{CreateTable, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
 
@@ -113,12 +115,21 @@ impl CreateTableAs {
     /// The table to create for its query. `tables` finds those that the query reads, and no capture.
     pub fn table_for<'a>(&self, query: &Query, tables: &dyn Fn(&str) -> Option<&'a Table>) -> Result<CreateTable> {
         let mut table = Table::of_renamed_fields(&self.name.text, &query.fields, &self.columns)?;
-        for (column, output) in table.columns.iter_mut().zip(query.plan.columns()) {
-            let declared = declaration(&query.plan, output, tables);
-            column.max_chars = declared.and_then(|(_, max_chars)| max_chars);
+        // The binder leaves no trace of a cast that only lifts a limit, so the plan cannot tell of those.
+        let widened = columns_cast_to_plain_numeric(&self.select);
+        let declared_by = |name: &str, position: usize| {
+            tables(name).map(|table| &table.columns[position]).filter(|column| !widened.contains(&column.name))
+        };
+        for (place, (column, output)) in table.columns.iter_mut().zip(query.plan.columns()).enumerate() {
+            if let Some(ty) = outermost_cast(&self.select, place) {
+                *column = bind::stored_column(column.name.clone(), ty)?;
+                continue;
+            }
+            let source = source_column(&query.plan, output, &declared_by);
+            column.max_chars = source.and_then(|source| source.max_chars);
             match column.ty {
                 // That all its values have one scale is true of this query, and need not be of rows that come later.
-                Type::Decimal { .. } if declared.is_none() => column.ty = Type::Numeric,
+                Type::Decimal { .. } if source.is_none() => column.ty = Type::Numeric,
                 Type::Interval | Type::Json => {
                     return Err(Error::unsupported(format_args!("a column of type {}", column.ty))
                         .with_hint(format!("Cast {} to text.", crate::quote(&column.name))));
@@ -130,36 +141,64 @@ impl CreateTableAs {
     }
 }
 
-/// The type and length that someone wrote for a column of a plan: in a table that it comes straight from, or in a cast.
-fn declaration<'a>(
+/// The table's column that a plan's column comes straight from. Of a union, that of the first branch, if all are alike.
+fn source_column<'a>(
     plan: &Plan,
     wanted: Column,
-    tables: &dyn Fn(&str) -> Option<&'a Table>,
-) -> Option<(Type, Option<u32>)> {
+    declared_by: &dyn Fn(&str, usize) -> Option<&'a TableColumn>,
+) -> Option<&'a TableColumn> {
     match plan {
         Plan::Scan { source: Source::Named(name), columns } => {
-            let (position, _) = columns.iter().find(|(_, column)| *column == wanted)?;
-            tables(name).map(|table| (wanted.ty, table.columns[*position].max_chars))
+            declared_by(name, columns.iter().find(|(_, column)| *column == wanted)?.0)
         }
-        Plan::Extend { input, column, value } if *column == wanted => match value {
-            Expr::Column(other) => declaration(input, *other, tables),
-            Expr::Call { function: Function::Cast, ty: Type::Decimal { precision: Some(_), .. }, .. } => {
-                Some((wanted.ty, None))
-            }
-            _ => None,
-        },
+        Plan::Extend { input, column, value: Expr::Column(other) } if *column == wanted => {
+            source_column(input, *other, declared_by)
+        }
         Plan::Union { inputs, columns } => {
             let place = columns.iter().position(|column| *column == wanted)?;
-            let mut declared = inputs.iter().map(|input| declaration(input, input.columns()[place], tables));
-            // A branch that was cast to the others' type looks like one that was declared so.
-            let is_cast = plan.contains(&|node| matches!(node, Plan::Extend { value: Expr::Call { function: Function::Cast, ty, .. }, .. } if *ty == wanted.ty));
-            declared.next()?.filter(|first| !is_cast && declared.all(|other| other == Some(*first)))
+            let mut sources = inputs.iter().map(|input| source_column(input, input.columns()[place], declared_by));
+            sources
+                .next()?
+                .filter(|first| sources.all(|other| other.is_some_and(|other| other.max_chars == first.max_chars)))
         }
-        _ => {
-            let input = plan.inputs().into_iter().find(|input| input.columns().contains(&wanted))?;
-            declaration(input, wanted, tables)
-        }
+        _ => source_column(
+            plan.inputs().into_iter().find(|input| input.columns().contains(&wanted))?,
+            wanted,
+            declared_by,
+        ),
     }
+}
+
+/// The type that the item at this place of a select list is cast to, if no `*` before it hides its place.
+fn outermost_cast(select: &Select, place: usize) -> Option<&ast::DataType> {
+    let Form::Tree(query) = &select.0 else { return None };
+    let ast::SetExpr::Select(select) = &*query.body else { return None };
+    let items = select.projection.get(..=place)?.iter().map(|item| match item {
+        ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    match items.collect::<Option<Vec<_>>>()?.pop()? {
+        ast::Expr::Cast { data_type, .. } => Some(data_type),
+        _ => None,
+    }
+}
+
+fn columns_cast_to_plain_numeric(select: &Select) -> Vec<String> {
+    let Form::Tree(query) = &select.0 else { return vec![] };
+    let mut names = vec![];
+    _ = ast::visit_expressions(query.as_ref(), |cast| {
+        if let ast::Expr::Cast { expr, data_type, .. } = cast
+            && bind::stored_column(String::new(), data_type).is_ok_and(|column| column.ty == Type::Numeric)
+        {
+            match &**expr {
+                ast::Expr::Identifier(name) => names.push(name.value.clone()),
+                ast::Expr::CompoundIdentifier(path) => names.extend(path.last().map(|name| name.value.clone())),
+                _ => {}
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    names
 }
 
 impl Table {

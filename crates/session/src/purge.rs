@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use algebra::Distribution;
 use capture::build;
-use exact::{Error, Expr, Function, Result, Value};
+use exact::{Code, Error, Expr, Function, Result, Value};
 use language::Name;
 use load::Loader;
 use statement::{Call, Scope};
@@ -29,14 +29,17 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
 
     let now = || Transaction::new(call.dataflow.cluster.clone(), &call.user.name, Arc::default());
     let mut first_failure = None;
-    for entry in now().entries().await? {
+    for entry in now().entries().await.map_err(|error| not_refreshed("each capture", error))? {
         let mut pinned = entry.origin().into_iter().flat_map(|origin| &origin.tables);
         if pinned.any(|pinned| purged.iter().any(|(id, number)| pinned.id == *id && pinned.number < *number)) {
             let name = &entry.table.name;
             call.notice(format!("refreshing capture \"{name}\""));
             let refreshed = refresh(&Call { transaction: Arc::new(now()), ..call.clone() }, name).await;
             call.interrupt.return_from_commit();
-            first_failure = first_failure.or(refreshed.err().map(|error| not_refreshed(name, error)));
+            match refreshed.map_err(|error| not_refreshed(&format!("capture \"{name}\""), error)) {
+                Err(error) if error.code == Code::CANCELED => return Err(error),
+                refreshed => first_failure = first_failure.or(refreshed.err()),
+            }
         }
     }
     first_failure.map_or(Ok(Outcome::Done("PURGE TABLE".into())), Err)
@@ -66,7 +69,7 @@ async fn refresh(call: &Call, capture: &str) -> Result<()> {
     build::refresh(call, &scope, &Name { text: capture.to_owned(), position: 1 }).await
 }
 
-fn not_refreshed(capture: &str, error: Error) -> Error {
-    Error::new(error.code, format!("capture \"{capture}\" may still hold deleted rows: {}", error.message))
+fn not_refreshed(what: &str, error: Error) -> Error {
+    Error::new(error.code, format!("{what} may still hold deleted rows: {}", error.message))
         .with_hint("The table's older versions are gone. Mend or drop the capture, and purge again.")
 }

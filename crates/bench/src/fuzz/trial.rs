@@ -171,10 +171,16 @@ impl Trial {
         let refresh = format!("REFRESH CAPTURE {}", case.capture.name);
         let refreshed = self.send(&refresh);
         self.history.push(refresh);
-        if refreshed.is_err() {
-            // As at its creation, it may be only the relaxed query that fails.
-            if !case.why_not || self.connections.is_empty() {
-                checks.push(self.check(case, Step::Capture, &Request::BASELINE, refreshed)?);
+        if let Err(failure) = &refreshed {
+            // As at its creation, it may be only the relaxed query that fails. Then the capture must do without.
+            let is_relaxed = case.why_not && failure.is_about_data();
+            let got = if is_relaxed {
+                self.send(&case.capture.create().replacen("CREATE", "CREATE OR REPLACE", 1))
+            } else {
+                refreshed
+            };
+            if got.is_err() {
+                checks.push(self.check(case, Step::Capture, &Request::BASELINE, got)?);
             }
             return Ok(false);
         }

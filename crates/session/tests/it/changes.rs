@@ -92,6 +92,8 @@ async fn rows_change_as_in_postgresql() {
         INSERT INTO exact VALUES (1.239, 1.25)
         INSERT INTO exact (region) SELECT region || 'ern' FROM customers
         SELECT sum(price), sum(who) FROM exact
+        CREATE TABLE roomy AS SELECT id::numeric, p, 1.5::numeric(4,1) AS c FROM (SELECT id, price::numeric AS p FROM calls) c
+        INSERT INTO roomy VALUES (1.234, 1.234, 1.234); SELECT * FROM roomy
         CREATE TABLE copy AS SELECT 1
         CREATE TABLE IF NOT EXISTS copy AS SELECT 1
         CREATE TABLE twice AS SELECT 1 AS a, 2 AS a
