@@ -1,6 +1,6 @@
 //! A stage whose rows go to other shards.
 //!
-//! [`table_executor::Shuffler`] moves the rows, and each node stages those of its shards as segments of a write that is never
+//! An [`Exchange`] moves the rows, and each node stages those of its shards as segments of a write that is never
 //! committed. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and a node
 //! that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so each attempt
 //! begins with a roll call, and a scenario does not rely on a shuffle alone (see `stand_in`).
@@ -12,24 +12,20 @@ use std::time::{Duration, Instant};
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, LatencyClass, Place, Shard, Write, WriteId};
-use exact::{Code, Error, Result, Type};
-use futures::stream::{BoxStream, FuturesUnordered};
+use cluster::{LatencyClass, Place, Shard, Write, WriteId};
+use exact::{Code, Result, Type};
 use futures::{StreamExt, TryStreamExt};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use table_executor::{Addressed, Ends, Shuffle, Shuffler};
-use tables::{Format, Kind, Note, Relation, decode, encode, from_cluster, shards_of};
+use tables::{Format, Kind, Note, Relation, encode, from_cluster, shards_of};
 use term_executor::{Batch, Encoder, Layout, Terms};
 use tokio::runtime::Handle;
-use tonic::transport::Channel;
 
+use crate::exchange::{Attempt, Exchange, Outgoing};
 use crate::input::Input;
 use crate::node::Dataflow;
-use crate::pools::{Priority, coordinate};
+use crate::pools::Priority;
 use crate::staging::{Staging, Written};
 use crate::step::{Step, StepRequest};
-use crate::tasks::{Job, JobTask, Request};
 use crate::wire::{from_arrow, to_arrow};
 
 /// Attempts go on until the statement's timeout, counted from the first failure. But they may be long, and two nodes may
@@ -54,13 +50,13 @@ impl Drop for Scratch {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Produce {
+pub(crate) struct Produce {
     step: StepRequest,
     key: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Consume {
+pub(crate) struct Consume {
     write: WriteId,
     types: Vec<Type>,
     key: usize,
@@ -68,10 +64,6 @@ struct Consume {
 }
 
 impl Dataflow {
-    pub fn shuffler(&self) -> Shuffler {
-        Shuffler::new(self.node.table_executor.clone(), Arc::new(self.clone()))
-    }
-
     /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
     pub(crate) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
         let _permit = self.node.shuffles.permit().await?;
@@ -79,15 +71,18 @@ impl Dataflow {
         let write = self.cluster.begin_scratch("a shuffle", note).await.map_err(from_cluster)?;
         let (id, types) = (write.id(), step.types());
         let scratch = Arc::new(Scratch { write: Some(write), network: Handle::current() });
-        let produce = encode(&Produce { step: step.request()?, key });
 
         let (mut attempts, mut first_failure) = (1, None);
         let reports = loop {
             let latency = if attempts <= HASTY_ATTEMPTS_MAX { step.latency() } else { LatencyClass::Batch };
-            let holders = self.call_the_roll(latency).await?;
-            let consume = encode(&Consume { write: id, types: types.clone(), key, latency });
-            let shuffle = Shuffle { types: types.clone(), holders, produce: produce.clone(), consume };
-            match self.attempt(shuffle, latency).await {
+            let attempt = Attempt::<Repartition> {
+                types: types.clone(),
+                holders: self.call_the_roll(latency).await?,
+                latency,
+                sending: Produce { step: step.request()?, key },
+                receiving: Consume { write: id, types: types.clone(), key, latency },
+            };
+            match self.exchange(self, attempt).await {
                 Err(error) if error.code == Code::UNREACHABLE => {
                     let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
                     if attempts >= ATTEMPTS_MIN && failing_for >= self.cluster.timeout() {
@@ -102,97 +97,39 @@ impl Dataflow {
             }
         };
         let mut written = Written::default();
-        for report in &reports {
-            written.append(decode(report)?);
-        }
+        let nodes = reports.len();
+        reports.into_iter().for_each(|report| written.append(report));
         metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
         let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
         let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
-        Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, reports.len()))
-    }
-
-    /// For each shard, a node that has all of it and has just answered.
-    async fn call_the_roll(&self, latency: LatencyClass) -> Result<Vec<String>> {
-        let present = JobTask::new(self.clone(), RollCall { latency }).spread(&self.cluster, &self.shards()).await?;
-        Ok(present.into_iter().sorted().map(|(_, address)| address).collect())
-    }
-
-    /// A shuffle has no time limit, but ends when one of its nodes falls silent.
-    async fn attempt(&self, shuffle: Shuffle, latency: LatencyClass) -> Result<Vec<Bytes>> {
-        let (cluster, shuffler) = (self.cluster.with_latency_class(latency), self.shuffler());
-        let watch = async |address: String| {
-            cluster.silence(&address).await;
-            Error::new(Code::UNREACHABLE, format!("node {address} does not answer, and a shuffle needs its shards"))
-        };
-        let mut silences: FuturesUnordered<_> = shuffle.holders.iter().unique().cloned().map(watch).collect();
-        tokio::select! {
-            outcome = shuffler.run(shuffle) => outcome,
-            Some(error) = silences.next() => Err(error),
-        }
+        Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, nodes))
     }
 }
 
-/// Asks each shard who answers for it. The gather passes over the nodes that are silent, slow or still being repaired.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct RollCall {
-    latency: LatencyClass,
-}
+/// The exchange that gives a stage's rows to the shards of their keys.
+pub(crate) struct Repartition;
 
 #[async_trait]
-impl Request for RollCall {
-    const KIND: &'static str = "roll call";
+impl Exchange for Repartition {
+    const KIND: &'static str = "shuffle";
+    const SENDING_MAX: usize = 1;
+    const BATCH_ROWS: usize = table_executor::BATCH_ROWS;
     type Worker = Dataflow;
+    type Sending = Produce;
+    type Receiving = Consume;
+    type Report = Written;
 
-    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
-        Ok(JobTask::new(dataflow, self))
-    }
-}
-
-#[async_trait]
-impl Job for RollCall {
-    type Request = RollCall;
-    type Report = (Shard, String);
-
-    fn request(&self) -> Result<RollCall> {
-        Ok(*self)
-    }
-
-    fn latency(&self) -> LatencyClass {
-        self.latency
-    }
-
-    async fn run(&self, dataflow: &Dataflow, shard: Shard) -> Result<(Shard, String)> {
-        Ok((shard, dataflow.cluster.address().into()))
-    }
-}
-
-#[async_trait]
-impl Ends for Dataflow {
-    async fn produce(&self, request: Bytes, shard: Shard) -> Result<BoxStream<'static, Result<Addressed>>> {
-        let dataflow = self.clone();
-        coordinate(async move { dataflow.start_sender(request, shard).await }).await
-    }
-
-    /// It takes no permit: the senders that have them are waiting for it.
-    async fn consume(&self, request: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
-        let staging = stage(self.clone(), decode(&request)?, rows);
-        Ok(encode(&self.node.pools.of(Priority::Bulk).spawn(staging).await?))
-    }
-
-    fn channel(&self, address: &str) -> Result<Channel> {
-        self.cluster.channel(address).map_err(from_cluster)
-    }
-}
-
-impl Dataflow {
-    async fn start_sender(&self, request: Bytes, shard: Shard) -> Result<BoxStream<'static, Result<Addressed>>> {
-        let Produce { step, key } = decode(&request)?;
-        let step = step.resolve(self).await?;
+    async fn send(dataflow: Dataflow, Produce { step, key }: Produce, shard: Shard) -> Result<Outgoing> {
+        let step = step.resolve(&dataflow).await?;
         let permit = step.pool().permit(false).await?;
         let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
-        let shards = self.cluster.shard_count();
+        let shards = dataflow.cluster.shard_count();
         let addressed = batches.map_ok(move |batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards)));
         Ok(step.pool().stream(permit, addressed.boxed()))
+    }
+
+    async fn receive(dataflow: Dataflow, consume: Consume, rows: table_executor::Batches) -> Result<Written> {
+        dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), consume, rows)).await
     }
 }
 

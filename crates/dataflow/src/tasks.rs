@@ -17,6 +17,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tables::{decode, encode, from_cluster, to_cluster};
 
+use crate::exchange::{Exchange, Exchanges};
+
 /// A task on its way to another node.
 #[async_trait]
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -30,21 +32,30 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 
     /// What the gather sends.
     fn to_bytes(&self) -> Bytes {
-        encode(&Envelope { kind: Self::KIND.into(), request: encode(self) })
+        Envelope::around(Self::KIND, self)
     }
 }
 
 #[derive(Serialize, Deserialize)]
-struct Envelope {
-    kind: String,
-    request: Bytes,
+pub(crate) struct Envelope {
+    pub kind: String,
+    pub request: Bytes,
+}
+
+impl Envelope {
+    pub fn around(kind: &str, request: &impl Serialize) -> Bytes {
+        encode(&Envelope { kind: kind.into(), request: encode(request) })
+    }
 }
 
 type Resolver = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Arc<dyn AnyTask>>> + Send + Sync>;
 
 /// The kinds of request that a node serves.
 #[derive(Default)]
-pub struct Requests(HashMap<&'static str, Resolver>);
+pub struct Requests {
+    resolvers: HashMap<&'static str, Resolver>,
+    pub(crate) exchanges: Exchanges,
+}
 
 impl Requests {
     /// Has this worker serve requests of the type `R`.
@@ -54,7 +65,15 @@ impl Requests {
             let worker = worker.clone();
             async move { decode::<R>(&bytes)?.resolve(worker).await }.boxed()
         };
-        assert!(self.0.insert(R::KIND, Box::new(resolver)).is_none(), "each kind of request has a name of its own");
+        assert!(
+            self.resolvers.insert(R::KIND, Box::new(resolver)).is_none(),
+            "each kind of request has a name of its own"
+        );
+    }
+
+    /// Has this worker serve both ends of exchanges of the type `E`.
+    pub fn add_exchange<E: Exchange>(&mut self, worker: &E::Worker) {
+        self.exchanges.add::<E>(worker);
     }
 }
 
@@ -63,7 +82,7 @@ impl cluster::Handler for Requests {
     async fn decode(&self, task: Bytes) -> cluster::Result<Arc<dyn AnyTask>> {
         let Envelope { kind, request } = decode(&task).map_err(to_cluster)?;
         let unknown = || to_cluster(Error::unsupported(format_args!("the request \"{kind}\" on this node's version")));
-        self.0.get(kind.as_str()).ok_or_else(unknown)?(request).await.map_err(to_cluster)
+        self.resolvers.get(kind.as_str()).ok_or_else(unknown)?(request).await.map_err(to_cluster)
     }
 
     async fn host(&self, statement: Option<StatementId>, work: BoxFuture<'static, ()>) -> cluster::Result<()> {

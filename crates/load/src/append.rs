@@ -5,14 +5,14 @@ use std::sync::Arc;
 use algebra::Distribution;
 use cluster::{Place, WriteId};
 use dataflow::Batches;
-use exact::{Expr, Result};
+use exact::{Expr, Result, Type};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use statement::Call;
 use tables::{Entry, NewFiles};
 
 use crate::loader::{Loader, Share};
-use crate::route::Router;
+use crate::route::{Routed, Router, dealt_to};
 use crate::target::Target;
 use crate::writer::FileWriter;
 
@@ -21,7 +21,7 @@ use crate::writer::FileWriter;
 pub(crate) struct Load {
     pub write: WriteId,
     pub target: Arc<Target>,
-    distribution: Distribution,
+    pub distribution: Distribution,
     partition_by: Option<Expr>,
 }
 
@@ -36,32 +36,42 @@ impl Load {
         })
     }
 
+    /// Of the table's columns.
+    pub fn types(&self) -> Vec<Type> {
+        self.target.table.columns.iter().map(|column| column.ty).collect()
+    }
+
+    /// The position of the column that decides a row's shard, if one does.
+    pub fn key(&self) -> Option<usize> {
+        match self.distribution {
+            Distribution::Replicated => None,
+            Distribution::Sharded { key, .. } => key,
+        }
+    }
+
+    /// Makes the table's files.
+    pub fn writer(&self, loader: &Loader) -> FileWriter {
+        FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by.clone())
+    }
+
     /// Routes and stages rows, to be run as a job. `part` tells which of how many parts of a shared load they are.
-    pub async fn absorb(self, loader: Loader, mut batches: Batches, part: Option<(u32, u32)>) -> Result<NewFiles> {
+    pub async fn absorb(self, loader: Loader, batches: Batches, part: Option<(u32, u32)>) -> Result<NewFiles> {
         let shards = loader.dataflow.cluster.shard_count();
-        let mut router = match self.distribution.clone() {
+        let router = match self.distribution.clone() {
             Distribution::Replicated => Router::new(None, vec![], 1, vec![0]),
             Distribution::Sharded { key, split } => Router::new(key, split, shards, dealt_to(part, shards)),
         };
-        let share = Share::new(&loader.loads);
-        let mut writer = FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by);
-        let mut more = true;
-        while more {
-            match batches.try_next().await? {
-                Some(batch) => router.push(batch),
-                None => more = false,
+        let mut routed = router.route(batches, Share::new(&loader.loads));
+        let mut writer = self.writer(&loader);
+        loop {
+            match routed.try_next().await?.expect("routed rows close with an end") {
+                Routed::Rows(_, batches) if self.distribution == Distribution::Replicated => {
+                    writer.push(Place::Replicated, batches).await?
+                }
+                Routed::Rows(shard, batches) => writer.push(Place::Shard(shard), batches).await?,
+                Routed::End { split } => return Ok(NewFiles { split, ..writer.finish().await? }),
             }
-            while (!more || router.buffered_bytes() > share.bytes(&loader.loads))
-                && let Some((shard, batches)) = router.take_fullest()
-            {
-                let place =
-                    if self.distribution == Distribution::Replicated { Place::Replicated } else { Place::Shard(shard) };
-                writer.push(place, batches).await?;
-            }
-            // The source may never have to wait, and other work shares this thread.
-            tokio::task::yield_now().await;
         }
-        Ok(NewFiles { split: router.into_split(), ..writer.finish().await? })
     }
 }
 
@@ -73,13 +83,4 @@ pub(crate) fn append(call: &Call, table: &Entry, new: NewFiles) -> u64 {
     }
     metrics::counter!("whatif_loaded_rows_total").increment(rows);
     rows
-}
-
-/// The shards to which a part deals the rows that belong to none. The parts of a shared load each have shards of their
-/// own, which keeps their segments large. A lone load starts anywhere, so that small ones do not all fill one shard.
-fn dealt_to(part: Option<(u32, u32)>, shards: u32) -> Vec<u32> {
-    match part {
-        Some((part, parts)) => (part..shards).step_by(parts as usize).collect(),
-        None => (0..shards).cycle().skip(rand::random_range(0..shards) as usize).take(shards as usize).collect(),
-    }
 }

@@ -29,6 +29,8 @@ use crate::loader::Loader;
 use crate::target::Target;
 
 const MAX_FILES: usize = 100_000;
+/// How much of the files each node reads in one round, if they are many. A node that is lost costs a round.
+const ROUND_BYTES_A_NODE: u64 = 512 << 20;
 const BATCH_BYTES: i64 = 1 << 20;
 const MAX_BATCH_ROWS: i64 = 16 << 10;
 /// A row group is fetched whole.
@@ -102,6 +104,37 @@ impl Files {
         }
         listed.files.sort_by(|a, b| a.key.cmp(&b.key));
         Ok(listed)
+    }
+
+    /// The size of them all.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).sum()
+    }
+
+    /// The files in runs, of which each but the last has one for every shard, and enough for every node to read.
+    pub fn rounds(&self, nodes: usize, shards: u32) -> Vec<Files> {
+        let mut rounds = vec![];
+        let mut rest = &self.files[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fitting = rest.iter().take_while(|file| {
+                bytes += file.bytes;
+                bytes <= ROUND_BYTES_A_NODE * nodes as u64
+            });
+            let (round, later) = rest.split_at(fitting.count().max(shards as usize).min(rest.len()));
+            rounds.push(Files { bucket: self.bucket.clone(), dialect: self.dialect.clone(), files: round.to_vec() });
+            rest = later;
+        }
+        rounds
+    }
+
+    /// The rows of the files at these positions, one after the other.
+    pub fn read_all(self: Arc<Self>, loader: Loader, positions: Vec<usize>, target: Arc<Target>) -> Batches {
+        let read = move |position: usize| {
+            let (files, loader, target) = (self.clone(), loader.clone(), target.clone());
+            async move { files.read(&loader, &files.files[position], target).await }
+        };
+        futures::stream::iter(positions).then(read).try_flatten().boxed()
     }
 
     fn store(&self, loader: &Loader) -> Result<Arc<dyn ObjectStore>> {

@@ -46,7 +46,7 @@ pub struct Loads {
     /// The parts of loads that all nodes share.
     pub(crate) parts: Queue,
     buffer_bytes: usize,
-    routers: Arc<AtomicUsize>,
+    shares: AtomicUsize,
     /// The tables that this node is compacting, and whether each has been written to since that began.
     pub(crate) compacting: Mutex<HashMap<String, bool>>,
 }
@@ -59,28 +59,28 @@ impl Loads {
             statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS, QUANTUM),
             parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS, QUANTUM),
             buffer_bytes,
-            routers: Arc::default(),
+            shares: AtomicUsize::new(0),
             compacting: Mutex::default(),
         }
     }
 }
 
-/// One router's claim on the memory for buffers, which all share equally.
-pub(crate) struct Share(Arc<AtomicUsize>);
+/// One router's or receiver's claim on the memory for buffers, which all share equally.
+pub(crate) struct Share(Arc<Loads>);
 
 impl Share {
-    pub fn new(loads: &Loads) -> Share {
-        loads.routers.fetch_add(1, Ordering::Relaxed);
-        Share(loads.routers.clone())
+    pub fn new(loads: &Arc<Loads>) -> Share {
+        loads.shares.fetch_add(1, Ordering::Relaxed);
+        Share(loads.clone())
     }
 
-    pub fn bytes(&self, loads: &Loads) -> usize {
-        (loads.buffer_bytes / self.0.load(Ordering::Relaxed)).min(MAX_BUFFER_BYTES)
+    pub fn bytes(&self) -> usize {
+        (self.0.buffer_bytes / self.0.shares.load(Ordering::Relaxed)).min(MAX_BUFFER_BYTES)
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
+        self.0.shares.fetch_sub(1, Ordering::Relaxed);
     }
 }

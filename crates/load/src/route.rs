@@ -7,9 +7,14 @@
 
 use std::collections::HashMap;
 
-use exact::{Data, Value, Vector};
+use dataflow::Batches;
+use exact::{Data, Result, Value, Vector};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
 use tables::{key_hashes, shard_of};
 use term_executor::Batch;
+
+use crate::loader::Share;
 
 /// Fewer rows than this cannot unbalance anything.
 const HEAVY_MIN_ROWS: usize = 10_000;
@@ -24,6 +29,14 @@ struct Buffer {
     batches: Vec<Batch>,
     rows: usize,
     bytes: usize,
+}
+
+/// What comes out of a [`Router`].
+pub(crate) enum Routed {
+    /// A buffer of this shard.
+    Rows(u32, Vec<Batch>),
+    /// The last item, with the keys whose rows may be in any shard.
+    End { split: Vec<Value> },
 }
 
 pub(crate) struct Router {
@@ -43,7 +56,26 @@ impl Router {
         Router { key, buffers, dealt_to, deals: 0, split, bytes: 0 }
     }
 
-    pub fn push(&mut self, batch: Batch) {
+    /// Routes all the rows, of which it holds no more than its share.
+    pub fn route(self, batches: Batches, share: Share) -> BoxStream<'static, Result<Routed>> {
+        let routed = stream::try_unfold(Some((self, batches.fuse(), share)), async |state| {
+            let Some((mut router, mut batches, share)) = state else { return Ok(None) };
+            while router.bytes <= share.bytes()
+                && let Some(batch) = batches.try_next().await?
+            {
+                router.push(batch);
+                // The source may never have to wait, and other work shares this thread.
+                tokio::task::yield_now().await;
+            }
+            Ok(Some(match router.take_fullest() {
+                Some((shard, rows)) => (Routed::Rows(shard, rows), Some((router, batches, share))),
+                None => (Routed::End { split: router.split }, None),
+            }))
+        });
+        routed.boxed()
+    }
+
+    fn push(&mut self, batch: Batch) {
         let dealt = self.dealt_to[self.deals % self.dealt_to.len()] as usize;
         self.deals += 1;
         let Some(key) = self.key else { return self.buffer(dealt, batch) };
@@ -68,20 +100,19 @@ impl Router {
                 *texts = texts.gc();
             }
         }
+        if batch.rows == 0 {
+            return;
+        }
         let bytes = batch.size_bytes();
         let buffer = &mut self.buffers[shard];
         self.bytes += bytes;
         buffer.bytes += bytes;
         buffer.rows += batch.rows;
-        buffer.batches.extend((batch.rows > 0).then_some(batch));
-    }
-
-    pub fn buffered_bytes(&self) -> usize {
-        self.bytes
+        buffer.batches.push(batch);
     }
 
     /// Empties the fullest buffer, unless all are empty.
-    pub fn take_fullest(&mut self) -> Option<(u32, Vec<Batch>)> {
+    fn take_fullest(&mut self) -> Option<(u32, Vec<Batch>)> {
         loop {
             let filled = self.buffers.iter_mut().enumerate().filter(|(_, buffer)| buffer.rows > 0);
             let (shard, buffer) = filled.max_by_key(|(_, buffer)| buffer.bytes)?;
@@ -110,9 +141,14 @@ impl Router {
         let (value, rows) = counts.into_iter().max_by_key(|(_, rows)| *rows)?;
         (rows >= HEAVY_MIN_ROWS && rows * HEAVY_ONE_IN >= hashed_rows).then_some(value)
     }
+}
 
-    pub fn into_split(self) -> Vec<Value> {
-        self.split
+/// The shards to which a part deals the rows that belong to none. The parts of a shared load each have shards of their
+/// own, which keeps their segments large. A lone load starts anywhere, so that small ones do not all fill one shard.
+pub(crate) fn dealt_to(part: Option<(u32, u32)>, shards: u32) -> Vec<u32> {
+    match part {
+        Some((part, parts)) => (part..shards).step_by(parts as usize).collect(),
+        None => (0..shards).cycle().skip(rand::random_range(0..shards) as usize).take(shards as usize).collect(),
     }
 }
 
@@ -140,7 +176,7 @@ mod tests {
                 }));
             }
         }
-        (shards, router.into_split())
+        (shards, router.split)
     }
 
     #[test]

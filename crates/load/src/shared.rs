@@ -1,6 +1,10 @@
 //! A load that all nodes share: of files, or of a generator's rows.
 //!
-//! Its items, files or generated parts, are dealt into as many parts as there are shards, and part `n` is given to a
+//! Rows from files mostly belong on other nodes, and go there through the [`exchange`]. A generator makes its rows in
+//! place, and those of a table without a key can stay anywhere. So these are staged by whoever reads them, and so are the
+//! files of a round for which the exchange cannot be had.
+//!
+//! Then the items, files or generated parts, are dealt into as many parts as there are shards, and part `n` is given to a
 //! node that holds shard `n`. That borrows the gather's promise: each part counts exactly once, even if a node dies
 //! and its parts are loaded again by another.
 
@@ -11,12 +15,14 @@ use cluster::{AnyTask, Shard};
 use dataflow::{Batches, Job, JobTask, Priority, Request};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tables::NewFiles;
 use url::Url;
 
 use crate::append::Load;
 use crate::delimited::Dialect;
+use crate::exchange;
 use crate::files::Files;
 use crate::generator::Generator;
 use crate::loader::Loader;
@@ -42,28 +48,47 @@ pub(crate) struct Report {
     unseen: Vec<u32>,
 }
 
+/// Stages the rows at `path` as files of the table.
+pub(crate) async fn stage(loader: &Loader, load: Load, path: &str, dialect: Option<Dialect>) -> Result<NewFiles> {
+    let cluster = &loader.dataflow.cluster;
+    if let Some((generator, url)) = generator(loader, path) {
+        let items = generator.parts(&url, cluster.shard_count())?;
+        return SharedLoad::new(loader, load, Origin::Generated { url: path.to_owned() }, items).spread(loader).await;
+    }
+    let directly = |files: Files| {
+        let items = files.files.len() as u32;
+        SharedLoad::new(loader, load.clone(), Origin::Files(files), items).spread(loader)
+    };
+    let files = Files::list(loader, path, dialect).await?;
+    if !exchange::is_worthwhile(loader, &load, &files) {
+        return directly(files).await;
+    }
+    let mut loaded = NewFiles::default();
+    for round in files.rounds(cluster.node_count(), cluster.shard_count()) {
+        loaded.append(match exchange::load(loader, &load, &round).await? {
+            Some(files) => files,
+            None => directly(round).await?,
+        });
+    }
+    Ok(loaded)
+}
+
 impl SharedLoad {
-    pub(crate) async fn plan(loader: &Loader, load: Load, path: &str, dialect: Option<Dialect>) -> Result<SharedLoad> {
-        let shards = loader.dataflow.cluster.shard_count();
-        let (origin, items) = match generator(loader, path) {
-            Some((generator, url)) => (Origin::Generated { url: path.to_owned() }, generator.parts(&url, shards)?),
-            None => {
-                let files = Files::list(loader, path, dialect).await?;
-                let count = files.files.len() as u32;
-                (Origin::Files(files), count)
-            }
-        };
-        Ok(SharedLoad { load, origin: Arc::new(origin), items, parts: items.min(shards) })
+    fn new(loader: &Loader, load: Load, origin: Origin, items: u32) -> SharedLoad {
+        SharedLoad { load, origin: Arc::new(origin), items, parts: items.min(loader.dataflow.cluster.shard_count()) }
     }
 
-    pub(crate) async fn spread(self, loader: &Loader) -> Result<NewFiles> {
+    async fn spread(self, loader: &Loader) -> Result<NewFiles> {
         let parts: Vec<_> = (0..self.parts).collect();
         let Report { mut loaded, unseen } =
             Self::merge(JobTask::new(loader.clone(), self.clone()).spread(&loader.dataflow.cluster, &parts).await?)
                 .remove(0);
-        for part in unseen {
-            self.check(loader, part).await?;
-            loaded.append(self.load_part(loader, part).await?);
+        for part in &unseen {
+            self.check(loader, *part).await?;
+        }
+        if !unseen.is_empty() {
+            let items = unseen.iter().flat_map(|part| self.items_of(*part)).sorted().collect();
+            loaded.append(self.load_items(loader, items, None).await?);
         }
         Ok(loaded)
     }
@@ -81,12 +106,12 @@ impl SharedLoad {
         Ok(())
     }
 
-    async fn load_part(&self, loader: &Loader, part: u32) -> Result<NewFiles> {
+    async fn load_items(&self, loader: &Loader, items: Vec<u32>, part: Option<u32>) -> Result<NewFiles> {
         let _permit = loader.loads.parts.permit().await?;
         let (shared, reading) = (self.clone(), loader.clone());
-        let batches = stream::iter(self.items_of(part)).then(move |item| shared.clone().read(reading.clone(), item));
-        let absorbing =
-            self.load.clone().absorb(loader.clone(), batches.try_flatten().boxed(), Some((part, self.parts)));
+        let batches = stream::iter(items).then(move |item| shared.clone().read(reading.clone(), item));
+        let part = part.map(|part| (part, self.parts));
+        let absorbing = self.load.clone().absorb(loader.clone(), batches.try_flatten().boxed(), part);
         loader.dataflow.node.pools.of(Priority::Bulk).spawn(absorbing).await
     }
 
@@ -125,7 +150,7 @@ impl Job for SharedLoad {
             tracing::debug!(%error, part, "a part of a load is left to its coordinator");
             return Ok(Report { loaded: NewFiles::default(), unseen: vec![part] });
         }
-        Ok(Report { loaded: self.load_part(loader, part).await?, unseen: vec![] })
+        Ok(Report { loaded: self.load_items(loader, self.items_of(part).collect(), Some(part)).await?, unseen: vec![] })
     }
 
     fn merge(reports: Vec<Report>) -> Vec<Report> {

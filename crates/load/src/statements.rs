@@ -10,7 +10,7 @@ use tables::Kind;
 use crate::append::{Load, append};
 use crate::delimited::Dialect;
 use crate::loader::Loader;
-use crate::shared::SharedLoad;
+use crate::shared;
 use crate::stdin::CopyIn;
 
 const INTERACTIVE_INSERT_ROWS: usize = 10_000;
@@ -55,6 +55,6 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
             permit,
         ))));
     };
-    let loaded = SharedLoad::plan(loader, load, path, dialect).await?.spread(loader).await?;
+    let loaded = shared::stage(loader, load, path, dialect).await?;
     Ok(Copying::Done(append(call, &found.entry, loaded)))
 }

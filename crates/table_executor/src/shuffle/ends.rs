@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray, RecordBatch, UInt32Array, UInt64Array, new_null_array};
 use arrow::compute::{filter_record_batch, is_null};
@@ -32,6 +33,10 @@ const COUNT_BITS: u32 = 44;
 const TICKET_TRIES: u32 = 64;
 
 const CONTROL_COLUMNS: usize = 2;
+
+/// What a node queues for all its receivers together, before it waits for them.
+const QUEUED_BYTES_MAX: usize = 32 << 20;
+const QUEUES_CHECKED_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Role {
@@ -83,7 +88,9 @@ impl Step for EndStep {
                 let tasks = self.end.assignment.task_of_shard.iter().zip(0..);
                 let own = tasks.filter(|(owner, _)| **owner as usize == task.task_index).map(|(_, shard)| shard);
                 let own = stream::iter(own.collect::<Vec<u32>>());
-                Ok(own.then(move |shard| self.clone().send(shard, tickets.clone())).try_flatten().boxed())
+                let producing_max = self.end.assignment.producing_max;
+                let send = move |shard| stream::once(self.clone().send(shard, tickets.clone())).try_flatten().boxed();
+                Ok(throttled(own.map(send).flatten_unordered(producing_max).boxed(), context))
             }
         }
     }
@@ -130,6 +137,20 @@ impl EndStep {
         let report = self.ends.consume(self.end.request.clone(), rows.boxed()).await?;
         batch(&self.schema, vec![Arc::new(LargeBinaryArray::from_iter_values([report]))], 1)
     }
+}
+
+/// Holds each batch back until the task's queues, which are all that its pool counts, have room.
+fn throttled(batches: Batches, context: Arc<TaskContext>) -> Batches {
+    let await_room = move |batch| {
+        let pool = context.memory_pool().clone();
+        async move {
+            while pool.reserved() > QUEUED_BYTES_MAX {
+                tokio::time::sleep(QUEUES_CHECKED_EVERY).await;
+            }
+            Ok(batch)
+        }
+    };
+    batches.and_then(await_room).boxed()
 }
 
 /// What a node has received, against what the receipts say was sent to it.

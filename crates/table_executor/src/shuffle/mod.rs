@@ -11,6 +11,10 @@
 //! That engine neither retries nor notices a stream that ends early, so nothing here trusts it. After the last row of
 //! a shard its sender gives every node a *receipt* with the count of rows sent there. A node reports only if it has one
 //! receipt for every shard and as many rows as they count, and the shuffle succeeds only with every node's report.
+//!
+//! Nor does it slow a sender for one slow receiver: it queues that one's rows for as long as another takes any. So each
+//! task has a memory pool of its own, and `Send` waits while that is full. Nothing is spilled.
+//!
 //! What the rows are and what becomes of them is the caller's affair, and so is trying again.
 
 mod ends;
@@ -59,6 +63,10 @@ pub struct Shuffle {
     pub holders: Vec<String>,
     pub produce: Bytes,
     pub consume: Bytes,
+    /// How many of its shards a node produces at once.
+    pub producing_max: usize,
+    /// How many rows a sender collects for a node before they leave.
+    pub batch_rows: usize,
 }
 
 /// Which task has which shards. There is a task for each node.
@@ -66,6 +74,7 @@ pub struct Shuffle {
 struct Assignment {
     types: Vec<Type>,
     task_of_shard: Vec<u32>,
+    producing_max: usize,
 }
 
 /// One node's part in shuffles.
@@ -91,8 +100,9 @@ impl Shuffler {
         let mut nodes = shuffle.holders.clone();
         nodes.sort();
         nodes.dedup();
+        let batch_rows = shuffle.batch_rows;
         let plan = self.plan(shuffle, &nodes)?;
-        let attempt = async { wiring::start(self, plan, &nodes).await?.try_collect::<Vec<_>>().await };
+        let attempt = async { wiring::start(self, plan, &nodes, batch_rows).await?.try_collect::<Vec<_>>().await };
         let batches = attempt.await.map_err(|error| match ours(error) {
             error if matches!(error.code, Code::INTERNAL | Code::IO) => broken(error.message),
             error => error,
@@ -107,7 +117,11 @@ impl Shuffler {
 
     fn plan(&self, shuffle: Shuffle, nodes: &[String]) -> Result<Operator> {
         let task = |holder| nodes.binary_search(holder).expect("the nodes are the holders") as u32;
-        let assignment = Assignment { types: shuffle.types, task_of_shard: shuffle.holders.iter().map(task).collect() };
+        let assignment = Assignment {
+            types: shuffle.types,
+            task_of_shard: shuffle.holders.iter().map(task).collect(),
+            producing_max: shuffle.producing_max,
+        };
         let end = |role, request| End { role, request, assignment: assignment.clone() };
 
         let sent = end(Role::Send, shuffle.produce).operator(self.ends.clone(), vec![]);

@@ -8,6 +8,8 @@ use datafusion::catalog::Session;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::context::QueryPlanner;
+use datafusion::execution::memory_pool::UnboundedMemoryPool;
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::physical_plan::execute_stream;
@@ -28,15 +30,19 @@ use crate::step::{Operator, StepExec};
 const READ_AHEAD_BYTES: usize = 32 << 20;
 
 pub(super) fn worker(shuffler: Shuffler) -> Worker {
-    let runtime = shuffler.executor.context.runtime_env();
     let session = move |query: WorkerQueryContext| std::future::ready(Ok(connected(query.builder, &shuffler).build()));
-    Worker::from_session_builder(session).with_runtime_env(runtime)
+    Worker::from_session_builder(session)
 }
 
 /// Runs a plan that has its network boundaries in place, with task `n` of every stage on node `n`.
-pub(super) async fn start(shuffler: &Shuffler, plan: Operator, nodes: &[String]) -> Result<SendableRecordBatchStream> {
+pub(super) async fn start(
+    shuffler: &Shuffler,
+    plan: Operator,
+    nodes: &[String],
+    batch_rows: usize,
+) -> Result<SendableRecordBatchStream> {
     let session = connected(SessionStateBuilder::new(), shuffler)
-        .with_runtime_env(shuffler.executor.context.runtime_env())
+        .with_distributed_shuffle_batch_size(batch_rows)?
         .with_distributed_route_tasks_handler(Nodes(nodes.to_vec()))
         .with_distributed_metrics_collection(false)?
         .with_distributed_worker_connection_buffer_budget_bytes(READ_AHEAD_BYTES / nodes.len())?
@@ -48,8 +54,14 @@ pub(super) async fn start(shuffler: &Shuffler, plan: Operator, nodes: &[String])
     execute_stream(session.query_planner().create_physical_plan(&unread, &session).await?, session.task_ctx())
 }
 
+/// The session of one task. Its pool only counts, since the ends bound what it holds.
 fn connected(session: SessionStateBuilder, shuffler: &Shuffler) -> SessionStateBuilder {
-    session.with_distributed_user_codec(shuffler.clone()).with_distributed_channel_resolver(shuffler.clone())
+    let shared = RuntimeEnv::clone(&shuffler.executor.context.runtime_env());
+    let runtime = RuntimeEnv { memory_pool: Arc::new(UnboundedMemoryPool::default()), ..shared };
+    session
+        .with_runtime_env(Arc::new(runtime))
+        .with_distributed_user_codec(shuffler.clone())
+        .with_distributed_channel_resolver(shuffler.clone())
 }
 
 #[derive(Debug)]

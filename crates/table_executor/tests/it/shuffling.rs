@@ -68,7 +68,14 @@ async fn shuffle(nodes: usize, dead: usize, produce: &'static str, consume: &'st
         }
     }
     let holders = addresses.iter().cycle().take(SHARDS as usize).cloned().collect();
-    let shuffle = Shuffle { types: vec![Type::Int8], holders, produce: produce.into(), consume: consume.into() };
+    let shuffle = Shuffle {
+        types: vec![Type::Int8],
+        holders,
+        produce: produce.into(),
+        consume: consume.into(),
+        producing_max: 2,
+        batch_rows: 1024,
+    };
     Ok(shuffler.run(shuffle).await?.iter().map(|report| format::decode(report).unwrap()).collect())
 }
 
