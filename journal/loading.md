@@ -35,8 +35,8 @@ On 12 node processes, with 30 million generated calls of which one customer make
 They run as a gather whose "shards" are parts of the input, which gives each part exactly once for nothing. A folder of
 50 Parquet files with the 15 million calls took 2.2 s on 12 node processes, at 3.4 to 4.2 s of CPU each: five times the
 CPU of a lone node (8.6 s), with three copies to make and a segment from every part for every shard, which compaction
-then merges. That count grows with parts times shards. It has not been tried past 12 nodes, and at hundreds such a load
-should go through the shuffle. The generator has no such cost, as each part is one shard's rows.
+then merges. That count grows with parts times shards, so files now go through [the exchange](exchange.md), and this
+is left for tables without a key, and for when the exchange cannot be had. The generator has no such cost, as each part is one shard's rows.
 
 ## Damaged files
 

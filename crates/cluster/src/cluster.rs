@@ -96,9 +96,9 @@ impl Cluster {
         self.machine.bulk_connections.channel(address)
     }
 
-    /// Returns when a peer has stopped answering. It then comes last among the [`Cluster::holders`].
-    pub async fn silence(&self, address: &str) {
-        self.node.peers.silence(address, self.ping_timeout.duration()).await;
+    /// Returns when a peer has not answered for so many ping timeouts. It then comes last among the [`Cluster::holders`].
+    pub async fn silence(&self, address: &str, ping_timeouts: u32) {
+        self.node.peers.silence(address, self.ping_timeout.duration() * ping_timeouts).await;
     }
 
     /// Tells the others that this node is about to close, so that no write waits for it. It takes a few seconds at most.

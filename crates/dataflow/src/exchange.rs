@@ -10,7 +10,6 @@
 use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,16 +22,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use table_executor::{Addressed, Ends, Shuffle, Shuffler};
 use tables::{decode, encode, from_cluster};
-use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use crate::node::Dataflow;
 use crate::pools::coordinate;
 use crate::tasks::{Envelope, Job, JobTask, Request};
-
-/// Where no one waits, a node is given up only when it misses two pings this close together. It may be busy greeting
-/// hundreds of others.
-const SECOND_SILENCE_WITHIN: Duration = Duration::from_secs(6);
 
 /// Rows on their way out of a shard. The stream must not end without an error unless they are complete.
 pub type Outgoing = BoxStream<'static, Result<Addressed>>;
@@ -118,10 +112,8 @@ impl Dataflow {
 }
 
 async fn silence(cluster: &Cluster, address: String, latency: LatencyClass) -> Error {
-    cluster.silence(&address).await;
-    while latency == LatencyClass::Batch && timeout(SECOND_SILENCE_WITHIN, cluster.silence(&address)).await.is_err() {
-        cluster.silence(&address).await;
-    }
+    // Where no one waits, a node gets a second chance. It may be busy greeting hundreds of others.
+    cluster.silence(&address, if latency == LatencyClass::Batch { 2 } else { 1 }).await;
     Error::new(Code::UNREACHABLE, format!("node {address} does not answer, and a shuffle needs its shards"))
 }
 

@@ -50,13 +50,13 @@ impl Drop for Scratch {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Produce {
+pub(crate) struct Sending {
     step: StepRequest,
     key: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Consume {
+pub(crate) struct Receiving {
     write: WriteId,
     types: Vec<Type>,
     key: usize,
@@ -79,8 +79,8 @@ impl Dataflow {
                 types: types.clone(),
                 holders: self.call_the_roll(latency).await?,
                 latency,
-                sending: Produce { step: step.request()?, key },
-                receiving: Consume { write: id, types: types.clone(), key, latency },
+                sending: Sending { step: step.request()?, key },
+                receiving: Receiving { write: id, types: types.clone(), key, latency },
             };
             match self.exchange(self, attempt).await {
                 Err(error) if error.code == Code::UNREACHABLE => {
@@ -115,11 +115,11 @@ impl Exchange for Repartition {
     const SENDING_MAX: usize = 1;
     const BATCH_ROWS: usize = table_executor::BATCH_ROWS;
     type Worker = Dataflow;
-    type Sending = Produce;
-    type Receiving = Consume;
+    type Sending = Sending;
+    type Receiving = Receiving;
     type Report = Written;
 
-    async fn send(dataflow: Dataflow, Produce { step, key }: Produce, shard: Shard) -> Result<Outgoing> {
+    async fn send(dataflow: Dataflow, Sending { step, key }: Sending, shard: Shard) -> Result<Outgoing> {
         let step = step.resolve(&dataflow).await?;
         let permit = step.pool().permit(false).await?;
         let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
@@ -128,13 +128,13 @@ impl Exchange for Repartition {
         Ok(step.pool().stream(permit, addressed.boxed()))
     }
 
-    async fn receive(dataflow: Dataflow, consume: Consume, rows: table_executor::Batches) -> Result<Written> {
-        dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), consume, rows)).await
+    async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
+        dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, rows)).await
     }
 }
 
-async fn stage(dataflow: Dataflow, consume: Consume, mut rows: table_executor::Batches) -> Result<Written> {
-    let Consume { write, types, key, latency } = consume;
+async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executor::Batches) -> Result<Written> {
+    let Receiving { write, types, key, latency } = receiving;
     let shards = dataflow.cluster.shard_count();
     let mut staging =
         Staging::new(Dataflow { cluster: dataflow.cluster.with_latency_class(latency), ..dataflow }, write);

@@ -58,12 +58,12 @@ pub(crate) async fn load(loader: &Loader, load: &Load, files: &Files) -> Result<
         let attempt = Attempt::<Loading> {
             types: load.types().into_iter().chain([Label::TYPE]).collect(),
             latency: LatencyClass::Batch,
-            sending: Reading {
+            sending: Sending {
                 load: load.clone(),
                 files: files.clone(),
                 readers: readers(&holders, files.files.len()),
             },
-            receiving: Writing { load: load.clone(), timeout: dataflow.cluster.timeout() },
+            receiving: Receiving { load: load.clone(), timeout: dataflow.cluster.timeout() },
             holders,
         };
         match dataflow.exchange(loader, attempt).await {
@@ -100,7 +100,7 @@ fn readers(holders: &[String], files: usize) -> Vec<Shard> {
 pub(crate) struct Loading;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Reading {
+pub(crate) struct Sending {
     load: Load,
     files: Files,
     /// For each file.
@@ -108,7 +108,7 @@ pub(crate) struct Reading {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Writing {
+pub(crate) struct Receiving {
     load: Load,
     /// The statement's, for staging.
     timeout: Duration,
@@ -147,11 +147,11 @@ impl Exchange for Loading {
     /// The senders have collected them already, and by bytes.
     const BATCH_ROWS: usize = 1;
     type Worker = Loader;
-    type Sending = Reading;
-    type Receiving = Writing;
+    type Sending = Sending;
+    type Receiving = Receiving;
     type Report = NewFiles;
 
-    async fn send(loader: Loader, Reading { load, files, readers }: Reading, shard: Shard) -> Result<Outgoing> {
+    async fn send(loader: Loader, Sending { load, files, readers }: Sending, shard: Shard) -> Result<Outgoing> {
         let own: Vec<_> = readers.iter().positions(|reader| *reader == shard).collect();
         let Some(&origin) = own.first() else { return Ok(stream::empty().boxed()) };
         for file in &own {
@@ -165,10 +165,10 @@ impl Exchange for Loading {
         Ok(loader.dataflow.node.pools.of(Priority::Bulk).stream(permit, messages.inspect(move |_| _ = &held).boxed()))
     }
 
-    async fn receive(loader: Loader, writing: Writing, rows: table_executor::Batches) -> Result<NewFiles> {
-        let dataflow = Dataflow { cluster: loader.dataflow.cluster.with_timeout(writing.timeout), ..loader.dataflow };
+    async fn receive(loader: Loader, receiving: Receiving, rows: table_executor::Batches) -> Result<NewFiles> {
+        let dataflow = Dataflow { cluster: loader.dataflow.cluster.with_timeout(receiving.timeout), ..loader.dataflow };
         let node = dataflow.node.clone();
-        let receiver = Receiver::new(Loader { dataflow, ..loader }, writing.load);
+        let receiver = Receiver::new(Loader { dataflow, ..loader }, receiving.load);
         node.pools.of(Priority::Bulk).spawn(receiver.run(rows)).await
     }
 }
@@ -291,8 +291,11 @@ impl Receiver {
         // Files often come in order of time, and row groups that keep to it can be skipped.
         batches.sort_by_key(|(origin, _)| *origin);
         let mut writer = self.load.writer(&self.loader);
+        let share = Share::new(&self.loader.loads);
         self.writing.push_back(self.loader.dataflow.node.pools.of(Priority::Bulk).spawn(async move {
+            // Until they are encoded, these rows leave less for the buffers.
             writer.push(Place::Shard(shard), batches.into_iter().map(|(_, batch)| batch).collect()).await?;
+            drop(share);
             writer.finish().await
         }));
         Ok(())

@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use algebra::Distribution;
 use async_trait::async_trait;
 use cluster::{AnyTask, Shard};
 use dataflow::{Batches, Job, JobTask, Priority, Request};
@@ -49,26 +50,29 @@ pub(crate) struct Report {
 }
 
 /// Stages the rows at `path` as files of the table.
-pub(crate) async fn stage(loader: &Loader, load: Load, path: &str, dialect: Option<Dialect>) -> Result<NewFiles> {
+pub(crate) async fn stage(loader: &Loader, mut load: Load, path: &str, dialect: Option<Dialect>) -> Result<NewFiles> {
     let cluster = &loader.dataflow.cluster;
     if let Some((generator, url)) = generator(loader, path) {
         let items = generator.parts(&url, cluster.shard_count())?;
         return SharedLoad::new(loader, load, Origin::Generated { url: path.to_owned() }, items).spread(loader).await;
     }
-    let directly = |files: Files| {
+    let directly = |load: Load, files: Files| {
         let items = files.files.len() as u32;
-        SharedLoad::new(loader, load.clone(), Origin::Files(files), items).spread(loader)
+        SharedLoad::new(loader, load, Origin::Files(files), items).spread(loader)
     };
     let files = Files::list(loader, path, dialect).await?;
     if !exchange::is_worthwhile(loader, &load, &files) {
-        return directly(files).await;
+        return directly(load, files).await;
     }
     let mut loaded = NewFiles::default();
     for round in files.rounds(cluster.node_count(), cluster.shard_count()) {
         loaded.append(match exchange::load(loader, &load, &round).await? {
             Some(files) => files,
-            None => directly(round).await?,
+            None => directly(load.clone(), round).await?,
         });
+        if let Distribution::Sharded { split, .. } = &mut load.distribution {
+            *split = split.iter().chain(&loaded.split).unique().cloned().collect();
+        }
     }
     Ok(loaded)
 }

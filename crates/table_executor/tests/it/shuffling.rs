@@ -1,6 +1,8 @@
 //! Shuffles between nodes that talk over real sockets.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
@@ -57,8 +59,18 @@ fn overflow() -> Error {
 
 /// The numbers that each node received. The last `dead` of the nodes do not listen.
 async fn shuffle(nodes: usize, dead: usize, produce: &'static str, consume: &'static str) -> Result<Vec<Vec<i64>>> {
+    shuffle_between(Arc::new(Numbers), nodes, dead, produce, consume).await
+}
+
+async fn shuffle_between(
+    ends: Arc<dyn Ends>,
+    nodes: usize,
+    dead: usize,
+    produce: &'static str,
+    consume: &'static str,
+) -> Result<Vec<Vec<i64>>> {
     let (executor, _dir) = crate::executor(1 << 30);
-    let shuffler = Shuffler::new(executor, Arc::new(Numbers));
+    let shuffler = Shuffler::new(executor, ends);
     let mut addresses = vec![];
     for node in 0..nodes {
         let incoming = TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -101,4 +113,49 @@ async fn a_crash_at_either_end_or_a_dead_node_gives_no_result() {
     for (dead, produce, consume) in [(0, "panic", ""), (0, "", "panic"), (1, "", "")] {
         assert_eq!(shuffle(3, dead, produce, consume).await.unwrap_err().code, Code::UNREACHABLE);
     }
+}
+
+/// Shard 0 sends far more than a node should hold, and the first receiver takes nothing until it has stopped.
+#[derive(Default)]
+struct Flood {
+    sent_mib: Arc<AtomicUsize>,
+    has_stalled: AtomicBool,
+}
+
+const FLOOD_MIB: usize = 400;
+
+#[async_trait]
+impl Ends for Flood {
+    async fn produce(&self, _: Bytes, shard: u32) -> Result<BoxStream<'static, Result<Addressed>>> {
+        let sent_mib = self.sent_mib.clone();
+        let mebibyte = move |_| {
+            sent_mib.fetch_add(1, Relaxed);
+            let numbers = Int64Array::from_iter_values((0..1 << 17).map(|_| rand::random()));
+            let shards = (0..1 << 17).map(|row| row % 2).collect();
+            Ok((RecordBatch::try_from_iter([("n", Arc::new(numbers) as ArrayRef)]).unwrap(), shards))
+        };
+        Ok(stream::iter(0..if shard == 0 { FLOOD_MIB } else { 0 }).map(mebibyte).boxed())
+    }
+
+    async fn consume(&self, _: Bytes, rows: Batches) -> Result<Bytes> {
+        let mut sent_mib = 0;
+        if !self.has_stalled.swap(true, Relaxed) {
+            while sent_mib == 0 || sent_mib < self.sent_mib.load(Relaxed) {
+                sent_mib = self.sent_mib.load(Relaxed);
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        }
+        rows.try_for_each(async |_| Ok(())).await?;
+        Ok(format::encode(&vec![sent_mib as i64]))
+    }
+
+    fn channel(&self, address: &str) -> Result<Channel> {
+        Numbers.channel(address)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_waits_for_its_slowest_receiver() {
+    let sent_mib = shuffle_between(Arc::new(Flood::default()), 2, 0, "", "").await.unwrap().concat();
+    assert!(sent_mib.iter().all(|mib| *mib < FLOOD_MIB as i64 / 2), "{sent_mib:?}");
 }

@@ -17,6 +17,7 @@ mod governing;
 mod hostile;
 mod http;
 mod load;
+mod load_files;
 mod operations;
 mod protocol;
 mod provisioning;
