@@ -9,10 +9,11 @@ from pathlib import Path
 
 import psycopg
 
-from . import benchmark
+from . import benchmark, why_not
 from .reference import Reference, load, outcome
 
 RERUN_THREADS = 4
+STATEMENT_TIMEOUT_S = 60
 
 
 def scenarios(changes):
@@ -59,6 +60,7 @@ def check(connection, query, changes, expected):
     print("\n".join(["  ".join(line), *problems]), flush=True)
     holds = {
         "are right": not problems,
+        "are wrong": bool(problems),
         "have rows": bool(expected["baseline"].get("rows")),
         "are changed by a scenario": any(answer != expected["baseline"] for answer in expected.values()),
     }
@@ -70,6 +72,7 @@ def main():
     parser.add_argument("address", help="HOST:PORT of a running node. The tables are loaded unless it has them.")
     parser.add_argument("--scale", type=float, default=0.2)
     parser.add_argument("--only", type=lambda names: names.split(","), help="such as q1,q67")
+    parser.add_argument("--why-not", action="store_true", help="ask why rows are missing, in place of the scenarios")
     parser.add_argument("--cache", type=Path, default=Path("target/tpcds"), help="for the data and the right answers")
     options = parser.parse_args()
 
@@ -82,6 +85,7 @@ def main():
             connection.execute(f"CREATE TABLE {table.definition()} DISTRIBUTED {table.placement()}")
             load(connection, table)
 
+    connection.execute(f"SET statement_timeout = '{STATEMENT_TIMEOUT_S}s'")
     counts = Counter()
     with Reference(tables, folder) as reference, ThreadPoolExecutor(RERUN_THREADS) as pool:
 
@@ -89,9 +93,12 @@ def main():
             return {name: reference.answer(query, applied) for name, applied in scenarios(query.changes(tables))}
 
         for query, expected in zip(queries, pool.map(answers, queries)):
-            counts.update(check(connection, query, query.changes(tables), expected))
+            if options.why_not:
+                counts.update(why_not.check(connection, reference, query, expected))
+            else:
+                counts.update(check(connection, query, query.changes(tables), expected))
     print(f"Of {len(queries)} queries, {', '.join(f'{count} {what}' for what, count in counts.items())}.")
-    return counts["are right"] != len(queries)
+    return counts["are wrong"] > 0
 
 
 sys.exit(main())

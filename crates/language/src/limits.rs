@@ -28,8 +28,8 @@ pub const MAX_SCENARIO_PARTS: usize = 2_000;
 /// Operators and expression nodes that are made by copying, as each use of a `WITH` query does. Copies of copies grow
 /// exponentially.
 pub const MAX_COPIED_PARTS: usize = 200_000;
-/// Operators that `WHY NOT` may relax. A question may have to try every set of them.
-pub const MAX_OPERATORS: usize = 16;
+/// Operators that `WHY NOT` may relax. A set of them is held in 128 bits.
+pub const MAX_OPERATORS: usize = 128;
 /// The highest `$n`, which the protocol counts in 16 bits.
 pub const MAX_PLACEHOLDERS: usize = 65_535;
 

@@ -15,7 +15,8 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `search` | which sets to try, and which switches cannot matter |
+//! | `switches` | the plan for a set, and which switches cannot matter |
+//! | `search` | which sets to try |
 //! | `envelope` | a bound on many relaxed queries at once, which shows the operators that every explanation needs |
 //! | `evidence` | further columns that tell what each operator held back |
 //! | `report` | the answer's rows, for a person |
@@ -24,6 +25,7 @@ mod envelope;
 mod evidence;
 mod report;
 mod search;
+mod switches;
 
 use algebra::{Plan, Sources};
 use exact::{Column, Expr, Type, Value};
@@ -33,7 +35,7 @@ use serde::{Deserialize, Serialize};
 pub use evidence::Findings;
 use evidence::{Clue, Gathering};
 pub use report::{Report, fields};
-pub use search::{Search, Set};
+pub use search::{Branch, Search, Set};
 
 /// Which questions a plan is to serve.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Expr, Fold, Result, Type, Value};
+use exact::{Code, Error, Expr, Fold, Result, Type, Value};
 use language::{Field, Operator, OperatorKind, Parameter, string_literal};
 
 use crate::evidence::{About, Clue};
@@ -81,6 +81,20 @@ impl Report<'_> {
             _ => format!("Even with everything relaxed, no row has {}.", unmet.join(", and none has ")),
         };
         vec![text("no_source"), text("[]"), Value::Null, Value::Null, text(&detail)]
+    }
+
+    /// For a search that has decided only the sets of fewer than `size` operators: says so in the last of its rows, and
+    /// gives the same words for a notice. It is an error if it has found none, since `no_source` might not be true.
+    pub fn cut_short(&self, size: usize, rows: &mut [Vec<Value>]) -> Result<String> {
+        let message = format!("there are too many sets of {size} or more operators to try them all");
+        let hint = "Ask about the row's keys and not its sums, or pin operators with WHY NOT EXCEPT (…).";
+        let Some(Value::Text(detail)) = rows.last_mut().and_then(|row| row.last_mut()) else {
+            let message = format!("no smaller set explains the row, and {message}");
+            return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint(hint));
+        };
+        let caveat = format!("There may be further explanations: {message}. {hint}");
+        *detail = format!("{detail}\n{caveat}").into();
+        Ok(caveat)
     }
 
     fn about_limit(&self, operator: &Operator, rank: u64) -> String {

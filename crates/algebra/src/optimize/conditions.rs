@@ -57,6 +57,17 @@ pub(super) fn transferred(condition: &Expr, equality: &Expr) -> Option<Expr> {
     applies.then(|| Expr::Call { function: function.clone(), args: args.collect(), ty: *ty })
 }
 
+/// What conditions on a `column` that is `CASE WHEN … THEN key END`, as the keys of grouping sets are, demand of the key.
+pub(super) fn on_masked_value(conditions: &[Expr], column: Column, value: &Expr) -> Vec<Expr> {
+    let Expr::Call { function: Function::Case, args, .. } = value else { return vec![] };
+    let [_, key @ Expr::Column(_), Expr::Literal(Value::Null, _)] = &args[..] else { return vec![] };
+    let unmasked = HashMap::from([(column, key.clone())]);
+    let demands = |condition: &&Expr| {
+        !condition.can_fail() && reads_only(condition, &[column]) && rejects_nulls(condition, &[column])
+    };
+    conditions.iter().filter(demands).map(|condition| substituted(condition.clone(), &unmasked)).collect()
+}
+
 pub(super) fn reads_only(expr: &Expr, columns: &[Column]) -> bool {
     !expr.contains(&|part| matches!(part, Expr::Column(column) if !columns.contains(column)))
 }

@@ -95,7 +95,9 @@ impl<'a> Region<'a> {
                     let alias = HashMap::from([(column, value.clone())]);
                     above = above.into_iter().map(|c| substituted(c, &alias)).collect();
                 }
-                self.take_apart(*input, above)?;
+                let implied = conditions::on_masked_value(&above, column, &value);
+                self.take_apart(*input, [above, implied.clone()].concat())?;
+                self.add_conditions(implied, start);
                 self.add_extend(column, value, start);
             }
             Plan::Vary { input, vary } => {

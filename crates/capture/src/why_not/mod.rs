@@ -1,10 +1,13 @@
 //! Asking why a row is missing.
 //!
 //! The capture has kept the polynomials of its relaxable query (see [`whynot`]). A question fills in the scenario,
-//! and leaves the switches open. Each set of operators then gets a quick trial (`trials`), and one that passes is run in
-//! full, since it explains the row only if its whole query runs.
+//! and leaves the switches open. Each set of operators that the `search` comes to gets a quick trial (`trials`), and
+//! one that passes is run in full, since it explains the row only if its whole query runs.
 
+mod search;
 mod trials;
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use algebra::Plan;
 use dataflow::{Batches, Executor, Inputs};
@@ -16,7 +19,7 @@ use statement::{Call, Rows, Scope};
 use tables::Found;
 use whynot::{Findings, Report, Set};
 
-use self::trials::Trials;
+use self::search::Searcher;
 use crate::ask;
 use crate::data_error::unless_about_data;
 use crate::stored::{Capture, Kept};
@@ -70,22 +73,18 @@ pub async fn answer(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, q
     if findings.has_row() {
         rows.push(report.explanation(Set::EMPTY, &findings, None)?);
     } else {
-        let trials = Trials::prepare(&inquiry, &question.whole, &relaxations.declare(declaration)).await?;
-        let mut search = trials.search(&inquiry).await?;
-        while let Some(set) = search.next() {
-            if set != Set::EMPTY
-                && trials.may_explain(&inquiry, set).await?
-                && let Some(findings) = unless_about_data(inquiry.findings(set, &question.whole).await)?
-                && findings.has_row()
-            {
-                search.explained_by(set);
-                let mut before = None;
-                if let Some(baseline) = &baseline {
-                    let findings = unless_about_data(baseline.findings(set, &question.whole).await)?;
-                    before = findings.map(|findings| (&baseline.kept.relaxations, findings));
-                }
-                rows.push(report.explanation(set, &findings, before)?);
+        let with_switches = relaxations.declare(declaration);
+        let explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
+        for (set, findings) in &explanations.found {
+            let mut before = None;
+            if let Some(baseline) = &baseline {
+                let findings = unless_about_data(baseline.findings(*set, &question.whole).await)?;
+                before = findings.map(|findings| (&baseline.kept.relaxations, findings));
             }
+            rows.push(report.explanation(*set, findings, before)?);
+        }
+        if let Some(size) = explanations.undecided_from {
+            call.notice(report.cut_short(size, &mut rows)?);
         }
     }
     if rows.is_empty() {
@@ -101,12 +100,24 @@ struct Inquiry<'a> {
     kept: &'a Kept,
     /// Over stored terms, with the switches open.
     plan: Plan,
+    /// How many terms that reads.
+    terms: u64,
+    /// The work of the search so far, in terms read.
+    spent: AtomicU64,
 }
 
 impl<'a> Inquiry<'a> {
     fn new(call: &'a Call, found: &'a Found, kept: &'a Kept, valuation: &Valuation) -> Result<Inquiry<'a>> {
         let route = kept.polynomials.content.direct_route(valuation)?;
-        Ok(Inquiry { call, found, kept, plan: route.plan })
+        Ok(Inquiry { call, found, kept, plan: route.plan, terms: route.terms, spent: AtomicU64::new(0) })
+    }
+
+    fn spend(&self, terms: u64) {
+        self.spent.fetch_add(terms, Ordering::Relaxed);
+    }
+
+    fn spent(&self) -> u64 {
+        self.spent.load(Ordering::Relaxed)
     }
 
     /// Runs a plan over the stored terms and those `at_hand`.

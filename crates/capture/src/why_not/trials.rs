@@ -11,7 +11,7 @@ use dataflow::{Input, Inputs};
 use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
 use language::Declaration;
-use whynot::{Search, Set};
+use whynot::Set;
 
 use super::Inquiry;
 use crate::build::switches;
@@ -22,20 +22,31 @@ pub(super) struct Trials {
     plan: Plan,
     at_hand: Inputs,
     /// The operators that can change that.
-    suspects: Set,
+    pub suspects: Set,
+    /// About what one trial costs, in terms read.
+    cost: u64,
 }
 
+/// To plan and start one operator costs as much as to read this many terms.
+const TERMS_AN_OPERATOR: u64 = 2_000;
+
 impl Trials {
-    pub async fn prepare(inquiry: &Inquiry<'_>, question: &Expr, declaration: &Declaration) -> Result<Trials> {
+    /// For the rows of `plan`, which is the inquiry's own with some switches perhaps set.
+    pub async fn prepare(
+        inquiry: &Inquiry<'_>,
+        plan: Plan,
+        question: &Expr,
+        declaration: &Declaration,
+    ) -> Result<Trials> {
         let relaxations = &inquiry.kept.relaxations;
-        let plan = relaxations.matching(inquiry.plan.clone(), question);
+        let plan = relaxations.matching(plan, question);
         for preserves_errors in [false, true] {
             match Trials::focused(inquiry, plan.clone(), declaration, preserves_errors).await {
                 Err(error) if error.code.is_about_data() || error.code == Code::OUT_OF_MEMORY => {}
                 trials => return trials,
             }
         }
-        Ok(Trials { plan, at_hand: Inputs::new(), suspects: relaxations.all() })
+        Ok(Trials { cost: cost(&plan, inquiry.terms), plan, at_hand: Inputs::new(), suspects: relaxations.all() })
     }
 
     async fn focused(
@@ -48,12 +59,14 @@ impl Trials {
         let specialised =
             inquiry.kept.polynomials.content.specialise(plan, declaration, &switches(relaxations), preserves_errors)?;
         let (mut plan, mut at_hand) = (specialised.residual, Inputs::new());
+        let mut terms = 0;
         for (id, query) in specialised.terms {
             let mut held = inquiry.call.dataflow.node.transit.hold();
             let mut batches = inquiry.run(query, &Inputs::new()).await?;
             while let Some(batch) = batches.try_next().await? {
                 held.push(batch)?;
             }
+            terms += held.rows() as u64;
             if held.rows() == 0 {
                 plan = algebra::optimize(without(plan, &Source::Terms(id)), &algebra::Sources::new())?;
             } else {
@@ -67,22 +80,26 @@ impl Trials {
             }
             _ => Bounds::ANY,
         };
-        Ok(Trials { suspects: relaxations.suspects(&plan, &bounds), plan, at_hand })
+        Ok(Trials { suspects: relaxations.suspects(&plan, &bounds), cost: cost(&plan, terms), plan, at_hand })
     }
 
-    /// The sets that are worth a trial.
-    pub async fn search(&self, inquiry: &Inquiry<'_>) -> Result<Search> {
-        let envelope = |open| inquiry.kept.relaxations.envelope(&self.plan, open);
-        if !self.may_have_row(inquiry, envelope(self.suspects)?).await? {
-            return Ok(Search::default());
-        }
-        let mut needed = Set::EMPTY;
-        for operator in self.suspects.members() {
-            if !self.may_have_row(inquiry, envelope(self.suspects.without(operator))?).await? {
-                needed = needed.with(operator);
+    /// False only if there is surely no row with all of `relaxed` and any subset of `open` relaxed.
+    pub async fn is_in_envelope(&self, inquiry: &Inquiry<'_>, relaxed: Set, open: Set) -> Result<bool> {
+        let envelope = inquiry.kept.relaxations.envelope(&self.plan, relaxed, open & self.suspects)?;
+        self.may_have_row(inquiry, envelope).await
+    }
+
+    /// Few operators of which every explanation has one, given that no subset of `futile` is an explanation.
+    pub async fn conflict(&self, inquiry: &Inquiry<'_>, mut futile: Set) -> Result<Set> {
+        let mut untested = vec![self.suspects - futile];
+        while let Some(more) = untested.pop() {
+            if more == Set::EMPTY || !self.is_in_envelope(inquiry, Set::EMPTY, futile | more).await? {
+                futile = futile | more;
+            } else if more.size() > 1 {
+                untested.extend(more.halves());
             }
         }
-        Ok(Search::among(self.suspects, needed))
+        Ok(self.suspects - futile)
     }
 
     /// False only if the set is surely no explanation.
@@ -91,6 +108,7 @@ impl Trials {
     }
 
     async fn may_have_row(&self, inquiry: &Inquiry<'_>, plan: Plan) -> Result<bool> {
+        inquiry.spend(self.cost);
         let has_row = async {
             let mut batches = inquiry.run(plan, &self.at_hand).await?;
             while let Some(batch) = batches.try_next().await? {
@@ -102,6 +120,12 @@ impl Trials {
         };
         Ok(unless_about_data(has_row.await)?.unwrap_or(true))
     }
+}
+
+fn cost(plan: &Plan, terms: u64) -> u64 {
+    let mut operators = 0;
+    plan.walk(&mut |_| operators += 1);
+    terms + operators * TERMS_AN_OPERATOR
 }
 
 /// The plan, given that a source has no rows.

@@ -33,3 +33,56 @@ fn explain_suggests_pinning_a_narrow_filter_and_no_other() {
     let classes: Vec<_> = sizes.rows.iter().filter_map(|row| row[0].as_deref()).collect();
     assert_eq!(classes, ["all together", "WHY NOT", &format!("WHY NOT EXCEPT ({month})")]);
 }
+
+/// Captures with a condition on each of many columns. Each row is given with the conditions that it fails.
+mod many_operators {
+    use bench::{Answer, Connection, Service};
+    use itertools::Itertools;
+
+    use crate::WHATIF;
+
+    const OPERATORS: usize = 60;
+
+    fn capture(service: &Service, rows: &[(&str, &[usize])], select: &str, tail: &str) -> Connection {
+        let mut connection = service.connect(0).unwrap();
+        let columns = (0..OPERATORS).map(|place| format!("c{place} integer")).join(", ");
+        let row = |(name, failed): &(&str, &[usize])| {
+            format!("('{name}', {})", (0..OPERATORS).map(|place| u8::from(failed.contains(&place))).format(", "))
+        };
+        let conditions = (0..OPERATORS).map(|place| format!("c{place} = 0")).join(" AND ");
+        let statements = [
+            format!("CREATE TABLE wide (name text, {columns})"),
+            format!("INSERT INTO wide VALUES {}", rows.iter().map(row).format(", ")),
+            format!("CREATE CAPTURE q AS SELECT {select} FROM wide WHERE {conditions} {tail} ALLOW (WHY NOT)"),
+        ];
+        connection.execute(&statements.join("; ")).unwrap();
+        connection
+    }
+
+    fn sizes(answer: &Answer) -> Vec<usize> {
+        answer.rows.iter().map(|row| row[1].as_deref().unwrap().split(',').count()).collect()
+    }
+
+    #[test]
+    fn every_explanation_is_found_however_large() {
+        let service = Service::start(WHATIF, 1).unwrap();
+        let (most, rest) = (Vec::from_iter(0..40), Vec::from_iter(38..OPERATORS));
+        let rows = [("a", &[][..]), ("b", &[]), ("z", &most), ("z", &rest), ("z", &[5, 50]), ("y", &[7])];
+        let mut connection = capture(&service, &rows, "name, count(*)", "GROUP BY 1 ORDER BY 1 LIMIT 2");
+        let answer = connection.execute("WHY NOT q WHERE name = 'z'").unwrap();
+        // Each also needs the limit dropped, since nothing can take the first two rows away.
+        assert_eq!(sizes(&answer), [3, 23, 41]);
+        assert!(!answer.rows[2][4].as_deref().unwrap().contains("further explanations"));
+    }
+
+    #[test]
+    fn a_search_that_cannot_end_says_so() {
+        let service = Service::start(WHATIF, 1).unwrap();
+        let failed: Vec<[usize; 1]> = (0..OPERATORS).map(|place| [place]).collect();
+        let rows: Vec<_> = failed.iter().map(|failed| ("a", &failed[..])).collect();
+        let mut connection = capture(&service, &rows, "sum(1 + 1000 * c0) AS total", "");
+        let answer = connection.execute("WHY NOT q WHERE total = 1001").unwrap();
+        assert_eq!(sizes(&answer), [1]);
+        assert!(answer.rows[0][4].as_deref().unwrap().contains("further explanations"));
+    }
+}

@@ -1,0 +1,131 @@
+//! Running the search for explanations: see [`whynot::Search`].
+//!
+//! A `LIMIT` on the query makes every row matter to every other, so trials below it cannot be narrowed to the rows in
+//! question. But a row that is among the first is also among all. So sets are first tried without the limit, which is
+//! cheap and rules out most, and only those that pass are tried with it.
+
+use exact::{Expr, Result};
+use language::Declaration;
+use whynot::{Branch, Findings, Search, Set};
+
+use super::Inquiry;
+use super::trials::Trials;
+use crate::data_error::unless_about_data;
+
+/// Up to this many operators the search goes to its end, however long that takes.
+const EXHAUSTIVE_OPERATORS: usize = 16;
+/// With more, it stops after this much work, in terms read, which is some seconds.
+const WORK_LIMIT_TERMS: u64 = 400_000_000;
+/// While it has found nothing, it goes on this many times as long.
+const FRUITLESS_FACTOR: u64 = 4;
+
+/// What a search has found.
+#[derive(Default)]
+pub(super) struct Explanations {
+    /// The smallest first. Each is a least set.
+    pub found: Vec<(Set, Findings)>,
+    /// If the search was cut short, the size from which on not every set was decided.
+    pub undecided_from: Option<usize>,
+}
+
+pub(super) struct Searcher<'a> {
+    inquiry: &'a Inquiry<'a>,
+    question: &'a Expr,
+    declaration: &'a Declaration,
+    /// The query's own `LIMIT`.
+    limit: Option<usize>,
+    /// Trials of the query without it.
+    unlimited: Trials,
+    /// Trials of the query with it, once some set has needed them.
+    limited: Option<Trials>,
+    search: Search,
+}
+
+impl<'a> Searcher<'a> {
+    /// For a question that the query as it stands does not meet. The declaration has the switches.
+    pub async fn new(
+        inquiry: &'a Inquiry<'a>,
+        question: &'a Expr,
+        declaration: &'a Declaration,
+    ) -> Result<Searcher<'a>> {
+        let relaxations = &inquiry.kept.relaxations;
+        let limit = relaxations.outermost_limit();
+        let plan =
+            limit.map_or_else(|| Ok(inquiry.plan.clone()), |limit| relaxations.relax_one(&inquiry.plan, limit))?;
+        let unlimited = Trials::prepare(inquiry, plan, question, declaration).await?;
+        Ok(Searcher {
+            inquiry,
+            question,
+            declaration,
+            limit,
+            unlimited,
+            limited: None,
+            search: Search::among(relaxations.all()),
+        })
+    }
+
+    pub async fn run(mut self) -> Result<Explanations> {
+        let mut explanations = Explanations::default();
+        while let Some(branch) = self.search.next() {
+            let factor = if explanations.found.is_empty() { FRUITLESS_FACTOR } else { 1 };
+            let suspects = self.limited.as_ref().unwrap_or(&self.unlimited).suspects;
+            if suspects.size() > EXHAUSTIVE_OPERATORS && self.inquiry.spent() > factor * WORK_LIMIT_TERMS {
+                explanations.undecided_from = Some(branch.relaxed.size());
+                break;
+            }
+            if let Some(findings) = self.try_out(branch).await? {
+                self.search.explained_by(branch.relaxed);
+                explanations.found.push((branch.relaxed, findings));
+            }
+        }
+        Ok(explanations)
+    }
+
+    /// What the branch's set shows, if it is an explanation. If not, the search is told how to go on from it.
+    async fn try_out(&mut self, mut branch: Branch) -> Result<Option<Findings>> {
+        let (inquiry, set) = (self.inquiry, branch.relaxed);
+        if !branch.is_in_envelope && !self.unlimited.is_in_envelope(inquiry, Set::EMPTY, set).await? {
+            let conflict = self.unlimited.conflict(inquiry, set).await?;
+            self.search.conflict(branch, conflict);
+            return Ok(None);
+        }
+        branch.is_in_envelope = true;
+        if !self.unlimited.may_explain(inquiry, set).await? {
+            self.search.grow(branch, self.unlimited.suspects);
+            return Ok(None);
+        }
+        let may_explain = match &self.limited {
+            _ if set == Set::EMPTY => false,
+            Some(limited) => limited.may_explain(inquiry, set).await?,
+            None => true,
+        };
+        if may_explain {
+            inquiry.spend(inquiry.terms);
+            let findings = unless_about_data(inquiry.findings(set, self.question).await)?;
+            if let Some(findings) = findings.filter(Findings::has_row) {
+                return Ok(Some(findings));
+            }
+        }
+        match self.limit.filter(|limit| !set.contains(*limit)) {
+            Some(limit) => self.grow_past_limit(branch, limit).await?,
+            None => self.search.grow(branch, self.unlimited.suspects),
+        }
+        Ok(None)
+    }
+
+    /// The row is there, but not among the first. Either the limit goes, or other operators bring the row forward.
+    async fn grow_past_limit(&mut self, mut branch: Branch, limit: usize) -> Result<()> {
+        self.search.grow(branch, Set::EMPTY.with(limit));
+        branch.open = branch.open.without(limit);
+        let inquiry = self.inquiry;
+        if self.limited.is_none() && branch.open != Set::EMPTY {
+            self.limited = Some(Trials::prepare(inquiry, inquiry.plan.clone(), self.question, self.declaration).await?);
+        }
+        if let Some(limited) = self.limited.as_ref().filter(|limited| limited.suspects & branch.open != Set::EMPTY)
+            && limited.is_in_envelope(inquiry, branch.relaxed, branch.open).await?
+        {
+            self.search.grow(branch, limited.suspects);
+        }
+        Ok(())
+    }
+}
