@@ -13,7 +13,7 @@ from . import benchmark, why_not
 from .reference import Reference, load, outcome
 
 RERUN_THREADS = 4
-STATEMENT_TIMEOUT_S = 60
+STATEMENT_TIMEOUT_S = 30
 
 
 def scenarios(changes):

@@ -66,7 +66,7 @@ impl Trials {
             while let Some(batch) = batches.try_next().await? {
                 held.push(batch)?;
             }
-            terms += held.rows() as u64;
+            terms += held.rows();
             if held.rows() == 0 {
                 plan = algebra::optimize(without(plan, &Source::Terms(id)), &algebra::Sources::new())?;
             } else {
