@@ -38,7 +38,24 @@ correlated subquery is planned for both settings, but only if nothing in it can 
 constants counted as something that can.
 
 Q21 and Q8 remain slow because the question there is about an aggregate, of which the envelope knows nothing. Every set
-is tried, at some milliseconds each. A query with more than 16 operators is refused at capture.
+is tried, at some milliseconds each.
+
+## Past 16 operators
+
+TPC-DS's queries have up to some dozens of operators, so their sets cannot be listed. The search is now Reiter's tree of
+hitting sets (`whynot/src/search.rs`). A *conflict* is found by halving, with the envelope as the test, and a set that
+misses a conflict is never tried. The envelope sees through a `LIMIT` by counting the rows that are certain to sort first,
+and sets are tried without the query's own `LIMIT` before they are tried with it.
+
+Where the question is about an aggregate the envelope still says nothing, and the problem is hard in earnest. The choice
+was between refusing such captures, running for hours, and an answer that says what it lacks; we took the last. Up to 16
+operators that can affect the row, the search always ends, as before. Its limits for more are not tuned: 400 million terms
+read is a guess at some seconds, an operator is charged 2,000 terms as a guess at its start-up, and a search that has found
+nothing gets four times as long because its only outcome would be an error. The tree's width is bounded too: 26 conflicts
+of two operators each made 2^26 branches before the first explanation, and took 795 MB in 20 s.
+
+The fuzzer found that an operator which holds back no row can still be needed, because it *fails* on the rows that another
+lets through. So a set whose query fails grows by every operator, and not just by the suspects.
 
 ## Clues
 

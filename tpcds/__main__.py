@@ -98,7 +98,7 @@ def main():
             else:
                 counts.update(check(connection, query, query.changes(tables), expected))
     print(f"Of {len(queries)} queries, {', '.join(f'{count} {what}' for what, count in counts.items())}.")
-    return counts["are wrong"] > 0
+    return counts["are wrong"] + counts["fail"] > 0
 
 
 sys.exit(main())

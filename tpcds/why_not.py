@@ -3,7 +3,6 @@
 import json
 import time
 
-from . import benchmark
 from .reference import outcome
 
 
@@ -35,15 +34,22 @@ def check(connection, reference, query, expected):
         line.append(f"{name} {(time.perf_counter() - started) * 1e3:.0f} ms {answer.get('message', '')[:100]!s}".strip())
         return answer
 
-    holds = []
-    if "error" not in step("capture", f"CREATE OR REPLACE CAPTURE {query.name} AS {text} ALLOW (WHY NOT)"):
+    if "error" in step("capture", f"CREATE OR REPLACE CAPTURE {query.name} AS {text} ALLOW (WHY NOT)"):
+        holds = ["fail"]
+    else:
         rows = step("question", f"WHY NOT {query.name} WHERE {condition}").get("rows", [])
         connection.execute(f"DROP CAPTURE {query.name}")
         line.extend(f"{verdict} by {len(json.loads(operators))}" for verdict, operators, *_ in rows[:4])
-        reruns = [f"SELECT 1 FROM ({relaxed}) q WHERE {condition} LIMIT 1" for _, _, relaxed, *_ in rows if relaxed]
-        is_wrong = any(reference.answer(benchmark.Query(query.name, sql)).get("rows") == [] for sql in reruns)
-        is_whole = bool(rows) and "further explanations" not in rows[-1][-1]
-        line.extend(["WRONG"] * is_wrong + ["cut short"] * (bool(rows) and not is_whole))
-        holds = ["are captured"] + ["are answered"] * bool(rows) + ["in full"] * is_whole + ["are wrong"] * is_wrong
-    print("  ".join(line), flush=True)
+        holds = judged(rows, reference, text, condition) if rows else ["fail"]
+    print("  ".join([*line, *holds]), flush=True)
     return holds
+
+
+def judged(rows, reference, text, condition):
+    """Each explanation must hold on a rerun. Of `no_source`, all that is checked is that the row is missing."""
+    has_row = lambda sql: reference.has_row(f"SELECT 1 FROM ({sql}) q WHERE {condition} LIMIT 1")
+    reruns = [has_row(relaxed) for _, _, relaxed, *_ in rows if relaxed]
+    if False in reruns or (not reruns and has_row(text)):
+        return ["are wrong"]
+    is_cut_short = "further explanations" in rows[-1][-1]
+    return ["are answered"] + ["are cut short"] * is_cut_short + ["are not all rerun"] * (None in reruns)

@@ -101,8 +101,10 @@ impl VisitorMut for Editor<'_> {
         if is_dropped {
             (query.limit_clause, query.fetch) = (None, None);
         }
-        // Without its limit, the order matters only to a query further out.
-        if let Some((_, width)) = width.filter(|_| !is_dropped || self.depth > 0) {
+        // Without its limit, the order matters only to `DISTINCT ON` and to a query further out.
+        let picks_rows =
+            query.body.as_select().is_some_and(|select| matches!(select.distinct, Some(ast::Distinct::On(_))));
+        if let Some((_, width)) = width.filter(|_| !is_dropped || picks_rows || self.depth > 0) {
             break_ties(query, *width);
         }
         ControlFlow::Continue(())

@@ -123,7 +123,12 @@ fn certain(plan: Plan) -> Option<Plan> {
             left.join(kind, right, on)
         }
         Plan::Union { inputs, columns } => {
-            united(inputs.into_iter().filter_map(|input| Some((input.columns(), certain(input)?))).collect(), &columns)
+            let known: Vec<_> =
+                inputs.into_iter().filter_map(|input| Some((input.columns(), certain(input)?))).collect();
+            if known.is_empty() {
+                return None;
+            }
+            united(known, &columns)
         }
         _ => return None,
     })

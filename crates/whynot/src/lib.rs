@@ -17,7 +17,7 @@
 //! |---|---|
 //! | `switches` | the plan for a set, and which switches cannot matter |
 //! | `search` | which sets to try |
-//! | `envelope` | a bound on many relaxed queries at once, which shows the operators that every explanation needs |
+//! | `envelope` | a bound on many relaxed queries at once, which shows the operators of which every explanation has one |
 //! | `evidence` | further columns that tell what each operator held back |
 //! | `report` | the answer's rows, for a person |
 

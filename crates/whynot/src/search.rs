@@ -13,6 +13,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{BitAnd, BitOr, Sub};
 
+/// The search ends when this many branches wait, which take 12 MB. Sixteen operators have a quarter as many sets.
+const MAX_UNTRIED_BRANCHES: usize = 1 << 18;
+
 /// Operators, by their places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Set(u128);
@@ -132,7 +135,15 @@ impl Search {
         }
     }
 
+    /// The size from which on sets are still to be tried. After the last branch, there are any only if they were too many.
+    pub fn least_untried_size(&self) -> Option<usize> {
+        self.untried.keys().next().copied()
+    }
+
     fn pop(&mut self) -> Option<Branch> {
+        if self.untried.values().map(VecDeque::len).sum::<usize>() > MAX_UNTRIED_BRANCHES {
+            return None;
+        }
         let mut smallest = self.untried.first_entry()?;
         let branch = smallest.get_mut().pop_front();
         if smallest.get().is_empty() {
@@ -193,5 +204,14 @@ mod tests {
             }
         }
         assert_eq!((tried, search.explanations.len()), (33, 2));
+    }
+
+    #[test]
+    fn a_tree_that_grows_too_wide_is_given_up() {
+        let mut search = Search::among((0..60).collect());
+        while let Some(branch) = search.next() {
+            search.conflict(branch, Set(0b11 << (2 * branch.relaxed.size())));
+        }
+        assert_eq!(search.least_untried_size(), Some(18));
     }
 }

@@ -71,13 +71,14 @@ impl<'a> Searcher<'a> {
             let suspects = self.limited.as_ref().unwrap_or(&self.unlimited).suspects;
             if suspects.size() > EXHAUSTIVE_OPERATORS && self.inquiry.spent() > factor * WORK_LIMIT_TERMS {
                 explanations.undecided_from = Some(branch.relaxed.size());
-                break;
+                return Ok(explanations);
             }
             if let Some(findings) = self.try_out(branch).await? {
                 self.search.explained_by(branch.relaxed);
                 explanations.found.push((branch.relaxed, findings));
             }
         }
+        explanations.undecided_from = self.search.least_untried_size();
         Ok(explanations)
     }
 
@@ -101,9 +102,14 @@ impl<'a> Searcher<'a> {
         };
         if may_explain {
             inquiry.spend(inquiry.terms);
-            let findings = unless_about_data(inquiry.findings(set, self.question).await)?;
-            if let Some(findings) = findings.filter(Findings::has_row) {
-                return Ok(Some(findings));
+            match unless_about_data(inquiry.findings(set, self.question).await)? {
+                Some(findings) if findings.has_row() => return Ok(Some(findings)),
+                Some(_) => {}
+                // The query fails. An operator that holds back no row, and so is no suspect, may be what fails.
+                None => {
+                    self.search.grow(branch, branch.open);
+                    return Ok(None);
+                }
             }
         }
         match self.limit.filter(|limit| !set.contains(*limit)) {

@@ -169,7 +169,11 @@ impl Binder<'_> {
             self.switches.note_ties(tail.position, width);
         }
         let partition = on.iter().map(|place| columns[*place].into()).collect();
-        let keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
+        let mut keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
+        // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order.
+        if keys.order.is_empty() && !places.is_empty() && !is_sorted(&plan) {
+            keys.order = columns[..width].iter().map(|column| OrderItem::ascending((*column).into())).collect();
+        }
         let (plan, number) = self.builder.ranked(plan, WindowFunction::RowNumber, &keys, columns)?;
         Ok(plan.filter(vec![boolean_call(Function::LessOrEqual, vec![number.into(), bigint(1)])]))
     }
