@@ -55,7 +55,8 @@ nothing gets four times as long because its only outcome would be an error. The 
 of two operators each made 2^26 branches before the first explanation, and took 795 MB in 20 s.
 
 The fuzzer found that an operator which holds back no row can still be needed, because it *fails* on the rows that another
-lets through. So a set whose query fails grows by every operator, and not just by the suspects.
+lets through. So a set whose query fails also grows by the operators that hold back any row at all, and by those that can
+fail. To grow it by every operator would try a million sets for one guarded division among twenty conjuncts.
 
 ## Clues
 

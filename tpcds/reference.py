@@ -11,7 +11,7 @@ from promises.judge.oracle import private_server
 
 NUMERIC_OID = 1700
 QUERY_CANCELED = "57014"
-PATIENCE_S = 10
+RERUN_TIMEOUT_S = 10
 
 #: Its estimates for these queries are often a single row, for which it would choose loops that take hours.
 SETTINGS = "SET enable_nestloop = off; SET work_mem = '256MB'; SET max_parallel_workers_per_gather = 0"
@@ -84,7 +84,7 @@ class Reference(ExitStack):
     def has_row(self, sql):
         """Whether the query runs and has a row, or None if it takes too long to tell."""
         with psycopg.connect(self.started(), autocommit=True) as connection:
-            connection.execute(f"{SETTINGS}; SET statement_timeout = '{PATIENCE_S}s'")
+            connection.execute(f"{SETTINGS}; SET statement_timeout = '{RERUN_TIMEOUT_S}s'")
             answer = outcome(connection, sql)
             return None if answer.get("error") == QUERY_CANCELED else bool(answer.get("rows"))
 

@@ -77,6 +77,27 @@ impl Relaxations {
         suspects
     }
 
+    /// The operators with which a call that can fail leaves the plan, when they go first or last.
+    pub fn fallible(&self, plan: &Plan) -> Result<Set> {
+        let calls_left = |relaxed: Set| -> Result<usize> {
+            let mut calls = 0;
+            self.relax(plan, relaxed)?.walk(&mut |node| {
+                node.exprs()
+                    .into_iter()
+                    .for_each(|expr| expr.walk(&mut |part| calls += usize::from(part.call_can_fail())))
+            });
+            Ok(calls)
+        };
+        let (most, fewest) = (calls_left(Set::EMPTY)?, calls_left(self.all())?);
+        let mut fallible = Set::EMPTY;
+        for operator in self.all().members() {
+            if calls_left(Set::EMPTY.with(operator))? < most || calls_left(self.all().without(operator))? > fewest {
+                fallible = fallible.with(operator);
+            }
+        }
+        Ok(fallible)
+    }
+
     /// Gives bounds on the plan's columns that hold for every setting of the switches.
     fn find_suspects(&self, plan: &Plan, stored: &dyn Fn(&Source, usize) -> Bounds, suspects: &mut Set) -> Known {
         let mut inputs: Vec<_> =

@@ -38,6 +38,8 @@ pub(super) struct Searcher<'a> {
     unlimited: Trials,
     /// Trials of the query with it, once some set has needed them.
     limited: Option<Trials>,
+    /// Known once some set's query has failed.
+    remedies: Option<Set>,
     search: Search,
 }
 
@@ -60,6 +62,7 @@ impl<'a> Searcher<'a> {
             limit,
             unlimited,
             limited: None,
+            remedies: None,
             search: Search::among(relaxations.all()),
         })
     }
@@ -68,7 +71,8 @@ impl<'a> Searcher<'a> {
         let mut explanations = Explanations::default();
         while let Some(branch) = self.search.next() {
             let factor = if explanations.found.is_empty() { FRUITLESS_FACTOR } else { 1 };
-            let suspects = self.limited.as_ref().unwrap_or(&self.unlimited).suspects;
+            let suspects =
+                self.limited.as_ref().unwrap_or(&self.unlimited).suspects | self.remedies.unwrap_or_default();
             if suspects.size() > EXHAUSTIVE_OPERATORS && self.inquiry.spent() > factor * WORK_LIMIT_TERMS {
                 explanations.undecided_from = Some(branch.relaxed.size());
                 return Ok(explanations);
@@ -105,9 +109,9 @@ impl<'a> Searcher<'a> {
             match unless_about_data(inquiry.findings(set, self.question).await)? {
                 Some(findings) if findings.has_row() => return Ok(Some(findings)),
                 Some(_) => {}
-                // The query fails. An operator that holds back no row, and so is no suspect, may be what fails.
                 None => {
-                    self.search.grow(branch, branch.open);
+                    let remedies = self.remedies().await?;
+                    self.search.grow(branch, remedies);
                     return Ok(None);
                 }
             }
@@ -117,6 +121,17 @@ impl<'a> Searcher<'a> {
             None => self.search.grow(branch, self.unlimited.suspects),
         }
         Ok(None)
+    }
+
+    /// The operators that may keep the query from failing, on whatever row: those that hold back any, and those that fail.
+    async fn remedies(&mut self) -> Result<Set> {
+        if let Some(remedies) = self.remedies {
+            return Ok(remedies);
+        }
+        let inquiry = self.inquiry;
+        let any_row = Trials::prepare(inquiry, inquiry.plan.clone(), &true.into(), self.declaration).await?;
+        let fallible = inquiry.kept.relaxations.fallible(&inquiry.plan)?;
+        Ok(*self.remedies.insert(self.unlimited.suspects | any_row.suspects | fallible))
     }
 
     /// The row is there, but not among the first. Either the limit goes, or other operators bring the row forward.

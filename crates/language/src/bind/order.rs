@@ -170,7 +170,8 @@ impl Binder<'_> {
         }
         let partition = on.iter().map(|place| columns[*place].into()).collect();
         let mut keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
-        // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order.
+        // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order. Without
+        // `ORDER BY`, relaxed SQL spells out nothing.
         if keys.order.is_empty() && !places.is_empty() && !is_sorted(&plan) {
             keys.order = columns[..width].iter().map(|column| OrderItem::ascending((*column).into())).collect();
         }
