@@ -60,7 +60,6 @@ planning, and we do, so beside a constant `to_char(d, '')`, which is NULL, it ca
 ## Known departures
 
 - Timestamps end in 294246, not 294276, because we count microseconds from 1970.
-- NaN and infinities, named time zones, fractional powers, and a power so near a half that PostgreSQL's own
-  approximation would decide its last digit are refused.
+- A numeric or a timestamp that is NaN or infinite is refused.
 - Sums and products do not overflow at 131,072 digits.
 - `interval * n` uses floats, in the same steps as PostgreSQL.

@@ -7,8 +7,7 @@ only parses, and the binder emits plain algebra without correlated references. C
 outer row are pulled up into a join. Where that cannot be done, or where it would evaluate a division on rows that
 PostgreSQL never looks at, the subquery is computed for the distinct outer values instead (Neumann and Kemper).
 
-The algebra has neither windows nor series. A correlated `LIMIT` ranks by a self-join, and `EXCEPT ALL` numbers its copies
-digit by digit. Both are exact and slow; no second way was built for either.
+A correlated `LIMIT` ranks by a window (`windows.md`). `EXCEPT ALL` makes its copies with a series.
 
 ## What `sqlparser` 0.62 needed
 

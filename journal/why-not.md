@@ -57,6 +57,7 @@ of two operators each made 2^26 branches before the first explanation, and took 
 The fuzzer found that an operator which holds back no row can still be needed, because it *fails* on the rows that another
 lets through. So a set whose query fails also grows by the operators that hold back any row at all, and by those that can
 fail. To grow it by every operator would try a million sets for one guarded division among twenty conjuncts.
+It still tries 2^15, each in full, if fifteen conjuncts do hold back rows and none can mend the division.
 
 ## Clues
 

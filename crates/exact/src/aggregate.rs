@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::signature::floats;
 use crate::{Accumulator, Code, Error, Expr, Result, Type, Vector, kernel};
 
 /// How many more digits a sum has room for than its values. No query gets through 10^15 rows.
@@ -32,7 +31,7 @@ impl Aggregate {
         let ty = match (fold, of.as_numeric()) {
             (Fold::Count, _) => Type::Int8,
             (Fold::Min | Fold::Max, _) | (_, Type::Numeric | Type::Interval) => of,
-            _ if of.is_float() => return Err(floats(&name)),
+            _ if of.is_float() => of,
             _ if matches!(of, Type::Int2 | Type::Int4) => Type::Int8,
             (_, Type::Decimal { precision, scale }) => {
                 Type::decimal(precision.map(|digits| u32::from(digits) + SUM_DIGITS), scale)

@@ -88,6 +88,8 @@ impl Expr {
             literal(index).is_some_and(|value| banned.iter().all(|banned| value.compare(&Value::Int(*banned)).is_ne()))
         };
         match function {
+            Negate | Abs if ty.is_float() => false,
+            Divide if ty.is_float() => true,
             Add | Subtract | Multiply | Negate | Abs => {
                 !ty.is_numeric() && !args.iter().all(|arg| arg.ty() == Type::Date)
             }
@@ -96,7 +98,9 @@ impl Expr {
             Cast => cast_can_fail(args[0].ty(), *ty),
             // Strictly, it fails where a unit would start before PostgreSQL's first day, in 4714 BC.
             DateTrunc => args[0].literal_text().is_none_or(|unit| Unit::to_truncate(unit, *ty).is_err()),
-            Extract => args[0].literal_text().is_none_or(|unit| Unit::to_extract(unit, args[1].ty()).is_err()),
+            Extract | DatePart => {
+                args[0].literal_text().is_none_or(|unit| Unit::to_extract(unit, args[1].ty()).is_err())
+            }
             ToChar => args[1].literal_text().is_none_or(|pattern| crate::scalar::to_char::format(0, pattern).is_err()),
             Like | ILike => {
                 let escape = args.get(2).map_or(Some("\\"), Expr::literal_text);
@@ -110,6 +114,8 @@ impl Expr {
             PadLeft | PadRight => !matches!(literal(1), Some(Value::Int(..0x1_0000))),
             Varchar { cut, .. } => !cut,
             NotNull(_) | Presumed(_) | OnlyRow | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
+            ToDate | ToTimestamp | TimeZone => true,
+            _ if function.takes_regex() => !matches!(crate::signature::read_pattern(function, args), Some(Ok(()))),
             _ => function.is_transcendental(),
         }
     }
@@ -162,7 +168,7 @@ impl Expr {
         let nullable = match function {
             IsNull | Same | NotNull(_) | Presumed(_) | Concat => false,
             Coalesce | Greatest | Least => args.iter().all(|arg| arg.nullable),
-            Lookup(_) | NullIf | ToChar => true,
+            Lookup(_) | NullIf | ToChar | RegexMatch | RegexGroup => true,
             In(members) if members.has_null() => true,
             _ => args.iter().any(|arg| arg.nullable),
         };
@@ -233,6 +239,8 @@ impl Expr {
 
 fn cast_can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
+        _ if from.is_float() => !matches!(to, Type::Text | Type::Float8),
+        (Type::Decimal { precision: Some(_), .. }, Type::Float4 | Type::Float8) => false,
         (_, Type::Text | Type::Numeric | Type::Decimal { precision: None, .. }) if from != Type::Text => false,
         (Type::Bool, _) | (Type::Int4, Type::Bool) | (Type::Timestamp | Type::Timestamptz, _) => false,
         _ if from.is_integer() && (to.is_integer() || to.is_float()) => to < from,

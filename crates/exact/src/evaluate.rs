@@ -215,7 +215,8 @@ fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result
         values.clear();
         values.extend(args.iter().map(|arg| arg.value(row)));
         // Prices and rates repeat, and to look one up is far cheaper than to take its logarithm again.
-        let value = match function.is_transcendental().then(|| known.entry(values.clone())) {
+        let is_costly = function.is_transcendental() && !ty.is_float();
+        let value = match is_costly.then(|| known.entry(values.clone())) {
             Some(Entry::Occupied(known)) => known.get().clone(),
             Some(Entry::Vacant(unknown)) => unknown.insert(scalar::apply(function, &values, &types, ty)?).clone(),
             None => scalar::apply(function, &values, &types, ty)?,

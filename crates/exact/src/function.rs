@@ -124,6 +124,23 @@ pub enum Function {
     Root,
     /// Its argument. NULL raises [`crate::Code::DECLINED`] with this reason: what a plan presumed has turned out false.
     Presumed(Arc<str>),
+    /// As [`Function::Extract`], but a float.
+    DatePart,
+    /// `zone, moment`: `AT TIME ZONE`.
+    TimeZone,
+    /// `text, pattern`.
+    ToDate,
+    /// `text, pattern`, or seconds since 1970.
+    ToTimestamp,
+    Md5,
+    /// `text, pattern`, and perhaps flags: whether it has a match.
+    RegexLike,
+    /// `text, pattern`: the first match.
+    RegexMatch,
+    /// `substring(text FROM pattern)`: the first group of the first match, or all of it if the pattern has no group.
+    RegexGroup,
+    /// `text, pattern, replacement`, and perhaps flags.
+    RegexReplace,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -153,6 +170,10 @@ const NAMES: &[(&str, Function)] = &[
     ("date_bin", Function::DateBin),
     ("date_trunc", Function::DateTrunc),
     ("extract", Function::Extract),
+    ("date_part", Function::DatePart),
+    ("timezone", Function::TimeZone),
+    ("to_date", Function::ToDate),
+    ("to_timestamp", Function::ToTimestamp),
     ("make_date", Function::MakeDate),
     ("to_char", Function::ToChar),
     ("concat", Function::Concat),
@@ -182,30 +203,19 @@ const NAMES: &[(&str, Function)] = &[
     ("repeat", Function::Repeat),
     ("ascii", Function::Ascii),
     ("chr", Function::Chr),
+    ("md5", Function::Md5),
+    ("regexp_like", Function::RegexLike),
+    ("regexp_substr", Function::RegexMatch),
+    ("regexp_replace", Function::RegexReplace),
 ];
-
-/// PostgreSQL's functions whose results are approximations.
-const INEXACT: &[&str] = &["cbrt", "pi", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "degrees", "radians"];
 
 /// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.
-const VOLATILE: &[&str] = &[
-    "random",
-    "now",
-    "current_date",
-    "current_time",
-    "current_timestamp",
-    "localtime",
-    "localtimestamp",
-    "clock_timestamp",
-    "statement_timestamp",
-    "transaction_timestamp",
-    "gen_random_uuid",
-];
+const VOLATILE: &[&str] = &["random", "clock_timestamp", "statement_timestamp", "gen_random_uuid"];
 
 /// Common functions of PostgreSQL's that we lack, so that nobody is told that they do not exist.
-const LACKING: &str = "format gcd isfinite justify_days justify_hours justify_interval lcm make_timestamp md5 \
-    num_nonnulls num_nulls overlay regexp_match regexp_replace regexp_substr scale timezone to_date to_number \
-    to_timestamp trim_scale";
+const LACKING: &str = "acos asin atan atan2 cbrt cos current_time degrees format gcd isfinite justify_days \
+    justify_hours justify_interval lcm localtime make_timestamp num_nonnulls num_nulls overlay pi radians regexp_count \
+    regexp_instr regexp_match regexp_matches scale sin tan to_number trim_scale";
 
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.
@@ -214,11 +224,7 @@ impl Function {
             return Ok(function.clone());
         }
         let refusal = Error::unsupported(format_args!("function {name}"));
-        Err(if name == "date_part" {
-            refusal.with_hint("It returns a float. Use extract(field FROM source), which is exact.")
-        } else if INEXACT.contains(&name) {
-            refusal.with_hint("Its result is an approximation, and every answer here is exact.")
-        } else if VOLATILE.contains(&name) {
+        Err(if VOLATILE.contains(&name) {
             refusal.with_hint("Its result changes from run to run. Use a literal or a parameter.")
         } else {
             let names: Vec<&str> = NAMES.iter().map(|(name, _)| *name).collect();
@@ -268,6 +274,7 @@ impl Function {
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
             Function::Root => "root",
+            Function::RegexGroup => "substring",
             _ => "CAST",
         })
     }
@@ -282,6 +289,12 @@ impl Function {
     pub fn is_comparison(&self) -> bool {
         use Function::*;
         matches!(self, Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual)
+    }
+
+    /// Whether its second argument is a regular expression.
+    pub(crate) fn takes_regex(&self) -> bool {
+        use Function::*;
+        matches!(self, RegexLike | RegexMatch | RegexGroup | RegexReplace)
     }
 
     /// Whether it sums a series for each value, and so costs as much as thousands of additions.

@@ -44,8 +44,7 @@ impl Value {
             }
             Value::Text(text) => hash_bytes(text.as_bytes(), 0),
             Value::Interval(interval) => hash_bytes(&interval.span().to_le_bytes(), 0),
-            // Adding zero turns a negative zero into a positive one.
-            Value::Float(bits) => scramble((f64::from_bits(*bits) + 0.0).to_bits()),
+            Value::Float(_) => scramble(self.canonical().to_float().map_or(0, f64::to_bits)),
         }
     }
 }

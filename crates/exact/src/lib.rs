@@ -32,6 +32,7 @@ mod value;
 mod vector;
 mod window;
 mod wire;
+mod zone;
 
 pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, Fold};

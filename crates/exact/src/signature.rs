@@ -5,9 +5,11 @@
 
 use crate::calendar::Unit;
 use crate::numeric::MAX_SCALE;
-use crate::scalar::to_char;
+use crate::scalar::from_char::Template;
+use crate::scalar::{float, regex, to_char};
 use crate::simplify::is_stable;
 use crate::value::no_cast;
+use crate::zone::Zone;
 use crate::{Code, Coercion, Error, Expr, Function, Numeric, Result, Type, Value};
 
 impl Function {
@@ -22,7 +24,7 @@ impl Function {
             StartsWith => (&[Text, Text], 2, Bool),
             Length | OctetLength | Ascii => (&[Text], 1, Int4),
             Position => (&[Text, Text], 2, Int4),
-            Lower | Upper | InitCap | Reverse | Varchar { .. } => (&[Text], 1, Text),
+            Lower | Upper | InitCap | Reverse | Md5 | Varchar { .. } => (&[Text], 1, Text),
             Substring => (&[Text, Int4, Int4], 2, Text),
             Left | Right | Repeat => (&[Text, Int4], 2, Text),
             Trim | TrimLeft | TrimRight => (&[Text, Text], 1, Text),
@@ -30,6 +32,10 @@ impl Function {
             SplitPart => (&[Text, Text, Int4], 3, Text),
             PadLeft | PadRight => (&[Text, Int4, Text], 2, Text),
             Chr => (&[Int4], 1, Text),
+            ToDate => (&[Text, Text], 2, Date),
+            RegexLike => (&[Text, Text, Text], 2, Bool),
+            RegexMatch | RegexGroup => (&[Text, Text], 2, Text),
+            RegexReplace => (&[Text, Text, Text, Text], 3, Text),
             _ => return None,
         })
     }
@@ -49,23 +55,21 @@ impl Function {
             (And | Or, _) => Type::Bool,
             _ if is_condition(index) => Type::Bool,
             (Round | Truncate, _) if index == 1 => Type::Int4,
-            (Round | Truncate | Ceil | Floor | Sign | Abs | Negate | Quotient, _) => Type::Numeric,
+            (Round | Truncate | Ceil | Floor | Sign | Abs | ToTimestamp, _) if args.len() == 1 => Type::Float8,
+            (Round | Truncate | Negate | Quotient, _) => Type::Numeric,
             // Only `log` with a base has no form for doubles, which PostgreSQL otherwise prefers.
             (Log, _) if args.len() == 2 => Type::Numeric,
             _ if self.is_transcendental() => peer.filter(|ty| ty.is_numeric()).unwrap_or(Type::Float8),
-            (DateTrunc | Extract, _) if index == 1 => Type::Timestamptz,
-            (WidthBucket, _) => {
-                if index == 3 {
-                    Type::Int4
-                } else {
-                    Type::Numeric
-                }
-            }
+            (DateTrunc | Extract | DatePart | TimeZone, _) if index == 1 => Type::Timestamptz,
+            (WidthBucket, _) if index == 3 => Type::Int4,
+            (WidthBucket, _) => peer.filter(|ty| ty.is_numeric()).unwrap_or(Type::Float8),
             (DateBin, _) if index == 0 => Type::Interval,
             (Age | DateBin, _) if args.contains(&Some(Type::Timestamp)) => Type::Timestamp,
             (Age | DateBin, _) => Type::Timestamptz,
             (ToChar, _) if index == 0 => Type::Timestamptz,
-            (DateTrunc | Extract | ToChar | Append | Concat | ConcatWith, _) => Type::Text,
+            (DateTrunc | Extract | DatePart | TimeZone | ToChar | ToTimestamp | Append | Concat | ConcatWith, _) => {
+                Type::Text
+            }
             (Add, Some(Type::Timestamp | Type::Timestamptz)) => Type::Interval,
             (Multiply | Divide, Some(Type::Interval)) => Type::Numeric,
             _ => peer.unwrap_or(Type::Text),
@@ -104,7 +108,6 @@ impl Expr {
             {
                 Ok(Expr::Literal(value, ty))
             }
-            _ if from.is_float() && ty.is_number() => Err(floats("a cast")),
             _ => Ok(Expr::Call { function: Function::Cast, args: vec![self], ty }),
         }
     }
@@ -123,8 +126,14 @@ impl Expr {
     }
 
     /// Types a call by PostgreSQL's rules, casting the arguments as it would. Casts are made by [`Expr::cast`].
-    pub fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
+    pub fn call(mut function: Function, args: Vec<Expr>) -> Result<Expr> {
+        if function == Function::Substring && args.iter().map(Expr::ty).eq([Type::Text; 2]) {
+            function = Function::RegexGroup;
+        }
         let (wanted, ty) = resolve(&function, &args)?;
+        if let Some(Err(refusal @ Error { code: Code::UNSUPPORTED, .. })) = read_pattern(&function, &args) {
+            return Err(refusal);
+        }
         let args = args.into_iter().zip(wanted).map(|(arg, ty)| arg.cast(ty)).collect::<Result<_>>()?;
         Ok(Expr::Call { function, args, ty })
     }
@@ -137,9 +146,19 @@ impl From<Numeric> for Expr {
     }
 }
 
-pub(crate) fn floats(what: &str) -> Error {
-    Error::unsupported(format_args!("{what} on floating-point values"))
-        .with_hint("Floats are approximate, and every answer here is exact. Store the values as numeric.")
+/// Whether the pattern or the zone that a call is given can be read. None, if it takes none or that is not constant.
+pub(crate) fn read_pattern(function: &Function, args: &[Expr]) -> Option<Result<()>> {
+    Some(match function {
+        Function::TimeZone => Zone::named(args[0].literal_text()?).map(drop),
+        Function::ToDate | Function::ToTimestamp => Template::new(args.get(1)?.literal_text()?).map(drop),
+        _ if function.takes_regex() => {
+            let constants = args[1..].iter().map(|arg| arg.literal_text().map(|text| Value::Text(text.into())));
+            let values: Vec<_> =
+                std::iter::once(Some(Value::Text("".into()))).chain(constants).collect::<Option<_>>()?;
+            regex::apply(function, &values).map(drop)
+        }
+        _ => return None,
+    })
 }
 
 /// The types to cast the arguments to, and the result's.
@@ -147,19 +166,17 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
     use Function::*;
     use Type::{Bool, Date, Int2, Int4, Interval, Text, Timestamp, Timestamptz};
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
-    let only_carries = matches!(
-        function,
-        IsNull | Case | Coalesce | Canonical | NotNull(_) | Presumed(_) | OnlyRow | Concat | ConcatWith | Append
-    );
-    // Telling rows apart by a float column computes nothing.
-    let only_matches = *function == Same && types.first() == types.last();
-    if !only_carries && !only_matches && types.iter().any(|ty| ty.is_float()) {
-        return Err(floats(function.name()));
+    if let Some(in_floats) = float::signature(function, &types) {
+        return Ok(in_floats);
     }
+    let is_real = |ty: &Type| ty.is_number() || ty.is_float();
     let unchanged = |ty: Type| (types.clone(), ty);
     let timestamp = |ty: Type| ty.max(Timestamp);
     Ok(match (function, &types[..]) {
-        (Substring, [Text, Text, ..]) => return Err(Error::unsupported("substring with a regular expression")),
+        (Substring, [Text, Text, ..]) => return Err(Error::unsupported("substring with SIMILAR")),
+        (RegexMatch, [Text, Text, _, ..]) | (RegexReplace, [Text, Text, Text, Int2 | Int4, ..]) => {
+            return Err(Error::unsupported(format_args!("{} with a position", function.name())));
+        }
         _ if let Some((parameters, required, ty)) = function.signature() => {
             let fits = |(given, wanted): (&Type, &Type)| given.coercion(*wanted) == Some(Coercion::Implicit);
             if !(required..=parameters.len()).contains(&types.len()) || !types.iter().zip(parameters).all(fits) {
@@ -191,15 +208,6 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {
             unchanged(arithmetic(function, a, b))
         }
-        (Round | Truncate | Ceil | Floor | Sign | Power | SquareRoot | Exp | Ln | Log | Log10, _)
-            if is_float_call(function, &types) =>
-        {
-            let name = function.name();
-            return Err(Error::unsupported(format_args!("{name} of an integer")).with_hint(format!(
-                "PostgreSQL computes it in floats. Write {name}(x::numeric{}).",
-                if *function == Power { ", n" } else { "" }
-            )));
-        }
         (Round | Truncate | Ceil | Floor, [ty]) if ty.is_numeric() => unchanged(rounded(*ty, 0)),
         (Round | Truncate, [ty, Int2 | Int4]) if ty.is_number() => match &args[1] {
             Expr::Literal(Value::Int(places), _) => unchanged(rounded(*ty, *places)),
@@ -214,15 +222,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (SquareRoot | Exp | Ln | Log | Log10, [ty]) if ty.is_numeric() => unchanged(Type::Numeric),
         (Root, [Type::Numeric]) => unchanged(Type::Numeric),
         (WidthBucket, [bounds @ .., Int2 | Int4]) if bounds.len() == 3 && bounds.iter().all(|ty| ty.is_number()) => {
-            if bounds.iter().all(|ty| ty.is_integer()) {
-                return Err(Error::unsupported("width_bucket of integers")
-                    .with_hint("PostgreSQL computes it in floats. Write width_bucket(x::numeric, …)."));
-            }
             unchanged(Int4)
-        }
-        (Age, [ty]) if ty.is_moment() => {
-            return Err(Error::unsupported("age with one argument")
-                .with_hint("Its result changes from day to day. Give the later date first: age(DATE '…', x)."));
         }
         (Age, &[a, b]) if a.is_moment() && b.is_moment() => (vec![timestamp(a.max(b)); 2], Interval),
         (DateBin, &[Interval, a, b]) if a.is_moment() && b.is_moment() => {
@@ -235,7 +235,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (Add | Subtract, &[ty, Interval]) if ty.is_moment() => (vec![timestamp(ty), Interval], timestamp(ty)),
         (Add, &[Interval, ty]) if ty.is_moment() => (vec![Interval, timestamp(ty)], timestamp(ty)),
         (Add | Subtract, [Interval, Interval]) => unchanged(Interval),
-        (Multiply | Divide, [Interval, ty]) | (Multiply, [ty, Interval]) if ty.is_number() => unchanged(Interval),
+        (Multiply | Divide, [Interval, ty]) | (Multiply, [ty, Interval]) if is_real(ty) => unchanged(Interval),
         (DateTrunc, &[Text, ty]) if ty.is_moment() => {
             let ty = if ty == Date { Timestamptz } else { ty };
             args[0].literal_text().map(|unit| Unit::to_truncate(unit, ty)).transpose()?;
@@ -245,22 +245,22 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             let unit = args[0].literal_text().map(|unit| Unit::to_extract(unit, ty)).transpose()?;
             unchanged(unit.map_or(Type::Numeric, |unit| Type::decimal(Some(field_digits(unit, ty)), unit.scale(ty))))
         }
+        (DatePart, &[Text, ty]) if ty.is_moment() || ty == Interval => (vec![Text, timestamp(ty)], Type::Float8),
+        (TimeZone, [Text, Timestamp]) | (ToTimestamp, [Text, Text]) => unchanged(Timestamptz),
+        (TimeZone, [Text, Date | Timestamptz]) => (vec![Text, Timestamptz], Timestamp),
+        (TimeZone, [Interval, _]) => return Err(Error::unsupported("an interval as a time zone")),
+        (ToTimestamp, [ty]) if is_real(ty) => (vec![Type::Float8], Timestamptz),
         (ToChar, [ty, Text]) if ty.is_moment() => {
             args[1].literal_text().map(|pattern| to_char::format(0, pattern)).transpose()?;
             (vec![timestamp(*ty), Text], Text)
         }
-        (ToChar, [ty, Text]) | (DateTrunc, [Text, ty @ Interval]) if ty.is_number() || *ty == Interval => {
+        (ToChar, [ty, Text]) | (DateTrunc, [Text, ty @ Interval]) if is_real(ty) || *ty == Interval => {
             return Err(Error::unsupported(format_args!("{} of type {}", function.name(), ty.name())));
         }
         (Append, [Text, _] | [_, Text]) => (vec![Text; 2], Text),
         (Concat, [_, ..]) | (ConcatWith, [Text, _, ..]) => unchanged(Text),
         _ => return Err(undefined(function, &types)),
     })
-}
-
-/// Whether PostgreSQL would choose the function's `double precision` form.
-fn is_float_call(function: &Function, types: &[Type]) -> bool {
-    types.len() == 1 + usize::from(*function == Function::Power) && types.iter().all(|ty| ty.is_integer())
 }
 
 /// Those of a moment fit an `integer`, so that the usual cast cannot fail, and may be a join's key.

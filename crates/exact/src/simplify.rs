@@ -38,7 +38,8 @@ fn call(function: Function, mut args: Vec<Expr>, ty: Type) -> Result<Expr> {
 pub(crate) fn is_stable(function: &Function, args: &[Expr], ty: Type) -> bool {
     let prints_a_time = || args.iter().any(|arg| matches!(arg.ty(), Type::Date | Type::Timestamp | Type::Timestamptz));
     match function {
-        Function::ToChar | Function::Concat | Function::ConcatWith => true,
+        Function::ToChar | Function::ToDate | Function::Concat | Function::ConcatWith => true,
+        Function::ToTimestamp => args.len() == 2,
         Function::Cast => ty == Type::Text && prints_a_time(),
         Function::DateTrunc => ty == Type::Timestamptz,
         _ => false,

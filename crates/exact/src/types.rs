@@ -32,7 +32,6 @@ pub enum Type {
     /// Always in UTC.
     Timestamptz,
     Interval,
-    /// Floats are stored and returned, never computed with.
     Float4,
     Float8,
     /// Text that clients are told is `jsonb`. Only results hold it.
@@ -41,7 +40,7 @@ pub enum Type {
 
 impl Type {
     /// How values of this type travel in Arrow. Equal bytes mean identical values, and byte order is SQL's order
-    /// (for intervals, once they are canonical).
+    /// (for intervals and floats, once they are canonical).
     pub fn arrow(self) -> DataType {
         match self {
             Type::Bool => DataType::Boolean,
@@ -69,9 +68,10 @@ impl Type {
         matches!(self, Type::Decimal { .. } | Type::Numeric)
     }
 
-    /// Whether values can be equal without being identical, as 1.0 and 1.00 are. See [`crate::Function::Canonical`].
+    /// Whether values can be equal without being identical, as 1.0 and 1.00 are, or 0 and -0.
+    /// See [`crate::Function::Canonical`].
     pub fn has_synonyms(self) -> bool {
-        matches!(self, Type::Numeric | Type::Interval)
+        matches!(self, Type::Numeric | Type::Interval) || self.is_float()
     }
 
     /// The type that PostgreSQL gives to `CASE`, `UNION` and the like over these two, if there is one.

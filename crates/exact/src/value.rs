@@ -92,6 +92,16 @@ impl Value {
         }
     }
 
+    /// A float. Processors differ in which NaN they make, so all are taken for one.
+    pub fn float(number: f64) -> Value {
+        Value::Float(if number.is_nan() { f64::NAN } else { number }.to_bits())
+    }
+
+    /// Its number, if it is a float.
+    pub fn to_float(&self) -> Option<f64> {
+        if let Value::Float(bits) = self { Some(f64::from_bits(*bits)) } else { None }
+    }
+
     /// An integer of this type, or error 22003.
     pub(crate) fn integer(number: i128, ty: Type) -> Result<Value> {
         match ty.digit_range() {
@@ -234,6 +244,8 @@ impl Value {
         match self {
             Value::Numeric(number) => Value::Numeric(number.normalized()),
             Value::Interval(interval) => Value::Interval(interval.canonical()),
+            // Adding zero turns a negative zero into a positive one.
+            Value::Float(bits) => Value::float(f64::from_bits(*bits) + 0.0),
             _ => self.clone(),
         }
     }
@@ -255,6 +267,7 @@ impl Value {
             (Value::Numeric(number), _) if to.is_integer() => {
                 Value::integer(number.round(0, Rounding::Nearest).digits.to_i128().unwrap_or(i128::MAX), to)
             }
+            (Value::Int(number), Type::Float8) => Ok(Value::float(*number as f64)),
             (Value::Int(_) | Value::Numeric(_), _) if to.is_float() => Value::parse(&text(), to),
             (Value::Float(bits), _) => cast_float(f64::from_bits(*bits), from, to),
             (Value::Date(days), _) if to.is_moment() => {
@@ -289,11 +302,7 @@ fn float_digits(ty: Type) -> usize {
 
 fn cast_float(number: f64, from: Type, to: Type) -> Result<Value> {
     match to {
-        Type::Float8 => Ok(Value::Float(number.to_bits())),
-        Type::Float4 if number.is_finite() && (number as f32).is_infinite() => {
-            Err(Error::new(Code::OUT_OF_RANGE, "value out of range: overflow"))
-        }
-        Type::Float4 => Ok(Value::Float(f64::from(number as f32).to_bits())),
+        _ if to.is_float() => crate::scalar::float::fit(number, to),
         _ if to.is_integer() => {
             Value::integer(if number.is_nan() { i128::MAX } else { number.round_ties_even() as i128 }, to)
         }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use algebra::Plan;
-use exact::{Result, Value};
+use exact::{Result, Type, Value};
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitMut, VisitorMut,
@@ -50,6 +50,8 @@ pub struct Wording {
     pub(crate) text: String,
     /// A literal for each of `$1`, `$2`, ….
     pub(crate) arguments: Vec<String>,
+    /// What `now()` stands for, in microseconds since 1970.
+    pub(crate) now: Option<i64>,
     /// The number of columns at each `ORDER BY`, limit or branch of a set operation whose ties can show.
     pub(crate) widths: Vec<(u32, usize)>,
     /// The relation that each bare name in an `ON` belongs to.
@@ -122,6 +124,10 @@ impl VisitorMut for Editor<'_> {
             && let Some(text) = parse::with_exclusion_written(spec)
         {
             *over = ast::WindowType::NamedWindow(text);
+        } else if let Expr::Function(call) = expr
+            && let Some(literal) = self.present(call)
+        {
+            *expr = Expr::value(ast::Value::Placeholder(literal));
         } else if let Expr::Value(literal) = expr {
             match &literal.value {
                 ast::Value::SingleQuotedString(text) => literal.value = ast::Value::Placeholder(string_literal(text)),
@@ -134,6 +140,12 @@ impl VisitorMut for Editor<'_> {
 }
 
 impl<'a> Editor<'a> {
+    /// For a call that gives the current time, a literal of what it gave when the capture was made.
+    fn present(&self, call: &ast::Function) -> Option<String> {
+        let ty = crate::bind::type_of_present(call)?;
+        Some(Value::Timestamp(self.wording.now?).cast(Type::Timestamptz, ty).ok()?.to_sql(ty))
+    }
+
     fn filled(&self, name: &str) -> String {
         if let Ok(number) = name.parse::<usize>() {
             return self.wording.arguments[number - 1].clone();

@@ -49,7 +49,7 @@ async fn describe_resolved(
         let fields = description.fields.expect("only a statement with rows can stand in FROM");
         scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
     }
-    let mut binder = Binder::new(&scope, resolver.arguments);
+    let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at);
     let fields = fields(&mut binder, &scope, &what_if, statement)?;
     if !matches!(statement.command, Command::Explore { .. }) {
         ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;

@@ -34,7 +34,7 @@ pub struct Call {
 
 impl Call {
     pub fn binder<'a>(&'a self, relations: &'a dyn Relations) -> Binder<'a> {
-        let mut binder = Binder::new(relations, &self.arguments);
+        let mut binder = Binder::new(relations, &self.arguments).at_time(self.transaction.began_at);
         binder.move_to(self.point.to_vec());
         binder
     }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use cluster::{Cluster, Names, Staged, WriteId};
 use exact::Result;
@@ -26,6 +27,8 @@ pub(crate) type Changes = BTreeMap<String, Option<Arc<Entry>>>;
 pub struct Transaction {
     pub(crate) cluster: Cluster,
     pub(crate) user: String,
+    /// In microseconds since 1970, by this node's clock.
+    pub began_at: i64,
     pub(crate) snapshot: OnceCell<Names>,
     pub(crate) write: LazyWrite,
     pub(crate) temporary: Arc<Temporary>,
@@ -51,6 +54,7 @@ impl Transaction {
         Transaction {
             cluster,
             user: user.to_owned(),
+            began_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
             snapshot: OnceCell::new(),
             write: LazyWrite::default(),
             temporary,

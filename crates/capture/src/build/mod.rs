@@ -10,8 +10,6 @@ mod refresh;
 mod sink;
 mod why_not;
 
-use std::time::SystemTime;
-
 use dataflow::statistics;
 use exact::{Error, Result, Value};
 use language::{CreateCapture, Definition, Table};
@@ -33,7 +31,7 @@ pub async fn create(
     written: &CreateCapture,
 ) -> Result<Option<Rows>> {
     if create.explain {
-        return explain::sizes(call, &bind(call, scope, create)?, &statistics(&scope.inputs())).map(Some);
+        return explain::sizes(call, &bind(call, scope, create, &now(call))?, &statistics(&scope.inputs())).map(Some);
     }
     call.transaction.check_schema_of(Kind::Capture, &create.name.text).await?;
     let may_replace = |current: Option<&Found>| match current {
@@ -41,7 +39,7 @@ pub async fn create(
         Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
     };
-    let made = Made { by: call.user.name.clone(), at: now(), definition: written.definition() };
+    let made = Made { by: call.user.name.clone(), at: now(call), definition: written.definition() };
     make(call, scope, create, made, may_replace).await.map(|()| None)
 }
 
@@ -52,18 +50,17 @@ struct Made {
     definition: String,
 }
 
-fn now() -> Value {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Value::Timestamp(since_1970.as_micros() as i64)
+fn now(call: &Call) -> Value {
+    Value::Timestamp(call.transaction.began_at)
 }
 
-fn bind(call: &Call, scope: &Scope, create: &CreateCapture) -> Result<Definition> {
+fn bind(call: &Call, scope: &Scope, create: &CreateCapture, at: &Value) -> Result<Definition> {
     let captures = scope.stored.keys().filter(|name| scope.is_capture(name));
     if let Some(name) = scope.views.keys().chain(scope.answers.keys()).chain(captures).next() {
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
-    call.binder(scope).capture(create)
+    call.binder(scope).at_time(at.digits().expect("it is a timestamp") as i64).capture(create)
 }
 
 /// Captures the tables of `scope`, and commits. `may_replace` is asked about the name's present holder before both.
@@ -74,7 +71,7 @@ async fn make(
     made: Made,
     may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
 ) -> Result<()> {
-    let definition = bind(call, scope, create)?;
+    let definition = bind(call, scope, create, &made.at)?;
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     may_replace(call.transaction.find(name).await?.as_ref())?;

@@ -16,7 +16,7 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
     let create = CreateCapture::parse(&over_tables.text)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
-    let made = Made { by: old.entry.owner.clone(), at: now(), definition: origin.definition.clone() };
+    let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone() };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)

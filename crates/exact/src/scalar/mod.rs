@@ -1,7 +1,11 @@
 //! Every function, a row at a time. This is the definition: kernels are shortcuts that are tested against it, and any
 //! vector that a kernel declines comes here, so this is also the only place where errors are raised.
 
+pub(crate) mod float;
+pub(crate) mod from_char;
 pub(crate) mod like;
+pub(crate) mod regex;
+mod temporal;
 pub(crate) mod text;
 pub(crate) mod to_char;
 
@@ -9,9 +13,8 @@ use std::cmp::Ordering;
 
 use num_traits::Signed;
 
-use crate::calendar::{self, Civil, Unit};
 use crate::numeric::{Rounding, division_by_zero};
-use crate::{Code, Column, Error, Expr, Function, Interval, Numeric, Result, Type, Value};
+use crate::{Code, Column, Error, Expr, Function, Numeric, Result, Type, Value};
 
 impl Expr {
     /// Its value for one row. The slow and plain twin of [`Expr::evaluate`].
@@ -149,9 +152,11 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {
             Value::Text(text::join(rest, &types[1..], separator)?.into())
         }
-        _ if types.iter().any(|ty| ty.is_moment() || *ty == Type::Interval) || *function == MakeDate => {
-            temporal(function, args, types, ty)?
+        _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || *ty == Type::Interval) => {
+            temporal::apply(function, args, types, ty)?
         }
+        _ if types[0].is_float() => float::apply(function, args, ty)?,
+        _ if function.takes_regex() => regex::apply(function, args)?,
         _ if types[0] == Type::Text || *function == Chr => text::apply(function, args)?,
         (WidthBucket, _) => Value::integer(width_bucket(args)?, ty)?,
         _ if ty.is_integer() => Value::integer(integer(function, args)?, ty)?,
@@ -217,59 +222,4 @@ fn width_bucket(args: &[Value]) -> Result<i128> {
             Ok(passed.digits().expect("it is at most the count").min(buckets - 1) + 1)
         }
     }
-}
-
-fn temporal(function: &Function, args: &[Value], types: &[Type], ty: Type) -> Result<Value> {
-    use Function::*;
-    use Value::{Date, Int, Interval as Span, Text, Timestamp};
-    let sign = if *function == Add { 1 } else { -1 };
-    let float = |number: &Value| match number.cast(Type::Numeric, Type::Float8)? {
-        Value::Float(bits) => Ok(f64::from_bits(bits)),
-        _ => Err(mistyped(function, args)),
-    };
-    Ok(match (function, args) {
-        (Add | Subtract, [Date(days), Int(more)] | [Int(more), Date(days)]) => {
-            Date(calendar::date(i64::from(*days) + sign * more)?)
-        }
-        (Subtract, [Date(a), Date(b)]) => Int(i64::from(*a) - i64::from(*b)),
-        (Subtract, [Timestamp(a), Timestamp(b)]) => Span(Interval::between(*a, *b)?),
-        (Add | Subtract, [Timestamp(micros), Span(span)] | [Span(span), Timestamp(micros)]) => {
-            Timestamp(calendar::add_interval(*micros, Interval::default().plus(*span, sign.into())?)?)
-        }
-        (Add | Subtract, [Span(a), Span(b)]) => Span(a.plus(*b, sign.into())?),
-        (Negate, [Span(span)]) => Span(Interval::default().plus(*span, -1)?),
-        (Multiply, [Span(span), factor] | [factor, Span(span)]) => {
-            let factor = float(factor)?;
-            Span(span.scale(|field| field * factor)?)
-        }
-        (Divide, [Span(span), divisor]) => match float(divisor)? {
-            0.0 => return Err(division_by_zero()),
-            divisor => Span(span.scale(|field| field / divisor)?),
-        },
-        (Age, &[Timestamp(later), Timestamp(earlier)]) => Span(calendar::age(later, earlier)),
-        (DateBin, &[Span(stride), Timestamp(micros), Timestamp(origin)]) => {
-            Timestamp(calendar::bin(stride, micros, origin)?)
-        }
-        (DateTrunc, [Text(unit), Timestamp(micros)]) => Timestamp(Unit::to_truncate(unit, ty)?.truncate(*micros)?),
-        (Extract, [Text(unit), source]) => {
-            let unit = Unit::to_extract(unit, types[1])?;
-            Value::Numeric(match source {
-                Date(days) => Numeric::new(unit.of_day((*days).into()), 0),
-                Timestamp(micros) => Numeric::new(unit.of_timestamp(*micros), unit.scale(types[1])),
-                Span(span) => unit.of_interval(*span),
-                _ => return Err(mistyped(function, args)),
-            })
-        }
-        (MakeDate, &[Int(year), Int(month), Int(day)]) => {
-            let date = Civil::new(year + i64::from(year < 0), month, day);
-            if year == 0 || !date.exists() {
-                let message = format!("date field value out of range: {year}-{month:02}-{day:02}");
-                return Err(Error::new(Code::DATETIME_OVERFLOW, message));
-            }
-            Date(calendar::date(date.days())?)
-        }
-        (ToChar, [_, Text(pattern)]) if pattern.is_empty() => Value::Null,
-        (ToChar, [Timestamp(micros), Text(pattern)]) => Text(to_char::format(*micros, pattern)?.into()),
-        _ => return Err(mistyped(function, args)),
-    })
 }

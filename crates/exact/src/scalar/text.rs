@@ -32,6 +32,7 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         (Lower, [Text(text)]) => text.to_ascii_lowercase(),
         (Upper, [Text(text)]) => text.to_ascii_uppercase(),
         (InitCap, [Text(text)]) => capitalize(text),
+        (Md5, [Text(text)]) => format!("{:x}", md5::compute(text.as_bytes())),
         (Reverse, [Text(text)]) => text.chars().rev().collect(),
         (Substring, [Text(_), Int(_), Int(..0)]) => {
             return Err(Error::new(Code::new(b"22011"), "negative substring length not allowed"));
@@ -117,7 +118,7 @@ fn slice(text: &str, start: i64, end: i64) -> &str {
 }
 
 /// A count of repetitions, if they are not too long together.
-fn allowed(count: i64, each_bytes: usize) -> Result<usize> {
+pub(super) fn allowed(count: i64, each_bytes: usize) -> Result<usize> {
     let count = count.max(0) as usize;
     if count * each_bytes > MAX_TEXT_BYTES {
         Err(Error::new(Code::new(b"54000"), "requested length too large"))

@@ -292,14 +292,6 @@ fn where_datafusion_differs() {
 }
 
 #[test]
-fn what_postgresql_computes_in_floats_is_refused() {
-    let call =
-        |name, args: &[i64]| Expr::call(Function::named(name)?, args.iter().copied().map(Expr::integer).collect());
-    for (name, args) in
-        [("round", &[1][..]), ("ceil", &[1]), ("sign", &[1]), ("power", &[2, 3]), ("sqrt", &[4]), ("date_part", &[])]
-    {
-        let error = call(name, args).unwrap_err();
-        assert!(error.code == Code::UNSUPPORTED && error.message.contains(name) && error.hint.is_some(), "{error}");
-    }
+fn a_numeric_that_is_no_number_is_refused() {
     assert_eq!(Value::parse("NaN", Type::Numeric).unwrap_err().code, Code::UNSUPPORTED);
 }

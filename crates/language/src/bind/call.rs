@@ -35,6 +35,13 @@ impl Binder<'_> {
             return self.series_in_select_list(call);
         } else if name == "make_interval" {
             return self.make_interval(call);
+        } else if let Some(ty) = type_of_present(call) {
+            return self.present(ty);
+        } else if name == "age"
+            && let [since] = plain_arguments(name, call)?[..]
+        {
+            let operands = vec![self.present(Type::Date)?.into(), self.operand(since)?];
+            return self.typing.apply(Function::Age, operands);
         }
         let cast = match name {
             "date" => Some(Type::Date),
@@ -42,6 +49,7 @@ impl Binder<'_> {
             "int2" => Some(Type::Int2),
             "int4" => Some(Type::Int4),
             "int8" => Some(Type::Int8),
+            "float8" => Some(Type::Float8),
             _ => None,
         };
         if let Some(ty) = cast
@@ -87,7 +95,7 @@ impl Binder<'_> {
                 self.call(function, std::iter::once(&**expr).chain(characters))
             }
             Ast::AtTimeZone { timestamp, time_zone } => self.at_time_zone(timestamp, time_zone),
-            Ast::SimilarTo { .. } => Err(Error::unsupported("SIMILAR TO").with_hint("Use LIKE.")),
+            Ast::SimilarTo { .. } => Err(Error::unsupported("SIMILAR TO").with_hint("Use LIKE or ~.")),
             Ast::Array(_) => Err(Error::unsupported("an array outside ANY and ALL")),
             Ast::Tuple(_) => Err(Error::unsupported("a row value outside a comparison")),
             Ast::Overlay { .. } => Err(Error::unsupported("function overlay")),
@@ -118,7 +126,7 @@ impl Binder<'_> {
             let (unit, count) = (unused.remove(at), self.operand(count)?);
             let ty = if unit == "secs" { Type::Numeric } else { Type::Int4 };
             let count = self.typing.typed(count, ty)?;
-            if count.ty().coercion(ty) != Some(Coercion::Implicit) {
+            if count.ty().coercion(if unit == "secs" { Type::Float8 } else { ty }) != Some(Coercion::Implicit) {
                 return Err(unknown());
             }
             let part =
@@ -130,15 +138,31 @@ impl Binder<'_> {
 
     /// In UTC, it changes only the type.
     fn at_time_zone(&mut self, moment: &ast::Expr, zone: &ast::Expr) -> Result<Expr> {
-        if !matches!(self.expr(zone)?, Expr::Literal(Value::Text(zone), _) if zone.eq_ignore_ascii_case("utc")) {
-            return Err(Error::unsupported("a time zone other than UTC"));
+        match self.call(Function::TimeZone, [zone, moment])? {
+            Expr::Call { mut args, ty, .. } if args[0].literal() == Some(&Value::Text("UTC".into())) => {
+                args.remove(1).cast(ty)
+            }
+            call => Ok(call),
         }
-        let operand = self.operand(moment)?;
-        match self.typing.typed(operand, Type::Timestamptz)? {
-            moment if moment.ty() == Type::Timestamp => moment.cast(Type::Timestamptz),
-            moment if moment.ty().is_moment() => moment.cast(Type::Timestamp),
-            other => Err(Error::unsupported(format_args!("AT TIME ZONE on type {}", other.ty().name()))),
-        }
+    }
+
+    /// The time at which the transaction began, or the capture was made.
+    fn present(&self, ty: Type) -> Result<Expr> {
+        let now = self.typing.now.ok_or_else(|| Error::unsupported("the current time in this place"))?;
+        Expr::Literal(Value::Timestamp(now), Type::Timestamptz).cast(ty)
+    }
+}
+
+/// The type of a call that gives the current time, if it is one.
+pub(crate) fn type_of_present(call: &ast::Function) -> Option<Type> {
+    let name = Name::of_relation(&call.name).text;
+    let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+    match name {
+        _ if call.over.is_some() || !plain_arguments(name, call).ok()?.is_empty() => None,
+        "now" | "current_timestamp" | "transaction_timestamp" => Some(Type::Timestamptz),
+        "localtimestamp" => Some(Type::Timestamp),
+        "current_date" => Some(Type::Date),
+        _ => None,
     }
 }
 

@@ -43,9 +43,6 @@ impl Binder<'_> {
             return Err(Error::new(Code::new(b"42710"), format!("parameter ${name} is declared more than once")));
         }
         let (ty, max_chars) = declared(&line.ty)?;
-        if ty.is_float() {
-            return Err(float_refusal());
-        }
         let mut value = |written: &ast::Expr| self.cast_constant(written, (ty, max_chars), Clause::Plain("ALLOW"));
         let (default, domain) = (value(&line.default)?, domain(&line.domain, &mut value)?);
         if !domain.contains(&default) && !self.typing.describing {
@@ -119,6 +116,6 @@ fn check_capturable(query: &Query) -> Result<()> {
 }
 
 fn float_refusal() -> Error {
-    Error::unsupported("a capture that computes with a float")
-        .with_hint("A float's sum depends on the order of its terms. Store the column as numeric(p,s).")
+    Error::unsupported("a sum or an average of floats in a capture")
+        .with_hint("A float's sum depends on the order of its terms. Cast them: sum(x::numeric).")
 }

@@ -171,9 +171,18 @@ impl Binder<'_> {
             BinaryOperator::PGStartsWith => Function::StartsWith,
             BinaryOperator::PGLikeMatch | BinaryOperator::PGNotLikeMatch => Function::Like,
             BinaryOperator::PGILikeMatch | BinaryOperator::PGNotILikeMatch => Function::ILike,
+            BinaryOperator::PGRegexMatch | BinaryOperator::PGRegexNotMatch => Function::RegexLike,
+            BinaryOperator::PGRegexIMatch | BinaryOperator::PGRegexNotIMatch => {
+                let operands = vec![self.operand(left)?, self.operand(right)?, Expr::quoted("i", Type::Text)?.into()];
+                let matches = self.typing.apply(Function::RegexLike, operands)?;
+                return Ok(not_if(*op == BinaryOperator::PGRegexNotIMatch, matches));
+            }
             other => return Err(Error::unsupported(format_args!("operator {other}"))),
         };
-        let negated = matches!(op, BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch);
+        let negated = matches!(
+            op,
+            BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch | BinaryOperator::PGRegexNotMatch
+        );
         Ok(not_if(negated, self.call(function, [left, right])?))
     }
 
@@ -182,7 +191,7 @@ impl Binder<'_> {
             (UnaryOperator::Minus, Some(number)) => Expr::number(&number),
             (UnaryOperator::Minus, _) => self.call(Function::Negate, [operand]),
             (UnaryOperator::Plus, _) => match self.expr(operand)? {
-                value if value.ty().is_number() => Ok(value),
+                value if value.ty().is_number() || value.ty().is_float() => Ok(value),
                 value => Err(Error::new(Code::UNKNOWN_FUNCTION, format!("operator does not exist: + {}", value.ty()))),
             },
             (UnaryOperator::Not, _) => self.predicate(operand, "NOT").map(not),

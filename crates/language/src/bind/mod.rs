@@ -45,6 +45,7 @@ use std::collections::BTreeMap;
 use algebra::{Plan, Source};
 use exact::{Code, Error, Expr, Result, Type, Value};
 
+pub(crate) use self::call::type_of_present;
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
 use self::order::Consumer;
@@ -114,6 +115,12 @@ impl<'a> Binder<'a> {
             scalar_names: BTreeMap::new(),
             complexity: Complexity::default(),
         }
+    }
+
+    /// A binder for which `now()` is so many microseconds after 1970. Without this, it is refused.
+    pub fn at_time(mut self, now: i64) -> Binder<'a> {
+        self.typing.now = Some(now);
+        self
     }
 
     /// From now on, each `$name` stands for its value at this point.

@@ -254,7 +254,7 @@ impl Binder<'_> {
         let count = self.typing.typed(operand, Type::Int8)?;
         let error = if !count.columns().is_empty() {
             Error::unsupported(format_args!("a column in {clause}"))
-        } else if !count.ty().is_number() {
+        } else if !count.ty().is_number() && !count.ty().is_float() {
             let message = format!("argument of {clause} must be type bigint, not type {}", count.ty().name());
             Error::new(Code::TYPE_MISMATCH, message)
         } else {

@@ -91,7 +91,12 @@ impl Binder<'_> {
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             found: Vec::new(),
             branches: Vec::new(),
-            wording: Wording { text: text.to_owned(), arguments: arguments.collect(), ..Wording::default() },
+            wording: Wording {
+                text: text.to_owned(),
+                arguments: arguments.collect(),
+                now: self.typing.now,
+                ..Wording::default()
+            },
         });
         // Its positions count from the start of the query, not of the statement.
         let plan = self.query(&Select::of(tree)).map_err(|error| Error { position: None, ..error })?.plan;

@@ -51,6 +51,8 @@ pub(super) struct Typing<'a> {
     pub open_from: Option<usize>,
     /// The parameters, while a capture's query is bound.
     pub parameters: Option<Vec<Parameter>>,
+    /// What `now()` gives, in microseconds since 1970.
+    pub now: Option<i64>,
 }
 
 impl<'a> Typing<'a> {
@@ -62,6 +64,7 @@ impl<'a> Typing<'a> {
             point: Vec::new(),
             open_from: None,
             parameters: None,
+            now: None,
         }
     }
 

@@ -57,10 +57,14 @@ impl AggregateFunction {
             AggregateFunction::Plain(Fold::Sum) => sum(argument, distinct, folder),
             AggregateFunction::Plain(kind) | AggregateFunction::Logical(kind) => fold(kind, argument, false, folder),
             AggregateFunction::Average => {
+                let argument = if argument.ty().is_float() { argument.cast(Type::Float8)? } else { argument };
                 let sum = as_numeric(sum(argument.clone(), distinct, folder)?)?;
                 Expr::call(Function::Divide, vec![sum, count(argument, distinct, folder)?])
             }
             AggregateFunction::Dispersion { .. } if distinct => Err(Error::unsupported("a variance with DISTINCT")),
+            AggregateFunction::Dispersion { .. } if argument.ty().is_float() => {
+                Err(Error::unsupported("a variance of floats").with_hint("Cast them: stddev(x::numeric)."))
+            }
             AggregateFunction::Dispersion { of_sample, is_root } => {
                 let variance = variance(argument, of_sample, folder)?;
                 if is_root { Expr::call(Function::Root, vec![variance]) } else { Ok(variance) }

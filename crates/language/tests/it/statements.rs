@@ -41,7 +41,7 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("0A000", "SELECT ^array_agg(k) OVER () FROM a"),
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
-        ("0A000", "SELECT ^now()"),
+        ("0A000", "SELECT ^random()"),
         ("WI001", "WHAT IF (SET ^$nope = 1) SELECT 1"),
     ] {
         let error = check(&marked.replace('^', ""), &[]).expect_err(marked);
@@ -52,14 +52,10 @@ fn an_error_has_its_code_and_points_at_its_cause() {
 }
 
 #[test]
-fn a_capture_passes_floats_on_but_does_not_compute_with_them() {
-    capture("CREATE CAPTURE q AS SELECT f, count(f), max(f) FROM a GROUP BY 1").unwrap();
-    for query in [
-        "SELECT sum(f) FROM a",
-        "SELECT sum(f) OVER () FROM a",
-        "SELECT f::numeric FROM a",
-        "SELECT 1 FROM a WHERE f > 0",
-    ] {
+fn a_capture_computes_with_floats_but_does_not_add_them_up() {
+    capture("CREATE CAPTURE q AS SELECT f, count(f), max(f * 2), sum(f::numeric) FROM a WHERE f > 0 GROUP BY 1")
+        .unwrap();
+    for query in ["SELECT sum(f) FROM a", "SELECT sum(f) OVER () FROM a", "SELECT avg(k * f) FROM a"] {
         assert_eq!(capture(&format!("CREATE CAPTURE q AS {query}")).unwrap_err().code.as_str(), "0A000", "{query}");
     }
 }

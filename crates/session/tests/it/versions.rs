@@ -32,6 +32,29 @@ async fn a_capture_is_stale_from_a_change_until_its_refresh() {
 }
 
 #[tokio::test]
+async fn the_present_of_a_capture_is_when_it_was_last_made_or_refreshed() {
+    let (_node, mut client) = start().await;
+    let is_current = "SELECT at = captured_at, at < now() FROM timed, whatif.captures WHERE name = 'timed'";
+    client.run("CREATE CAPTURE timed AS SELECT max(now()) AS at FROM t ALLOW (WHY NOT)").await;
+    let made = client.run("SELECT * FROM timed").await;
+    assert_eq!(client.run(is_current).await, "t|t");
+    assert_eq!(client.run("WHAT IF (DELETE FROM t WHERE n = 1) SELECT * FROM timed").await, made);
+    assert!(client.run("WHY NOT timed WHERE at IS NOT NULL").await.contains(&format!("max('{made}'::timestamptz)")));
+    assert_eq!(client.run("ALTER CAPTURE timed ALLOW (DELETE FROM t); SELECT * FROM timed").await, made);
+    assert_ne!(client.run("REFRESH CAPTURE timed; SELECT * FROM timed").await, made);
+    assert_eq!(client.run(is_current).await, "t|t");
+}
+
+#[tokio::test]
+async fn the_present_stands_still_in_a_transaction() {
+    let (_node, mut client) = start().await;
+    let began = client.run("BEGIN; SELECT now()").await;
+    assert_eq!(client.run("SELECT current_timestamp").await, began);
+    client.run("COMMIT").await;
+    assert_ne!(client.run("SELECT now()").await, began);
+}
+
+#[tokio::test]
 async fn a_refresh_has_the_values_that_were_bound_to_the_definition() {
     let (_node, mut client) = start().await;
     let create = &language::parse("CREATE CAPTURE few AS SELECT count(*) FROM t WHERE n < $1").unwrap()[0];
