@@ -50,7 +50,7 @@ and sets are tried without the query's own `LIMIT` before they are tried with it
 Where the question is about an aggregate the envelope still says nothing, and the problem is hard in earnest. The choice
 was between refusing such captures, running for hours, and an answer that says what it lacks; we took the last. Up to 16
 operators that can affect the row, the search always ends, as before. Its limits for more are not tuned: 400 million terms
-read is a guess at some seconds, an operator is charged 2,000 terms as a guess at its start-up, and a search that has found
+read is a guess at some seconds, an operator is charged 10,000 terms because 512 trials of a few operators on one term took 44 to 70 ms, and a search that has found
 nothing gets four times as long because its only outcome would be an error. The tree's width is bounded too: 26 conflicts
 of two operators each made 2^26 branches before the first explanation, and took 795 MB in 20 s.
 

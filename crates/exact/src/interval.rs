@@ -65,7 +65,9 @@ impl Interval {
         let seconds = to_micro((days.fract() + month_rest - month_rest.trunc()) * day_seconds);
         let carried = (seconds / day_seconds).trunc();
         let micros = (by(self.micros as f64) + (seconds - carried * day_seconds) * 1e6).round_ties_even();
-        Interval::checked(months as i128, (days.trunc() + carried + month_rest.trunc()) as i128, micros as i128)
+        // A cast would make a NaN zero.
+        let whole = |field: f64| if field.is_nan() { i128::MAX } else { field as i128 };
+        Interval::checked(whole(months), whole(days.trunc() + carried + month_rest.trunc()), whole(micros))
     }
 
     /// Reads `1 year 2 mons -3 days 04:05:06 ago`, `1-2`, and ISO 8601's `P1Y2M3DT4H`.

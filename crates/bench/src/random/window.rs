@@ -72,10 +72,12 @@ impl Random {
             [Kind::Date | Kind::Timestamp] if self.chance(70) => ("RANGE", "INTERVAL '1 day'", "INTERVAL '45 days'"),
             _ => ("GROUPS", "1", "2"),
         };
-        let bounds = match self.chance(20) {
+        let exclusion = self.weighted(EXCLUSIONS);
+        // Where a frame has a row's peers and not the row, PostgreSQL's value functions go wrong with `EXCLUDE TIES`.
+        let bounds = match self.chance(20) && (unit, exclusion) != ("ROWS", " EXCLUDE TIES") {
             true => self.pick(ASIDE).to_string(),
             false => format!("{} AND {}", self.pick(STARTS), self.pick(ENDS)),
         };
-        format!(" {unit} BETWEEN {}{}", bounds.replace("{near}", near).replace("{far}", far), self.weighted(EXCLUSIONS))
+        format!(" {unit} BETWEEN {}{}", bounds.replace("{near}", near).replace("{far}", far), exclusion)
     }
 }

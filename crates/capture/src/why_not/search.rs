@@ -9,7 +9,7 @@ use language::Declaration;
 use whynot::{Branch, Findings, Search, Set};
 
 use super::Inquiry;
-use super::trials::Trials;
+use super::trials::{Trials, cost};
 use crate::data_error::unless_about_data;
 
 /// Up to this many operators the search goes to its end, however long that takes.
@@ -105,7 +105,7 @@ impl<'a> Searcher<'a> {
             None => true,
         };
         if may_explain {
-            inquiry.spend(inquiry.terms);
+            inquiry.spend(cost(&inquiry.plan, inquiry.terms));
             match unless_about_data(inquiry.findings(set, self.question).await)? {
                 Some(findings) if findings.has_row() => return Ok(Some(findings)),
                 Some(_) => {}

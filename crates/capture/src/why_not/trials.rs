@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use algebra::{Plan, Source};
+use algebra::{ColumnStatistics, Plan, Source};
 use dataflow::{Input, Inputs};
 use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
@@ -28,7 +28,7 @@ pub(super) struct Trials {
 }
 
 /// To plan and start one operator costs as much as to read this many terms.
-const TERMS_AN_OPERATOR: u64 = 2_000;
+const TERMS_AN_OPERATOR: u64 = 10_000;
 
 impl Trials {
     /// For the rows of `plan`, which is the inquiry's own with some switches perhaps set.
@@ -73,12 +73,18 @@ impl Trials {
                 at_hand.insert(Source::Terms(id), Input::Rows(Arc::new(held)));
             }
         }
+        // Terms that cannot be summed up any further are read where they are stored.
+        let unsummed = plan.sources().into_iter().filter(|source| !at_hand.contains_key(source));
+        let stored = dataflow::statistics(&inquiry.kept.polynomials.inputs(inquiry.found, unsummed));
         let bounds = |source: &Source, position: usize| match at_hand.get(source) {
             Some(Input::Rows(held)) => {
                 let parts: Vec<_> = held.batches.iter().map(|batch| batch.columns[position].clone()).collect();
                 Vector::concat(&parts, parts[0].ty).bounds()
             }
-            _ => Bounds::ANY,
+            _ => stored.get(source).map_or(Bounds::ANY, |terms| {
+                let ColumnStatistics { range, nullable, .. } = terms.columns[position].clone();
+                Bounds { range, nullable, can_fail: false }
+            }),
         };
         Ok(Trials { suspects: relaxations.suspects(&plan, &bounds), cost: cost(&plan, terms), plan, at_hand })
     }
@@ -122,7 +128,8 @@ impl Trials {
     }
 }
 
-fn cost(plan: &Plan, terms: u64) -> u64 {
+/// About what it costs to run a plan over so many terms, in terms read.
+pub(super) fn cost(plan: &Plan, terms: u64) -> u64 {
     let mut operators = 0;
     plan.walk(&mut |_| operators += 1);
     terms + operators * TERMS_AN_OPERATOR

@@ -96,13 +96,17 @@ fn bad_power(message: &str) -> Error {
 fn width_bucket(value: f64, first: f64, last: f64, count: i64) -> Result<i128> {
     let invalid = |problem| Err(Error::new(Code::new(b"2201G"), problem));
     let (value, first, last) = if first > last { (-value, -first, -last) } else { (value, first, last) };
-    match () {
-        _ if count <= 0 => invalid("count must be greater than zero"),
-        _ if value.is_nan() || !first.is_finite() || !last.is_finite() => invalid("bounds must be finite, and no NaN"),
-        _ if first == last => invalid("lower bound cannot equal upper bound"),
-        _ if value < first => Ok(0),
-        _ if value >= last => Ok(i128::from(count) + 1),
-        _ => Ok((count as f64 * (value - first) / (last - first) + 1.0) as i128),
+    if count <= 0 {
+        invalid("count must be greater than zero")
+    } else if value.is_nan() || !first.is_finite() || !last.is_finite() {
+        invalid("bounds must be finite, and the operand a number")
+    } else if first == last {
+        invalid("lower bound cannot equal upper bound")
+    } else if value < first || value >= last {
+        Ok(if value < first { 0 } else { i128::from(count) + 1 })
+    } else {
+        let passed = checked(count as f64 * (value - first), true, false)?;
+        Ok((passed / checked(last - first, true, false)? + 1.0) as i128)
     }
 }
 

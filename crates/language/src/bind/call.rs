@@ -37,6 +37,8 @@ impl Binder<'_> {
             return self.make_interval(call);
         } else if let Some(ty) = type_of_present(call) {
             return self.present(ty);
+        } else if matches!(name, "current_timestamp" | "localtimestamp") {
+            return Err(Error::unsupported(format_args!("{name} with a precision")));
         } else if name == "age"
             && let [since] = plain_arguments(name, call)?[..]
         {
@@ -136,7 +138,7 @@ impl Binder<'_> {
         Ok(sum)
     }
 
-    /// In UTC, it changes only the type.
+    /// `moment AT TIME ZONE zone`. For UTC that is just a cast, which is quicker and keeps bounds.
     fn at_time_zone(&mut self, moment: &ast::Expr, zone: &ast::Expr) -> Result<Expr> {
         match self.call(Function::TimeZone, [zone, moment])? {
             Expr::Call { mut args, ty, .. } if args[0].literal() == Some(&Value::Text("UTC".into())) => {

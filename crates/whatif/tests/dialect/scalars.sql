@@ -54,3 +54,5 @@ SELECT s ~ 'a**' FROM a
 SELECT s ~ '[b-a]' FROM a
 SELECT s ~ 'a{2,1}' FROM a
 SELECT id ~ '1' FROM a
+SELECT INTERVAL '1 day' * (x::float8 * 'NaN') FROM a
+SELECT INTERVAL '0' * (id::float8 * 'Infinity') FROM a

@@ -36,8 +36,10 @@ pub(super) fn refusal(what: &str) -> Error {
 
 impl Translation {
     pub fn of(pattern: &str, ignores_case: bool) -> Result<Translation> {
-        if pattern.len() > MAX_PATTERN_BYTES || pattern.starts_with("***") {
-            return Err(refusal("a director, or so many characters,"));
+        if pattern.len() > MAX_PATTERN_BYTES {
+            return Err(refusal("so many characters"));
+        } else if pattern.starts_with("***") {
+            return Err(refusal("the prefix ***"));
         }
         let mut translation = Translation { text: "(?s)".into(), has_choices: false, is_reluctant: false };
         let (mut rest, mut last) = (Rest(pattern), Last::Other);
