@@ -53,7 +53,7 @@ impl Random {
             let window = [
                 holes("PARTITION BY", partition.iter().map(|_| "{x}".to_owned()).collect()),
                 holes("ORDER BY", order.iter().map(|(_, direction)| format!("{{x}}{direction}")).collect()),
-                this.frame(&order.iter().map(|(key, _)| key.kind).collect_vec(), is_total),
+                this.frame(function, &order.iter().map(|(key, _)| key.kind).collect_vec(), is_total),
             ];
             let own = std::iter::repeat_n(&argument, function.matches('{').count());
             let arguments = own.chain(&partition).chain(order.iter().map(|(key, _)| key)).cloned().collect();
@@ -62,8 +62,8 @@ impl Random {
         })
     }
 
-    /// Nothing, or a frame that suits keys of these kinds. It counts rows only if their order `is_total`.
-    fn frame(&mut self, keys: &[Kind], is_total: bool) -> String {
+    /// Nothing, or a frame that suits the function and keys of these kinds. It counts rows only if their order `is_total`.
+    fn frame(&mut self, function: &str, keys: &[Kind], is_total: bool) -> String {
         let (unit, near, far) = match keys {
             _ if keys.is_empty() || self.chance(40) => return String::new(),
             _ if is_total => ("ROWS", "1", "3"),
@@ -73,8 +73,8 @@ impl Random {
             _ => ("GROUPS", "1", "2"),
         };
         let exclusion = self.weighted(EXCLUSIONS);
-        // Where a frame has a row's peers and not the row, PostgreSQL's value functions go wrong with `EXCLUDE TIES`.
-        let bounds = match self.chance(20) && (unit, exclusion) != ("ROWS", " EXCLUDE TIES") {
+        let is_refused_aside = function.contains("_value(") && unit == "ROWS" && exclusion == " EXCLUDE TIES";
+        let bounds = match self.chance(20) && !is_refused_aside {
             true => self.pick(ASIDE).to_string(),
             false => format!("{} AND {}", self.pick(STARTS), self.pick(ENDS)),
         };

@@ -76,6 +76,7 @@ impl Trials {
         // Terms that cannot be summed up any further are read where they are stored.
         let unsummed = plan.sources().into_iter().filter(|source| !at_hand.contains_key(source));
         let stored = dataflow::statistics(&inquiry.kept.polynomials.inputs(inquiry.found, unsummed));
+        terms += stored.values().map(|unsummed| unsummed.rows).sum::<u64>();
         let bounds = |source: &Source, position: usize| match at_hand.get(source) {
             Some(Input::Rows(held)) => {
                 let parts: Vec<_> = held.batches.iter().map(|batch| batch.columns[position].clone()).collect();

@@ -100,6 +100,14 @@ impl Binder<'_> {
             self.window_call(name, call)?
         };
         self.check_not_nested(call.arguments.iter().chain(&default))?;
+        // PostgreSQL 15 looks for the row itself among the ties there, and gives NULL where the standard gives a value.
+        if matches!(call.function, WindowFunction::LastValue | WindowFunction::NthValue)
+            && let Some(WindowFrame { unit: FrameUnit::Rows, exclusion: Exclusion::Ties, start, end }) = &window.frame
+            && (matches!(start, FrameBound::Following(_)) || matches!(end, FrameBound::Preceding(_)))
+        {
+            return Err(Error::unsupported(format_args!("{name} with EXCLUDE TIES in ROWS beside the current one"))
+                .with_hint("Write EXCLUDE GROUP, which leaves out the same rows there."));
+        }
         Ok(self.add_window_call(&window, call, default).into())
     }
 

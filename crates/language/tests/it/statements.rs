@@ -42,6 +42,10 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
         ("0A000", "SELECT ^random()"),
+        (
+            "0A000",
+            "SELECT ^first_value(k) OVER (ORDER BY x ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING EXCLUDE TIES) FROM a",
+        ),
         ("WI001", "WHAT IF (SET ^$nope = 1) SELECT 1"),
     ] {
         let error = check(&marked.replace('^', ""), &[]).expect_err(marked);
