@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import day, merging, render, wide
+from . import day, merging, plain, render, wide
 from .costs import run as costs
 from .measure import on_free_cores
 from .suites import all_suites
@@ -119,6 +119,11 @@ def main():
     command.add_argument("--verbose", action="store_true", help="print every case")
     command.add_argument("--findings", type=Path, default=ROOT / "target/findings/costs")
     command.set_defaults(action=costs.run)
+
+    command = commands.add_parser("plain", parents=[program], help="TPC-H's plain queries at scale 1, against DuckDB")
+    command.add_argument("--cores", type=int, default=1)
+    command.add_argument("--tpcds", type=Path, metavar="FOLDER", help="TPC-DS instead: see python -m tpcds.benchmark")
+    command.set_defaults(action=plain.run)
 
     args = parser.parse_args()
     args.action(args)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -92,3 +93,9 @@ def generate(folder, scale):
     listed = json.loads(index.read_text())
     tables = [Table(name, columns, folder / f"{name}.csv") for name, columns in listed["tables"].items()]
     return tables, [Query(f"q{number}", text.strip().rstrip(";").strip()) for number, text in listed["queries"]]
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit("usage: python -m tpcds.benchmark FOLDER SCALE")
+    generate(Path(sys.argv[1]), float(sys.argv[2]))

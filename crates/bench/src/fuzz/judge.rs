@@ -3,6 +3,7 @@
 use anyhow::Result;
 
 use super::case::{Case, Request};
+use super::plans;
 use super::reference::{Admission, Expected, Reference};
 use crate::{Agreement, Answer, Failure, Outcome};
 
@@ -109,7 +110,13 @@ fn other_trailing_zeros(
 }
 
 fn only_we_failed(reference: &mut Reference, case: &Case, request: &Request, ours: &Failure) -> Result<Verdict> {
-    let reachable = reference.reachable_errors(case, request)?;
+    let mut reachable = reference.reachable_errors(case, request, "")?;
+    for preparation in plans::other_plans(&case.tables) {
+        if reachable.is_empty() || reachable.contains(&ours.code) || reachable.contains(TIMED_OUT) {
+            break;
+        }
+        reachable.extend(reference.reachable_errors(case, request, &preparation)?);
+    }
     Ok(if reachable.contains(&ours.code) {
         Verdict::PlanDependent("we failed where another plan would")
     } else if reachable.contains(TIMED_OUT) {

@@ -116,12 +116,14 @@ impl Reference {
         Ok(codes.golden_rows().into_iter().flatten().collect())
     }
 
-    /// The codes of the errors that some plan of the query meets. None of the statements may fail.
-    pub fn reachable_errors(&mut self, case: &Case, request: &Request) -> Result<BTreeSet<String>> {
+    /// The codes of the errors that some plan of the query meets. None of the statements may fail. A probe stops at its
+    /// first error, so the `preparation` may put the rows in another order.
+    pub fn reachable_errors(&mut self, case: &Case, request: &Request, preparation: &str) -> Result<BTreeSet<String>> {
         let mut codes = BTreeSet::new();
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
         self.begin_after(request.statements())?;
+        self.connection.execute(preparation)?;
         for probe in plans::query_probes(&query) {
             codes.extend(self.try_out(&probe)?);
         }

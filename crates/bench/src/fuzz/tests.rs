@@ -51,7 +51,7 @@ fn stand_ins_and_probes_are_valid_and_change_nothing_that_works() {
             let same = rerun.outcome.as_ref().is_ok_and(|forgiven| forgiven.rows.len() == answer.rows.len());
             assert!(same, "{:?}\n{}", rerun.outcome, case.rerun(request));
         }
-        let codes = reference.reachable_errors(&case, request).unwrap();
+        let codes = reference.reachable_errors(&case, request, "").unwrap();
         assert!(codes.iter().all(|code| code.starts_with('2')), "{codes:?}\n{}", case.rerun(request));
     }
 }
