@@ -96,11 +96,13 @@ impl Deferrer<'_> {
             return None;
         }
         let needed: Vec<Column> = own.into_iter().filter(|column| read.contains(column)).collect();
-        let (found, number) = (self.fresh.column(Type::Int4), self.fresh.column(Type::Int4));
+        let found = self.fresh.column(Type::Int4);
+        let number = self.fresh.column(Type::Int4);
         let scan =
             Plan::Scan { source: source.clone(), columns: needed.iter().copied().chain([found]).enumerate().collect() };
 
-        let (mut plan, mut columns) = (std::mem::replace(side, scan), needed);
+        let mut plan = std::mem::replace(side, scan);
+        let mut columns = needed;
         for column in deferred {
             let copy = self.fresh.column(column.ty);
             plan = plan.extend(copy, column.into());

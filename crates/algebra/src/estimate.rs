@@ -111,9 +111,12 @@ impl Estimate {
 
     /// The rows of an inner join on these pairs of this side's and the other's expressions.
     pub(crate) fn matches(&self, other: &Estimate, keys: &[(&Expr, &Expr)]) -> f64 {
-        let (mut ours, mut theirs, mut finest) = (1.0, 1.0, 1.0_f64);
+        let mut ours = 1.0;
+        let mut theirs = 1.0;
+        let mut finest = 1.0_f64;
         for (our, their) in keys {
-            let (our, their) = (self.distinct(our), other.distinct(their));
+            let our = self.distinct(our);
+            let their = other.distinct(their);
             (ours, theirs, finest) = (ours * our, theirs * their, finest.max(our).max(their));
         }
         // Keys of several columns are seldom independent: take them as the key of the side that has fewer.

@@ -16,7 +16,8 @@ pub struct JoinKey {
 
 /// Splits the conditions of a join, whose left input has the columns `left`, into keys and the rest, in order.
 pub fn join_keys(on: &[Expr], left: &[Column]) -> (Vec<JoinKey>, Vec<Expr>) {
-    let (mut keys, mut rest) = (vec![], vec![]);
+    let mut keys = vec![];
+    let mut rest = vec![];
     for condition in on {
         match key(condition, left) {
             Some(key) => keys.push(key),

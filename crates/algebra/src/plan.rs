@@ -40,6 +40,7 @@ pub enum Plan {
     Vary { input: Box<Plan>, vary: Vary },
 }
 
+/// Which rows a join gives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JoinKind {
     Inner,
@@ -60,6 +61,7 @@ impl JoinKind {
     }
 }
 
+/// One column of an `ORDER BY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SortKey {
     pub column: Column,
@@ -118,6 +120,7 @@ pub struct Vary {
 }
 
 impl Vary {
+    /// The columns of its input that it looks at.
     pub fn reads(&self) -> impl Iterator<Item = Column> {
         self.before.iter().map(|(_, column)| *column).chain(self.classes.iter().filter_map(|(_, scope)| *scope))
     }
@@ -129,23 +132,28 @@ impl Plan {
         Plan::Values { columns: vec![], rows: vec![vec![]] }
     }
 
+    /// The rows that meet all conditions.
     pub fn filter(self, conditions: Vec<Expr>) -> Plan {
         if conditions.is_empty() { self } else { Plan::Filter { input: Box::new(self), conditions } }
     }
 
+    /// With one more column.
     pub fn extend(self, column: Column, value: Expr) -> Plan {
         debug_assert_eq!(column.ty, value.ty());
         Plan::Extend { input: Box::new(self), column, value }
     }
 
+    /// With only these columns, in this order.
     pub fn keep(self, columns: Vec<Column>) -> Plan {
         if self.columns() == columns { self } else { Plan::Keep { input: Box::new(self), columns } }
     }
 
+    /// Joined to `right`, on which executors build.
     pub fn join(self, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Plan {
         Plan::Join { kind, left: Box::new(self), right: Box::new(right), on }
     }
 
+    /// One row for each group.
     pub fn aggregate(self, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>) -> Plan {
         Plan::Aggregate { input: Box::new(self), keys, aggregates, additive: false }
     }
@@ -204,6 +212,7 @@ impl Fresh {
         Fresh(next)
     }
 
+    /// A column with the next number.
     pub fn column(&mut self, ty: Type) -> Column {
         self.0 += 1;
         Column { id: self.0 - 1, ty }

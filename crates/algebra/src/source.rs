@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use exact::Value;
 use serde::{Deserialize, Serialize};
 
+/// What a scan reads.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     /// A table, a capture or a system view, by the name that the statement used.
@@ -19,6 +20,7 @@ pub enum Source {
     FirstShard,
 }
 
+/// Where a source's rows lie.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Distribution {
     /// Any node can read all of it.
@@ -28,6 +30,7 @@ pub enum Distribution {
     Sharded { key: Option<usize>, split: Vec<Value> },
 }
 
+/// What the planners know of a source's rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statistics {
     pub rows: u64,
@@ -36,6 +39,7 @@ pub struct Statistics {
     pub columns: Vec<ColumnStatistics>,
 }
 
+/// What they know of one of its columns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnStatistics {
     /// An estimate.

@@ -44,11 +44,13 @@ macro_rules! exprs {
 }
 
 impl Plan {
+    /// The plans that this operator reads, the left one first.
     pub fn inputs(&self) -> Vec<&Plan> {
         governor::checkpoint();
         inputs!(self, iter)
     }
 
+    /// As [`Plan::inputs`].
     pub fn inputs_mut(&mut self) -> Vec<&mut Plan> {
         governor::checkpoint();
         inputs!(self, iter_mut)
@@ -59,6 +61,7 @@ impl Plan {
         exprs!(self, iter, exprs)
     }
 
+    /// As [`Plan::exprs`].
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         exprs!(self, iter_mut, exprs_mut)
     }
@@ -94,6 +97,7 @@ impl Plan {
         test(self) || self.inputs().into_iter().any(|input| input.contains(test))
     }
 
+    /// The same operator over other inputs.
     pub fn map_inputs(mut self, mut map: impl FnMut(Plan) -> Result<Plan>) -> Result<Plan> {
         for input in self.inputs_mut() {
             *input = map(input.take())?;
@@ -112,6 +116,7 @@ impl Plan {
         std::mem::replace(self, Plan::Values { columns: vec![], rows: vec![] })
     }
 
+    /// All that it scans, at any depth.
     pub fn sources(&self) -> BTreeSet<Source> {
         let mut sources = BTreeSet::new();
         self.walk(&mut |plan| {

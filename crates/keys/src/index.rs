@@ -7,6 +7,7 @@ use crate::integers::{self, Integers};
 use crate::numbering::Interner;
 use crate::ranks::{ABSENT, Ranks};
 
+/// For each key, a chain of the rows that have it.
 pub struct Index {
     columns: Vec<KeyColumn>,
     /// For each column but the first, the pairs of its number and the number of the key before it.
@@ -33,8 +34,8 @@ impl Index {
     /// Each column comes with whether NULL matches NULL in it.
     pub fn new(rows: usize, keys: &[(Vector, bool)]) -> Index {
         let columns: Vec<_> = keys.iter().map(|(vector, nulls_equal)| KeyColumn::new(vector, *nulls_equal)).collect();
-        let (mut pairs, mut each) =
-            (vec![], columns.iter().zip(keys).map(|(column, (vector, _))| (column.numbers(vector), column.count)));
+        let mut pairs = vec![];
+        let mut each = columns.iter().zip(keys).map(|(column, (vector, _))| (column.numbers(vector), column.count));
         let (mut numbers, mut count) = each.next().unwrap_or_else(|| (vec![0; rows].into(), 1));
         for (own, own_count) in each {
             let keys = pair(&numbers, &own, own_count);
@@ -49,6 +50,7 @@ impl Index {
         Index { columns, pairs, firsts, next }
     }
 
+    /// Whether no two rows have one key.
     pub fn is_unique(&self) -> bool {
         self.next.iter().all(|row| *row == ABSENT)
     }

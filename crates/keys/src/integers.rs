@@ -51,6 +51,7 @@ pub struct Integers {
 }
 
 impl Integers {
+    /// None unless every value is an integer of 64 bits.
     pub fn of(vector: &Vector) -> Option<Integers> {
         limit(vector.ty)?;
 
@@ -92,7 +93,10 @@ vectorised! {
     /// Of fewer than 2^32 values.
     pub fn bounds(values: &[i64]) -> Bounds {
         let first = values.first().copied().unwrap_or(0);
-        let (mut min, mut max, mut high, mut low) = (first, first, 0, 0);
+        let mut min = first;
+        let mut max = first;
+        let mut high = 0;
+        let mut low = 0;
         for &value in values {
             (min, max) = (min.min(value), max.max(value));
             (high, low) = (high + (value.unsigned_abs() >> 32), low + (value.unsigned_abs() & u64::from(u32::MAX)));

@@ -38,10 +38,12 @@ pub struct Keys {
 }
 
 impl Keys {
+    /// Of no columns yet, so that all rows are alike.
     pub fn new(rows: usize) -> Keys {
         Keys { keys: vec![0; rows], span: 1, unique: rows <= 1 }
     }
 
+    /// Adds a column that is numbered already, below `count`.
     pub fn push_ids(&mut self, ids: impl Iterator<Item = u32>, count: usize) {
         if let Some(radix) = self.make_room(count as u64) {
             self.keys.iter_mut().zip(ids).for_each(|(key, id)| *key += u64::from(id) * radix);
@@ -63,6 +65,7 @@ impl Keys {
         }
     }
 
+    /// Adds a column of any type.
     pub fn push_vector(&mut self, vector: &Vector) {
         if self.unique || matches!((&vector.data, &vector.nulls), (Data::Constant(_), None)) {
             return;
@@ -82,7 +85,8 @@ impl Keys {
 
     /// The radix of a new digit below `span`, or None if the digit cannot matter.
     fn make_room(&mut self, span: u64) -> Option<u64> {
-        let (rows, slots) = (self.keys.len(), array_slots(self.keys.len()));
+        let rows = self.keys.len();
+        let slots = array_slots(self.keys.len());
         // While an array still serves, it is cheap to find out whether the keys so far tell all rows apart.
         let may_be_unique = (rows as u64..=slots).contains(&self.span);
         if !self.unique && self.span.checked_mul(span).is_none_or(|product| product > slots && may_be_unique) {
@@ -94,6 +98,7 @@ impl Keys {
         (!self.unique).then(|| self.span *= span).map(|()| radix)
     }
 
+    /// Each row's number.
     pub fn number(&self) -> Numbered {
         if self.unique {
             let ids: Vec<u32> = (0..self.keys.len() as u32).collect();
@@ -196,6 +201,7 @@ fn number_with(
 }
 
 vectorised! {
+    /// Adds to each key its value's distance from `min`, as a digit of this radix.
     pub fn add_digits(keys: &mut [u64], values: &[i64], min: i64, radix: u64) {
         for (key, value) in keys.iter_mut().zip(values) {
             *key += value.wrapping_sub(min) as u64 * radix;
@@ -214,6 +220,7 @@ pub struct Interner {
 }
 
 impl Interner {
+    /// How many different values it has numbered.
     pub fn len(&self) -> usize {
         self.short.len() + self.long.len() + self.other.len()
     }
@@ -228,6 +235,7 @@ impl Interner {
         self.len() * size_of::<(Value, u32)>() + self.long_bytes
     }
 
+    /// Each row's number. A value that is new gets the next.
     pub fn ids(&mut self, vector: &Vector) -> Vec<u32> {
         let Data::Text(texts) = &vector.data else {
             return (0..vector.len).map(|row| self.id(vector.value(row))).collect();

@@ -15,6 +15,7 @@ const BITS_PER_KEY_MAX: u64 = 512;
 const SPARSE_BITS_PER_KEY: usize = 16;
 const BITS_MAX: u64 = 1 << 28;
 
+/// Numbers below `count` for the keys of a set, which cannot grow.
 pub struct Ranks {
     pub count: usize,
     keys: Set,
@@ -37,6 +38,7 @@ impl Ranks {
         max < BITS_MAX.min(keys as u64 * BITS_PER_KEY_MAX)
     }
 
+    /// Of these keys, which may repeat.
     pub fn new(keys: &[u64]) -> Ranks {
         let max = lanes::extremes(keys).1;
         if max < keys.len() as u64 * DENSE_NUMBERS_PER_KEY {
@@ -52,7 +54,8 @@ impl Ranks {
         }
         let mut words = vec![0_u64; max as usize / 64 + 2];
         keys.iter().for_each(|&key| words[key as usize / 64] |= 1 << (key % 64));
-        let (mut count, mut before) = (0, lanes::map(&words, u64::count_ones).to_vec());
+        let mut count = 0;
+        let mut before = lanes::map(&words, u64::count_ones).to_vec();
         for ones in &mut before {
             (*ones, count) = (count, count + *ones);
         }
@@ -80,7 +83,8 @@ impl Ranks {
     /// The number of each value's distance from `min`, which is below `count`. One that is not in the set has
     /// [`ABSENT`], or a number that no other has.
     pub fn of_distances(&self, values: &[i64], min: i64) -> ScalarBuffer<u32> {
-        let (key, count) = (move |value: i64| value.wrapping_sub(min) as u64, self.count as u64);
+        let key = move |value: i64| value.wrapping_sub(min) as u64;
+        let count = self.count as u64;
         match &self.keys {
             Set::Dense => lanes::map(values, move |value| if key(value) < count { key(value) as u32 } else { ABSENT }),
             Set::Hashed(numbers) => values.iter().map(|value| *numbers.get(&key(*value)).unwrap_or(&ABSENT)).collect(),
@@ -117,7 +121,8 @@ vectorised! {
         let (before, Some(last)) = (&before[..words.len()], words.len().checked_sub(1)) else { return };
         for (rank, value) in ranks.iter_mut().zip(values) {
             let key = value.wrapping_sub(min) as u64;
-            let (index, bit) = (last.min((key / 64) as usize), 1 << (key % 64));
+            let index = last.min((key / 64) as usize);
+            let bit = 1 << (key % 64);
             let number = before[index] + (words[index] & (bit - 1)).count_ones();
             *rank = if words[index] & bit == 0 { ABSENT } else { number };
         }

@@ -27,6 +27,7 @@ pub enum Input {
     Scan(Scan),
 }
 
+/// The rows of each source that a plan scans.
 pub type Inputs = BTreeMap<Source, Input>;
 
 impl Input {

@@ -74,7 +74,8 @@ pub(super) fn reads_only(expr: &Expr, columns: &[Column]) -> bool {
 
 /// The conditions that go ahead, and those that stay. If `careful`, one that can fail overtakes none.
 pub(super) fn split(conditions: Vec<Expr>, careful: bool, goes: impl Fn(&Expr) -> bool) -> (Vec<Expr>, Vec<Expr>) {
-    let (mut ahead, mut behind) = (vec![], vec![]);
+    let mut ahead = vec![];
+    let mut behind = vec![];
     for condition in conditions {
         let held = careful && !behind.is_empty() && condition.can_fail();
         if !held && goes(&condition) { ahead.push(condition) } else { behind.push(condition) }

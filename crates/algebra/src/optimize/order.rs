@@ -158,11 +158,13 @@ impl<'a> Forest<'a> {
 
     /// Makes a leaf a tree, and hands it the conditions that it may push further down.
     fn plant(&mut self, number: usize, leaf: Plan) -> Result<()> {
-        let (columns, survey) = (leaf.columns(), self.survey());
+        let columns = leaf.columns();
+        let survey = self.survey();
         let own = self.waiting().filter(|(item, _)| survey[*item].0 == Trees::from([number]));
         let mut own: Vec<_> = own.filter(|(_, item)| item.filters()).map(|(item, _)| item).collect();
         own.sort_by_key(|item| survey[*item].1);
-        let (mut conditions, mut overtaking) = (vec![], false);
+        let mut conditions = vec![];
+        let mut overtaking = false;
         for item in own {
             let plain = |condition: &Expr| reads_only(condition, &columns) && !(overtaking && condition.can_fail());
             if self.condition(item).is_some_and(plain) && self.is_ready(item) {
@@ -181,7 +183,8 @@ impl<'a> Forest<'a> {
     /// Places on a tree what should not wait for its next join.
     fn settle(&mut self, tree: usize) {
         let Optimizer { sources, careful } = self.optimizer;
-        let (rows, weight) = (self.trees[&tree].estimate.rows, self.trees[&tree].weight);
+        let rows = self.trees[&tree].estimate.rows;
+        let weight = self.trees[&tree].weight;
         let small = self.trees.values().any(|other| other.weight > weight);
         loop {
             let survey = self.survey();
@@ -283,7 +286,8 @@ impl<'a> Forest<'a> {
 
     fn join(&mut self, left: usize, right: usize) {
         let pair = Trees::from([left, right]);
-        let (mut on, mut hashed) = (vec![], false);
+        let mut on = vec![];
+        let mut hashed = false;
         // A key is computed for every row, matched or not, so one that can fail is taken only for want of another,
         // and not to join a single row.
         let needs_key = !pair.iter().any(|tree| has_one_row_at_most(&self.trees[tree].plan, self.optimizer.sources));

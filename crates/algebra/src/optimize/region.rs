@@ -183,7 +183,8 @@ impl<'a> Region<'a> {
                 (reads, defines, on.iter().any(Expr::can_fail))
             }
         };
-        let (leaves_below, items_below) = (start.leaf..self.leaves.len(), start.item..self.items.len());
+        let leaves_below = start.leaf..self.leaves.len();
+        let items_below = start.item..self.items.len();
         self.items.push(Item { action, reads, defines, can_fail, leaves_below, items_below });
     }
 

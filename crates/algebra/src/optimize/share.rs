@@ -8,7 +8,8 @@ use crate::{Fresh, Plan};
 pub(super) fn share(plan: Plan, fresh: &mut Fresh) -> Plan {
     let columns = plan.columns();
     let Plan::Aggregate { input, keys, aggregates: asked, additive } = plan else { return plan };
-    let (mut aggregates, mut copies) = (Vec::<(Column, Aggregate)>::new(), vec![]);
+    let mut aggregates = Vec::<(Column, Aggregate)>::new();
+    let mut copies = vec![];
     for (column, aggregate) in asked {
         match aggregates.iter().find(|(_, other)| *other == aggregate) {
             Some((original, _)) => copies.push((column, *original)),

@@ -43,7 +43,10 @@ impl Planner<'_> {
         // No value of a key is in two shards, so the distinct values of one can be counted shard by shard.
         let confined = |value: &Expr| input.key(value).is_some_and(|key| key.split.is_empty());
         let separable = aggregates.iter().all(|(_, aggregate)| !aggregate.distinct || confined(&aggregate.argument));
-        let (mut values, mut partials, mut merges, mut counts) = (vec![], vec![], vec![], vec![]);
+        let mut values = vec![];
+        let mut partials = vec![];
+        let mut merges = vec![];
+        let mut counts = vec![];
         for (column, aggregate) in aggregates {
             if aggregate.distinct && !separable {
                 let value;
@@ -56,7 +59,8 @@ impl Planner<'_> {
             partials.push((partial, aggregate.clone()));
             // With further keys, an empty input leaves no partial counts, and their sum is NULL.
             if aggregate.fold == Fold::Count && keys.is_empty() && !separable {
-                let (sum, zero) = (self.fresh.column(column.ty), Expr::Literal(Value::Int(0), Type::Int8));
+                let sum = self.fresh.column(column.ty);
+                let zero = Expr::Literal(Value::Int(0), Type::Int8);
                 merges.push((sum, merge(aggregate, partial)));
                 counts.push((*column, Expr::call(Function::Coalesce, vec![sum.into(), zero])?));
             } else {
@@ -103,7 +107,8 @@ impl Phases {
 
     fn gathered(&self, planner: &mut Planner) -> Part {
         let again = |(part, aggregate): &(Column, Aggregate)| (planner.fresh.column(part.ty), merge(aggregate, *part));
-        let (again, keys) = (self.partials.iter().map(again).collect(), self.partial_keys());
+        let again = self.partials.iter().map(again).collect();
+        let keys = self.partial_keys();
         let additive = !keys.is_empty();
         let parts = planner.cut(self.partial(), |parts| Some(grouped(parts.clone(), keys, again, additive)));
         self.counted(parts.map(|parts| grouped(parts, self.keys.clone(), self.merges.clone(), false)))

@@ -44,7 +44,9 @@ impl Join<'_> {
             let Expr::Call { function: function @ (Function::Equal | Function::Same), args, .. } = condition else {
                 return None;
             };
-            let (a, b, nulls) = (same_value_as(&args[0])?, same_value_as(&args[1])?, *function == Function::Same);
+            let a = same_value_as(&args[0])?;
+            let b = same_value_as(&args[1])?;
+            let nulls = *function == Function::Same;
             are_alike(a.ty, b.ty).then_some([(a, b, nulls), (b, a, nulls)])
         };
         self.on.iter().filter_map(pair).flatten()
@@ -98,7 +100,8 @@ impl Planner<'_> {
     ) -> Result<Part> {
         let join = Join { kind, on, wanted, left, right };
         let needs = join.needs();
-        let (mut left, mut right) = (self.part(left, &needs, None)?, self.part(right, &needs, None)?);
+        let mut left = self.part(left, &needs, None)?;
+        let mut right = self.part(right, &needs, None)?;
         let mut shared = join.shared_key(&left, &right);
         if shared.is_none()
             && let Some(key) = self.key_to_shuffle_by(join, &left, &right)
@@ -126,7 +129,8 @@ impl Planner<'_> {
         if left.is_replicated() || right.is_replicated() {
             return None;
         }
-        let (ours, theirs) = (Estimate::of(join.left, self.sources), Estimate::of(join.right, self.sources));
+        let ours = Estimate::of(join.left, self.sources);
+        let theirs = Estimate::of(join.right, self.sources);
         let moved =
             |part: &Part, value, estimate: &Estimate| if part.key(value).is_some() { 0 } else { estimate.rows as u64 };
         let (keys, _) = join_keys(join.on, &join.left.columns());
@@ -156,7 +160,8 @@ impl Planner<'_> {
         }
         let split = merged(&a.split, &b.split);
         let (heavy, light) = heavy_and_light(b.column, &split)?;
-        let (heavy_right, light_right) = (right.clone().filter(heavy), right.filter(light));
+        let heavy_right = right.clone().filter(heavy);
+        let light_right = right.filter(light);
         if join.kind.is_existence_test() || (join.kind != JoinKind::Full && !right_is_heavier) {
             // Every shard gets the right side's heavy rows beside its own light ones, and the left is read once.
             let columns = light_right.columns_among(&join.needs());
@@ -165,7 +170,8 @@ impl Planner<'_> {
             return Ok(join.local(left, right));
         }
         let (heavy, light) = heavy_and_light(a.column, &split)?;
-        let (heavy_left, light_left) = (left.clone().filter(heavy), left.filter(light));
+        let heavy_left = left.clone().filter(heavy);
+        let light_left = left.filter(light);
         let (heavy_left, heavy_right) = if right_is_heavier {
             (self.gather(heavy_left, &join.needs()), heavy_right)
         } else {

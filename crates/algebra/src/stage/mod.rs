@@ -34,12 +34,14 @@ pub enum Goal {
     Store,
 }
 
+/// A part of a plan that runs without moving a row between shards.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stage {
     pub plan: Plan,
     pub runs: Runs,
 }
 
+/// Where a stage runs, and where its rows go.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Runs {
     /// Anywhere. It reads only replicated sources and earlier stages.

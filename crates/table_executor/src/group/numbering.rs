@@ -152,7 +152,9 @@ impl Distinct {
     /// The first two passes have no branch that depends on the data, so their cache misses overlap. They settle the
     /// rows that are found near their first slot, and leave in the cache what the third pass needs for the others.
     fn look_up(&mut self, packed: &[u64], words: impl Fn() -> usize) -> Vec<u32> {
-        let (slots, mask, seed) = (&self.slots[..], self.slots.len() - 1, self.seed);
+        let slots = &self.slots[..];
+        let mask = self.slots.len() - 1;
+        let seed = self.seed;
         let rows = packed.chunks_exact(words());
         let mut numbers: Vec<u32> = if slots.len() <= SPARSE_SLOTS_MAX {
             rows.map(|row| home(seed, &row[..words()], mask)).map(|(slot, tag)| slots[slot] ^ tag).collect()
@@ -163,7 +165,8 @@ impl Distinct {
                 let near = slots[slot..].first_chunk::<NEAR_SLOTS>();
                 near.map_or(VACANT, |near| near.iter().fold(VACANT, |least, held| least.min(held ^ tag)))
             };
-            let (known, numbers) = (&self.packed[..], homes.into_iter().map(likeliest));
+            let known = &self.packed[..];
+            let numbers = homes.into_iter().map(likeliest);
             numbers.inspect(|number| prefetch(known, (*number as usize * words()).min(known.len()))).collect()
         };
 

@@ -29,7 +29,8 @@ impl Field {
             return;
         }
         let downwards = low < self.base;
-        let (low, high) = (low.min(self.base), high.max(self.base.wrapping_add(self.mask as i64)));
+        let low = low.min(self.base);
+        let high = high.max(self.base.wrapping_add(self.mask as i64));
         self.mask = u64::MAX.checked_shr(high.abs_diff(low).leading_zeros()).unwrap_or(0);
         let highest_base = i64::MAX.saturating_sub_unsigned(self.mask);
         self.base = if downwards { high.saturating_sub_unsigned(self.mask) } else { low.min(highest_base) };

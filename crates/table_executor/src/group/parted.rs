@@ -71,7 +71,8 @@ impl Parted {
     /// Takes over the groups of a single table.
     pub fn new(group: &Group, groups: Numbering, mut accumulators: Vec<Accumulator>) -> Parted {
         let Numbering { columns: keys, packing, distinct } = groups;
-        let (count, words) = (distinct.len(), packing.words);
+        let count = distinct.len();
+        let words = packing.words;
         let lane = |lane, rows: Range<usize>| packing.unpack(&distinct.packed, lane, rows);
         let deciding = deciding((0..keys.len() * LANES).map(|at| lane(at, count.saturating_sub(SAMPLE_GROUPS)..count)));
         let lanes: Vec<_> = deciding.iter().map(|at| lane(*at, 0..count)).collect();
@@ -124,7 +125,8 @@ impl Parted {
 
     /// Folds each part only when its groups are asked for.
     pub fn into_sheets(mut self) -> Sheets {
-        let (parts, shared) = (self.take_parts(), Arc::new(self));
+        let parts = self.take_parts();
+        let shared = Arc::new(self);
         let of_part = move |(place, mut part): (usize, Part)| {
             shared.fold(place, &mut part)?;
             let (Part { groups, accumulators }, shared) = (part, shared.clone());
@@ -158,7 +160,8 @@ impl Parted {
     fn fold(&self, place: usize, part: &mut Part) -> Result<()> {
         let mut packed = vec![];
         for (at, rows) in self.waiting.iter().enumerate() {
-            let (packing, next) = (&rows.packing, self.waiting.get(at + 1));
+            let packing = &rows.packing;
+            let next = self.waiting.get(at + 1);
             if let Some(coming) = next.map(|next| next.of(place)) {
                 (0..coming.len()).step_by(WORDS_A_CACHE_LINE).for_each(|word| prefetch(coming, word));
             }
@@ -183,7 +186,8 @@ fn deciding<'a>(sample: impl Iterator<Item = Lane<'a>>) -> Vec<usize> {
     let distinct = |lane: Lane| lane.values().iter().collect::<HashSet<_, RandomState>>().len();
     let mut lanes: Vec<(usize, usize)> = sample.map(distinct).zip(0..).collect();
     lanes.sort_unstable_by(|a, b| b.cmp(a));
-    let (mut chosen, mut spread) = (vec![], 1);
+    let mut chosen = vec![];
+    let mut spread = 1;
     for (distinct, lane) in lanes {
         if spread < SPREAD_MIN && distinct > 1 {
             chosen.push(lane);
