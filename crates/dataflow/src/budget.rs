@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use exact::{Code, Error, Result};
-use term_executor::Batch;
+use term_executor::{Batch, Part, Terms};
 
 /// Results up to this size may use the last part of the budget, so that large ones cannot crowd out a scenario's.
 const SMALL_BYTES: usize = 1 << 20;
@@ -25,12 +26,15 @@ impl Budget {
     }
 
     pub fn hold(self: &Arc<Budget>) -> Held {
-        Held { batches: vec![], bytes: 0, budget: Some(self.clone()) }
+        Held { batches: vec![], segments: vec![], bytes: 0, budget: Some(self.clone()) }
     }
 }
 
+/// Rows in memory, as they are or encoded.
 pub struct Held {
     pub batches: Vec<Batch>,
+    /// Further rows, as segments of terms.
+    segments: Vec<(Bytes, Terms)>,
     bytes: usize,
     /// Absent for rows that something else bounds, such as the size of a statement.
     budget: Option<Arc<Budget>>,
@@ -38,11 +42,28 @@ pub struct Held {
 
 impl Held {
     pub fn uncounted(batches: Vec<Batch>) -> Held {
-        Held { batches, bytes: 0, budget: None }
+        Held { batches, segments: vec![], bytes: 0, budget: None }
     }
 
     pub fn rows(&self) -> u64 {
-        self.batches.iter().map(|batch| batch.rows as u64).sum()
+        let encoded = self.segments.iter().map(|(_, terms)| terms.rows());
+        self.batches.iter().map(|batch| batch.rows).chain(encoded).sum::<usize>() as u64
+    }
+
+    /// All its rows, for an executor.
+    pub(crate) fn parts(&self) -> Vec<Part> {
+        let encoded = self.segments.iter().map(|(_, terms)| Part::Terms(terms.clone()));
+        self.batches.iter().cloned().map(Part::Rows).chain(encoded).collect()
+    }
+
+    pub(crate) fn segments(&self) -> Vec<Bytes> {
+        self.segments.iter().map(|(segment, _)| segment.clone()).collect()
+    }
+
+    pub(crate) fn push_segment(&mut self, segment: Bytes) -> Result<()> {
+        self.count(segment.len())?;
+        self.segments.push((segment.clone(), Terms::open(segment)?));
+        Ok(())
     }
 
     pub fn push(&mut self, batch: Batch) -> Result<()> {
@@ -69,6 +90,7 @@ impl Held {
     /// Takes over the rows of another that counts against the same budget.
     pub fn append(&mut self, mut other: Held) {
         self.batches.append(&mut other.batches);
+        self.segments.append(&mut other.segments);
         self.bytes += std::mem::take(&mut other.bytes);
     }
 }

@@ -17,11 +17,6 @@ use crate::step::{Executor, Step};
 const LOOKUP_ROWS_MAX: usize = 500_000;
 
 impl Step {
-    /// The same step, with the small sides of its joins in memory.
-    pub(crate) async fn with_sides_at_hand(&self, shards: &[Shard], permit: &Permit) -> Result<Step> {
-        Ok(self.deferred(&[], shards, permit).await?.0)
-    }
-
     /// A step that gives numbers in place of some of these columns, and the dictionaries for those numbers.
     pub(crate) async fn deferred(
         &self,

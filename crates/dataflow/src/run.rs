@@ -8,7 +8,6 @@ use futures::FutureExt;
 use term_executor::Trace;
 
 use crate::input::{Input, Inputs, statistics};
-use crate::merge::MergeTask;
 use crate::node::{Batches, Dataflow};
 use crate::shards::ShardTask;
 use crate::stand_in;
@@ -103,16 +102,15 @@ impl Dataflow {
                     route.nodes = route.nodes.max(nodes);
                     (result, None)
                 }
-                Runs::PerShard { combine: Some(combine) }
-                    if goal == Goal::Merge
-                        && stages.len() == 1
-                        && let Some(task) = MergeTask::new(&step, &combine) =>
-                {
-                    (Input::Rows(Arc::new(task.gather().await?)), None)
-                }
                 Runs::PerShard { combine } => {
-                    let task = Arc::new(ShardTask::new(step, combine, source.clone()));
-                    if executor == Executor::Tables && is_read_in_one_pass(&source, &stages) && task.is_large() {
+                    let is_encoded =
+                        goal == Goal::Merge && stages.len() == 1 && matches!(combine, Some(Plan::Aggregate { .. }));
+                    let task = Arc::new(ShardTask::new(step, combine, source.clone(), is_encoded));
+                    if executor == Executor::Tables
+                        && !is_encoded
+                        && is_read_in_one_pass(&source, &stages)
+                        && task.is_large()
+                    {
                         route.nodes = self.cluster.node_count();
                         (Input::Waves(task), None)
                     } else {

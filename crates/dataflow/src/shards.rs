@@ -1,4 +1,11 @@
 //! A stage that runs for each shard, and whose rows come to the coordinator.
+//!
+//! On their way up the tree, the rows of several shards are *combined* into fewer, by a plan that the stage planner gave.
+//! Two things keep them from filling a node's memory:
+//!
+//! - Many rows with a single reader are gathered in *waves* of a few shards, each when the last has been read.
+//! - Of a level that a capture merges, every node may have nearly every term, so a relay takes in a dozen times the level.
+//!   Those rows are *encoded* as segments, a tenth of their size, and are combined a batch at a time.
 
 use std::sync::Arc;
 
@@ -10,12 +17,13 @@ use exact::{Result, Type};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{decode, encode, from_cluster, to_cluster};
-use term_executor::{Part, Trace};
+use term_executor::{Encoder, Layout, Trace};
 
 use crate::budget::Held;
 use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
 use crate::pools::{Priority, coordinate};
+use crate::release::Release;
 use crate::step::{Executor, Step, StepRequest, scan_part};
 use crate::tasks::Request;
 use crate::wire::Packed;
@@ -30,6 +38,7 @@ pub struct ShardTask {
     combine: Option<Plan>,
     /// What `combine` calls this stage's rows.
     source: Source,
+    is_encoded: bool,
 }
 
 pub struct Output {
@@ -39,12 +48,13 @@ pub struct Output {
 }
 
 impl ShardTask {
-    pub(crate) fn new(step: Step, mut combine: Option<Plan>, source: Source) -> ShardTask {
+    pub(crate) fn new(step: Step, mut combine: Option<Plan>, source: Source, is_encoded: bool) -> ShardTask {
         // An executor may leave an additive aggregate's groups apart, but here merging them is the whole point.
+        // The table executor, which combines what is encoded, does so only to stay within its memory.
         if let Some(Plan::Aggregate { additive, .. }) = &mut combine {
-            *additive = false;
+            *additive &= is_encoded;
         }
-        ShardTask { step: step.on_all_cores(), combine, source }
+        ShardTask { step: step.on_all_cores(), combine, source, is_encoded }
     }
 
     pub fn types(&self) -> Vec<Type> {
@@ -75,7 +85,8 @@ impl ShardTask {
         let latency = self.step.latency();
         let complete = self.step.dataflow.cluster.gather(self.clone(), shards, latency).await.map_err(from_cluster)?;
         let nodes = complete.node_count();
-        Ok((self.concat(complete.into_outputs()), nodes))
+        let outputs = complete.into_outputs();
+        Ok((if self.is_encoded { self.combined(outputs).await? } else { self.concat(outputs) }, nodes))
     }
 
     /// Gathers each wave when the one before it has been read. The scan ends only once every wave has its receipts.
@@ -88,19 +99,53 @@ impl ShardTask {
                 let gathering = task.clone();
                 coordinate(async move { gathering.gather(&wave).await })
             });
-            let batches = outputs.map_ok(move |(Output { mut rows, .. }, _)| {
+            let batches = outputs.map_ok(move |(Output { rows, .. }, _)| {
                 let positions = positions.clone();
-                let batches = stream::iter(std::mem::take(&mut rows.batches));
                 // The rows count against the budget until the last of them is read.
-                batches.flat_map(move |batch| scan_part(&Part::Rows(batch), &positions)).inspect(move |_| _ = &rows)
+                stream::iter(rows.parts())
+                    .flat_map(move |part| scan_part(&part, &positions))
+                    .inspect(move |_| _ = &rows)
             });
             Ok(batches.try_flatten().boxed())
         })
     }
 
     async fn run_together(&self, shards: &[Shard]) -> cluster::Result<Output> {
-        let (rows, trace) = self.step.collect(shards).await.map_err(to_cluster)?;
-        Ok(Output { rows, trace })
+        self.output(&self.step, shards).await.map_err(to_cluster)
+    }
+
+    async fn combined(&self, outputs: Vec<Output>) -> Result<Output> {
+        let several = outputs.len() > 1;
+        let whole = self.concat(outputs);
+        let Some(plan) = self.combine.as_ref().filter(|_| several) else { return Ok(whole) };
+        let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
+        // Plain rows are in memory already and need no spilling, so the term executor serves for any stage.
+        let executor = if self.is_encoded { Executor::Tables } else { Executor::Terms };
+        let step = Step::new(self.step.dataflow.clone(), plan.clone(), &inputs, executor);
+        let step = if self.step.priority == Priority::Bulk { step.in_background() } else { step };
+        Ok(Output { trace: whole.trace, ..self.output(&step, &[]).await? })
+    }
+
+    /// The rows of one run of the stage, or of the plan that combines them.
+    async fn output(&self, step: &Step, shards: &[Shard]) -> Result<Output> {
+        if !self.is_encoded {
+            return step.collect(shards).await.map(|(rows, trace)| Output { rows, trace });
+        }
+        let permit = step.pool().permit(false).await?;
+        let mut batches = step.batches(step.start(shards, Some(&permit)).await?);
+        let mut encoder = Encoder::new(&step.types(), &Layout::default());
+        let mut rows = step.dataflow.node.transit.hold();
+        let release = Release::around(&step.inputs);
+        let encoding = async move {
+            while let Some(batch) = batches.try_next().await? {
+                encoder.push(&batch).into_iter().try_for_each(|segment| rows.push_segment(segment))?;
+            }
+            drop(batches);
+            encoder.finish().0.into_iter().try_for_each(|segment| rows.push_segment(segment))?;
+            release.now();
+            Ok(Output { rows, trace: None })
+        };
+        step.pool().spawn(encoding).await
     }
 
     fn concat(&self, outputs: Vec<Output>) -> Output {
@@ -120,7 +165,13 @@ impl cluster::Task for ShardTask {
 
     fn encode(&self) -> cluster::Result<Bytes> {
         let step = self.step.request().map_err(to_cluster)?;
-        Ok(StageRequest { step, combine: self.combine.clone(), source: self.source.clone() }.to_bytes())
+        Ok(StageRequest {
+            step,
+            combine: self.combine.clone(),
+            source: self.source.clone(),
+            is_encoded: self.is_encoded,
+        }
+        .to_bytes())
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
@@ -132,19 +183,11 @@ impl cluster::Task for ShardTask {
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {
-        let several = outputs.len() > 1;
-        let whole = self.concat(outputs);
-        let Some(plan) = self.combine.as_ref().filter(|_| several) else { return Ok(vec![whole]) };
-        let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
-        // Partial results are in memory and need no spilling, so the term executor serves for any stage.
-        let step = Step::new(self.step.dataflow.clone(), plan.clone(), &inputs, Executor::Terms);
-        let step = if self.step.priority == Priority::Bulk { step.in_background() } else { step };
-        let (rows, _) = step.collect(&[]).await.map_err(to_cluster)?;
-        Ok(vec![Output { rows, trace: whole.trace }])
+        Ok(vec![self.combined(outputs).await.map_err(to_cluster)?])
     }
 
     fn encode_output(&self, output: Output) -> cluster::Result<Bytes> {
-        Ok(encode(&(Packed::new(&output.rows.batches).map_err(to_cluster)?, output.trace)))
+        Ok(encode(&(Packed::new(&output.rows).map_err(to_cluster)?, output.trace)))
     }
 
     fn decode_output(&self, output: Bytes) -> cluster::Result<Output> {
@@ -158,6 +201,7 @@ pub struct StageRequest {
     step: StepRequest,
     combine: Option<Plan>,
     source: Source,
+    is_encoded: bool,
 }
 
 #[async_trait]
@@ -166,6 +210,6 @@ impl Request for StageRequest {
     type Worker = Dataflow;
 
     async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
-        Ok(Arc::new(ShardTask::new(self.step.resolve(&dataflow).await?, self.combine, self.source)))
+        Ok(Arc::new(ShardTask::new(self.step.resolve(&dataflow).await?, self.combine, self.source, self.is_encoded)))
     }
 }

@@ -295,7 +295,7 @@ impl Step {
 
     async fn open(&self, source: &Source, input: &Input, shards: &[Shard]) -> Result<Opened> {
         let relation = match input {
-            Input::Rows(held) => return Ok(Opened::Parts(held.batches.iter().cloned().map(Part::Rows).collect())),
+            Input::Rows(held) => return Ok(Opened::Parts(held.parts())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
             stored => stored.relation().expect("it is stored"),
         };
@@ -331,7 +331,7 @@ impl Step {
                 None => Sent::Staged(found.entry.relations[*place].clone()),
             }),
             Input::Staged(relation) | Input::Shuffled { relation, .. } => Ok(Sent::Staged(relation.clone())),
-            Input::Rows(held) => Packed::new(&held.batches).map(Sent::Rows),
+            Input::Rows(held) => Packed::new(held).map(Sent::Rows),
             Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
         };
         let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));

@@ -14,7 +14,7 @@ use term_executor::Batch;
 
 use crate::budget::Held;
 
-/// A level that is being merged is megabytes from every node, and pings queue behind it. An answer is not.
+/// A large result is megabytes from every node, and pings queue behind it. An answer is not.
 const COMPRESSED_ROWS_MIN: usize = 10_000;
 
 pub fn to_arrow(batch: &Batch) -> RecordBatch {
@@ -47,10 +47,12 @@ pub(crate) fn compacted(array: &ArrayRef) -> ArrayRef {
 pub(crate) struct Packed {
     types: Vec<Type>,
     ipc: Bytes,
+    segments: Vec<Bytes>,
 }
 
 impl Packed {
-    pub fn new(batches: &[Batch]) -> Result<Packed> {
+    pub fn new(held: &Held) -> Result<Packed> {
+        let batches = &held.batches;
         let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
         let is_large = batches.iter().map(|batch| batch.rows).sum::<usize>() >= COMPRESSED_ROWS_MIN;
         let options = IpcWriteOptions::default().try_with_compression(is_large.then_some(CompressionType::LZ4_FRAME));
@@ -60,13 +62,14 @@ impl Packed {
         for batch in batches {
             writer.write(&assemble(batch, |column| compacted(&column.to_arrow()))).map_err(Error::internal)?;
         }
-        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into() })
+        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into(), segments: held.segments() })
     }
 
     pub fn unpack(&self, mut into: Held) -> Result<Held> {
         for batch in StreamReader::try_new(&self.ipc[..], None).map_err(Error::internal)? {
             into.push(from_arrow(&batch.map_err(Error::internal)?, &self.types))?;
         }
+        self.segments.iter().try_for_each(|segment| into.push_segment(segment.clone()))?;
         Ok(into)
     }
 }

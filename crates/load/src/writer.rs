@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use algebra::Thresholds;
 use cluster::{Place, WriteId};
 use dataflow::{Dataflow, Staging};
 use exact::{Code, Error, Expr, Result, Type, Value, Vector};
@@ -22,12 +23,14 @@ pub(crate) struct FileWriter {
     /// Of each file so far.
     described: Vec<(Value, Arc<[ColumnBounds]>)>,
     summary: Summary,
+    thresholds: Thresholds,
 }
 
 impl FileWriter {
     pub fn new(dataflow: Dataflow, write: WriteId, partition_by: Option<Expr>) -> FileWriter {
+        let thresholds = dataflow.thresholds;
         let staging = Staging::new(dataflow, write);
-        FileWriter { staging, partition_by, described: vec![], summary: Summary::default() }
+        FileWriter { staging, partition_by, described: vec![], summary: Summary::default(), thresholds }
     }
 
     /// Makes a file for each partition that the rows are in.
@@ -43,7 +46,7 @@ impl FileWriter {
     pub async fn push_file(&mut self, place: Place, partition: Value, batches: Vec<Batch>) -> Result<()> {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.observe(batch));
-        self.staging.push(place, &segment::encode(batches)?, summary.rows).await?;
+        self.staging.push(place, &segment::encode(batches, self.thresholds)?, summary.rows).await?;
         self.described.push((partition, ColumnBounds::of(&summary)));
         self.summary.merge(&summary);
         Ok(())

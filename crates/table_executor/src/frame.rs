@@ -40,11 +40,6 @@ impl Frame {
         Frame { rows: batch.num_rows(), slots: columns.iter().zip(batch.columns()).map(slot).collect(), places: vec![] }
     }
 
-    pub fn of_vectors(rows: usize, columns: impl Iterator<Item = (Column, Vector)>) -> Frame {
-        let slots = columns.map(|(column, vector)| Slot { vector: vector.into(), ..Slot::new(column) });
-        Frame { rows, slots: slots.collect(), places: vec![] }
-    }
-
     /// Gives each row the values at its place in these columns.
     pub fn attach(&mut self, places: ScalarBuffer<u32>, columns: &[(Column, Vector)]) {
         for (column, values) in columns {

@@ -8,7 +8,6 @@
 //! A table is a single one until it outgrows the processor's cache, and is then [`parted`].
 
 mod digits;
-mod merger;
 mod numbering;
 mod packing;
 mod parted;
@@ -25,7 +24,6 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use exact::{Accumulator, Aggregate, Column, Result, Type, Vector, lanes};
 use futures::{StreamExt, TryStreamExt, stream};
 
-pub use self::merger::Merger;
 pub(crate) use self::numbering::Numbering;
 use self::parted::Parted;
 use self::spill::Spill;
