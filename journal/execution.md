@@ -18,7 +18,7 @@ nothing. 15 million rows in memory, two sums and a count, two runs each:
 | 9 | 3.0 million | 2.45, 2.70 s | 4.22, 4.12 s | 201 MB | 460 MB |
 
 The gain with few groups is smaller than was guessed. Joins, sorts, repartitioning, the memory pool and spill files are
-DataFusion's. Its hash join does not spill, so a build side that is too large is error 53200; so is a `DISTINCT` aggregate.
+DataFusion's. Since then so is the scan, and joins and `DISTINCT` spill: see [plain-queries.md](plain-queries.md).
 
 ## The optimiser and the stage planner
 

@@ -88,6 +88,11 @@ The same 5,100 seeds (the generator has changed a little since) gave 101,780 sce
 I had guessed that most trailing zeros were bugs in the scales of sums. None was. Of the 118, those that were read had a
 failing row that a `LIMIT`, a later condition or an empty join drops. One kind is really ours: a subquery that no row asks
 for is computed all the same, where PostgreSQL waits for the first row. The README says so beside the promise.
+(The table executor has since learnt to hold such an error back within one stage.)
+
+A probe stops at its first error, so with exact codes it hid a second one on a later row (seeds 701120, 701487). It now also runs on the
+other orders of the rows. One false alarm is left, in 49,401 fresh scenarios: a `GROUP BY` of equal numbers over a window, whose sort fixes
+the order in which PostgreSQL meets them (seed 701764).
 
 ## Planted bugs
 
