@@ -3,6 +3,7 @@
 import json
 import os
 import statistics
+import sys
 import tempfile
 
 import psycopg
@@ -62,6 +63,7 @@ def run(args):
     os.sched_setaffinity(0, cores)
     ratios = {}
     differing = []
+    failed = []
     with tempfile.TemporaryDirectory() as spill, Node(args.binary, folder) as node:
         duck = open_duckdb(threads=len(cores), temp_directory=spill)
         duck.execute(NULL_ORDER)
@@ -71,6 +73,7 @@ def run(args):
                 ours_ms, rows = best_of_runs(node.connection, sql)
             except psycopg.Error as error:
                 print(f"{query:<4} {error.sqlstate}")
+                failed.append(query)
                 continue
             theirs_ms, expected = best_of_runs(duck, sql)
             ratios[query] = ours_ms / theirs_ms
@@ -79,5 +82,7 @@ def run(args):
     worst = ", ".join(f"{query} {ratios[query]:.1f}" for query in sorted(ratios, key=ratios.get, reverse=True)[:4])
     print(
         f"{name}, {len(cores)} cores, {len(ratios)} queries: median {statistics.median(ratios.values()):.2f} times DuckDB, "
-        f"geometric mean {statistics.geometric_mean(ratios.values()):.2f}; worst {worst}; other rows: {differing}"
+        f"geometric mean {statistics.geometric_mean(ratios.values()):.2f}; worst {worst}"
     )
+    if failed or differing:
+        sys.exit(f"failed: {failed}; other rows than DuckDB's: {differing}")

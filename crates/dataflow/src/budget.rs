@@ -32,7 +32,7 @@ impl Budget {
 
 /// Rows in memory, as they are or encoded.
 pub struct Held {
-    pub batches: Vec<Batch>,
+    batches: Vec<Batch>,
     /// Further rows, as segments of terms.
     segments: Vec<(Bytes, Terms)>,
     bytes: usize,
@@ -56,8 +56,15 @@ impl Held {
         self.batches.iter().cloned().map(Part::Rows).chain(encoded).collect()
     }
 
-    pub(crate) fn segments(&self) -> Vec<Bytes> {
-        self.segments.iter().map(|(segment, _)| segment.clone()).collect()
+    /// How many columns its rows have, if it has any rows.
+    pub(crate) fn width(&self) -> usize {
+        let encoded = self.segments.iter().map(|(_, terms)| terms.types().len());
+        self.batches.iter().map(|batch| batch.columns.len()).chain(encoded).next().unwrap_or(0)
+    }
+
+    /// Its plain rows and its encoded ones, for another node.
+    pub(crate) fn contents(&self) -> (&[Batch], Vec<Bytes>) {
+        (&self.batches, self.segments.iter().map(|(segment, _)| segment.clone()).collect())
     }
 
     pub(crate) fn push_segment(&mut self, segment: Bytes) -> Result<()> {

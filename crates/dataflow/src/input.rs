@@ -56,7 +56,7 @@ impl Input {
 
     fn statistics(&self) -> Statistics {
         let width = match self {
-            Input::Rows(held) => held.batches.first().map_or(0, |batch| batch.columns.len()),
+            Input::Rows(held) => held.width(),
             Input::Waves(task) => task.types().len(),
             _ => return self.relation().expect("it is stored").statistics.clone(),
         };

@@ -38,6 +38,7 @@ pub struct ShardTask {
     combine: Option<Plan>,
     /// What `combine` calls this stage's rows.
     source: Source,
+    /// Whether the rows travel as segments. The table executor then combines them, since it reads a batch at a time.
     is_encoded: bool,
 }
 
@@ -48,11 +49,16 @@ pub struct Output {
 }
 
 impl ShardTask {
-    pub(crate) fn new(step: Step, mut combine: Option<Plan>, source: Source, is_encoded: bool) -> ShardTask {
-        // An executor may leave an additive aggregate's groups apart, but here merging them is the whole point.
-        // The table executor, which combines what is encoded, does so only to stay within its memory.
-        if let Some(Plan::Aggregate { additive, .. }) = &mut combine {
-            *additive &= is_encoded;
+    pub(crate) fn new(mut step: Step, mut combine: Option<Plan>, source: Source, is_encoded: bool) -> ShardTask {
+        // The term executor leaves an additive aggregate's groups apart, and here fewer rows are the whole point. The table
+        // executor merges them as far as its memory allows.
+        let by_terms = if is_encoded {
+            (step.executor == Executor::Terms).then(|| Arc::make_mut(&mut step.plan))
+        } else {
+            combine.as_mut()
+        };
+        if let Some(Plan::Aggregate { additive, .. }) = by_terms {
+            *additive = false;
         }
         ShardTask { step: step.on_all_cores(), combine, source, is_encoded }
     }

@@ -52,7 +52,7 @@ pub(crate) struct Packed {
 
 impl Packed {
     pub fn new(held: &Held) -> Result<Packed> {
-        let batches = &held.batches;
+        let (batches, segments) = held.contents();
         let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
         let is_large = batches.iter().map(|batch| batch.rows).sum::<usize>() >= COMPRESSED_ROWS_MIN;
         let options = IpcWriteOptions::default().try_with_compression(is_large.then_some(CompressionType::LZ4_FRAME));
@@ -62,7 +62,7 @@ impl Packed {
         for batch in batches {
             writer.write(&assemble(batch, |column| compacted(&column.to_arrow()))).map_err(Error::internal)?;
         }
-        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into(), segments: held.segments() })
+        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into(), segments })
     }
 
     pub fn unpack(&self, mut into: Held) -> Result<Held> {

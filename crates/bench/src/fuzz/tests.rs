@@ -124,6 +124,21 @@ fn an_error_must_be_one_that_the_first_failing_statement_raises_on_some_row() {
     assert!(matches!(verdict(&["1 / n + n * 2000000000"], "22003"), Verdict::PlanDependent(_)));
 }
 
+#[test]
+fn a_query_may_fail_as_any_of_its_rows_does_and_in_no_other_way() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let case = over_zero_and_three(Expr::call(Kind::Integer, "(1 / r1.n + r1.n * 2000000000)", []), vec![]);
+    reference.load(&case).unwrap().unwrap();
+    let mut verdict = |code: &str| {
+        let got = Err(Failure { code: code.into(), ..Failure::default() });
+        judge(&mut reference, &case, &Request::Plain, &got).unwrap().0
+    };
+    assert_eq!(verdict("22012"), Verdict::SameError);
+    assert!(matches!(verdict("22003"), Verdict::PlanDependent(_)));
+    assert!(matches!(verdict("22001"), Verdict::Difference(_)));
+}
+
 fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
     let columns = vec![Column { name: "n".into(), ty: Type::Integer, not_null: false, samples: Vec::new() }];
     let table =
