@@ -56,6 +56,12 @@ impl Held {
         self.batches.iter().cloned().map(Part::Rows).chain(encoded).collect()
     }
 
+    /// Its rows, for one who pushed only batches.
+    pub fn batches(&self) -> &[Batch] {
+        assert!(self.segments.is_empty(), "encoded rows are read as parts");
+        &self.batches
+    }
+
     /// How many columns its rows have, if it has any rows.
     pub(crate) fn width(&self) -> usize {
         let encoded = self.segments.iter().map(|(_, terms)| terms.types().len());

@@ -104,7 +104,7 @@ impl Together<'_> {
             let Some(batches) = self.run(plan.clone(), terms.clone(), points).await? else { return Ok(None) };
             batches.into_iter().try_for_each(|batch| answer.push(batch))?;
         }
-        Ok(Some(answer.batches.clone()))
+        Ok(Some(answer.batches().to_vec()))
     }
 
     async fn is_admitted(&self, admission: &Admission<'_>) -> Result<bool> {
@@ -156,7 +156,7 @@ impl Together<'_> {
         while let Some(batch) = batches.try_next().await? {
             held.push(batch)?;
         }
-        Ok(Some(held.batches.clone()))
+        Ok(Some(held.batches().to_vec()))
     }
 
     fn first_parameter(&self) -> usize {

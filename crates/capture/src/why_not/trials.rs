@@ -79,7 +79,7 @@ impl Trials {
         terms += stored.values().map(|unsummed| unsummed.rows).sum::<u64>();
         let bounds = |source: &Source, position: usize| match at_hand.get(source) {
             Some(Input::Rows(held)) => {
-                let parts: Vec<_> = held.batches.iter().map(|batch| batch.columns[position].clone()).collect();
+                let parts: Vec<_> = held.batches().iter().map(|batch| batch.columns[position].clone()).collect();
                 Vector::concat(&parts, parts[0].ty).bounds()
             }
             _ => stored.get(source).map_or(Bounds::ANY, |terms| {
