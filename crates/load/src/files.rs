@@ -26,6 +26,7 @@ use url::Url;
 use crate::delimited::{self, Dialect};
 use crate::lake;
 use crate::loader::Loader;
+use crate::paths::{Glob, decompressed, with_folder_values};
 use crate::target::Target;
 
 const MAX_FILES: usize = 100_000;
@@ -65,9 +66,10 @@ impl File {
 }
 
 impl Files {
-    /// One file, or all under a folder but those that programs leave beside their data, such as `_SUCCESS`.
+    /// One file, or all that are under a folder or match a pattern, but those that programs leave beside their data, such as `_SUCCESS`.
     pub async fn list(loader: &Loader, path: &str, dialect: Option<Dialect>) -> Result<Files> {
-        let (bucket, key) = match Url::parse(path) {
+        let (folder, glob) = Glob::split(path)?;
+        let (bucket, key) = match Url::parse(folder) {
             Ok(url) if url.scheme() == "s3" => {
                 (Some(url.host_str().unwrap_or_default().to_owned()), Key::from_url_path(url.path()))
             }
@@ -75,20 +77,21 @@ impl Files {
                 let hint = "COPY reads STDIN, s3://bucket/prefix, or an absolute path on the server.";
                 return Err(Error::unsupported(format_args!("loading from {}://", url.scheme())).with_hint(hint));
             }
-            Err(_) => (None, Key::from_absolute_path(allowed(loader, Path::new(path))?)),
+            Err(_) => (None, Key::from_absolute_path(allowed(loader, Path::new(folder))?)),
         };
         let key = key.map_err(unreadable)?;
         let mut listed = Files { bucket, dialect, files: vec![] };
         let store = listed.store(loader)?;
-        match if key.as_ref().is_empty() { None } else { Some(store.head(&key).await) } {
+        match if key.as_ref().is_empty() || glob.is_some() { None } else { Some(store.head(&key).await) } {
             Some(Ok(found)) => listed.files.push(File::new(&found)),
             None | Some(Err(object_store::Error::NotFound { .. })) => {
                 lake::refuse_within(&*store, &key).await?;
                 let mut under = store.list(Some(&key));
                 while let Some(found) = under.try_next().await.map_err(unreadable)? {
                     lake::refuse_metadata(&found.location)?;
-                    let mut names = found.location.prefix_match(&key).into_iter().flatten();
-                    if found.size > 0 && !names.any(|name| name.as_ref().starts_with(['.', '_'])) {
+                    let names: Vec<_> = found.location.prefix_match(&key).into_iter().flatten().collect();
+                    let is_hidden = names.iter().any(|name| name.as_ref().starts_with(['.', '_']));
+                    if found.size > 0 && !is_hidden && glob.as_ref().is_none_or(|glob| glob.covers(&names)) {
                         listed.files.push(File::new(&found));
                     }
                     if listed.files.len() > MAX_FILES {
@@ -163,7 +166,8 @@ impl Files {
         let origin = format!("file {}", key.filename().unwrap_or_default());
         if let Some(dialect) = self.dialect.clone() {
             let bytes = store.get(&key).await.map_err(unreadable)?.into_stream().map_err(unreadable).boxed();
-            let batches = delimited::read(loader, bytes, dialect, target);
+            let target = Arc::new(with_folder_values(&target, &file.key, |_| true)?);
+            let batches = delimited::read(loader, decompressed(&file.key, bytes), dialect, target);
             return Ok(batches
                 .map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error })
                 .boxed());
@@ -173,6 +177,9 @@ impl Files {
             move |cause| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin)
         };
         let builder = contain(Ranges { store, key, bytes: file.bytes }.open()).await.map_err(&malformed)?;
+        let is_in_file =
+            |name: &str| builder.schema().fields().iter().any(|field| field.name().eq_ignore_ascii_case(name));
+        let target = with_folder_values(&target, &file.key, is_in_file)?;
         target.places_in(builder.schema(), &origin)?;
         let groups = builder.metadata().row_groups();
         if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {

@@ -40,6 +40,9 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     let found = scope.get(Kind::Table, &copy.table)?;
     let positions = found.entry.table.positions(&copy.columns)?;
     let dialect = Dialect::new(&copy.options);
+    if call.is_autocommit {
+        call.transaction.narrow_to(&copy.table.text);
+    }
     let permit = loader.loads.statements.permit().await?;
     let load = Load::begin(call, &found.entry, positions).await?;
     let Some(path) = &copy.path else {

@@ -182,14 +182,18 @@ impl Session {
         let loader = self.loader();
         let mut attempts = 1;
         loop {
-            let outcome = run(&call, &loader, statement, call.settings.scenario(), 0).await?;
-            if !call.is_autocommit || !call.transaction.has_changes() {
-                return Ok(outcome);
-            }
-            match load::commit(&call, &loader).boxed().await {
+            let outcome = match run(&call, &loader, statement, call.settings.scenario(), 0).await {
+                Ok(outcome) if call.is_autocommit && call.transaction.has_changes() => {
+                    load::commit(&call, &loader).boxed().await.map(|()| outcome)
+                }
+                // Such a statement has committed by itself, or is listed as failed.
+                outcome if Writes::of(&statement.command) == Writes::Alone => return outcome,
+                outcome => outcome,
+            };
+            match outcome {
                 // The client has seen nothing yet, so the statement can as well have come a moment later.
-                Err(error) if error.code == CONFLICT && attempts < MAX_ATTEMPTS => attempts += 1,
-                committed => return committed.map(|()| outcome),
+                Err(error) if error.code == CONFLICT && call.is_autocommit && attempts < MAX_ATTEMPTS => attempts += 1,
+                outcome => return outcome,
             }
             call.interrupt.return_from_commit();
             call.transaction = self.transaction();

@@ -54,7 +54,7 @@ impl Transaction {
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
         let State { changes, mut staged, read } = state;
         let Some(first) = changes.keys().next() else { return Ok(vec![]) };
-        let base = self.snapshot().await?;
+        let base = &self.snapshot().await?;
         let write = match self.write.take().await {
             Some(write) => write,
             None => begin(&self.cluster, Kind::Table, first, &self.user).await?,

@@ -43,7 +43,7 @@ impl Transaction {
         let table =
             tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
         let capture = &capture.table.name;
-        Found::among(self.snapshot().await?, &pin_name(table.id, capture)).await?.ok_or_else(|| {
+        Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await?.ok_or_else(|| {
             let message = format!("the version of \"{}\" that capture \"{capture}\" was made from is gone", table.name);
             Error::new(Code::UNDECLARED, message).with_hint(
                 "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
@@ -53,7 +53,7 @@ impl Transaction {
 
     /// The versions of a table that captures pin.
     pub async fn pinned_versions(&self, table: TableId) -> Result<Vec<Found>> {
-        let names = self.snapshot().await?;
+        let names = &self.snapshot().await?;
         let mut versions = vec![];
         for pin in pins_of_table(names, table) {
             versions.extend(Found::among(names, &pin).await?);

@@ -67,9 +67,9 @@ impl Transaction {
         if schemas == [PUBLIC] && !has_temporary {
             return Ok(None);
         }
-        let committed = match self.snapshot.get() {
-            Some(snapshot) => snapshot.clone(),
-            None => self.cluster.names(|_| false).await.map_err(from_cluster)?,
+        let committed = match self.has_snapshot() {
+            true => self.snapshot().await?,
+            false => self.cluster.names(|_| false).await.map_err(from_cluster)?,
         };
         let path = SearchPath { schemas: vec![], committed, own };
         schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));

@@ -10,6 +10,7 @@ use std::time::SystemTime;
 
 use cluster::{Cluster, Names, Staged, WriteId};
 use exact::Result;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use language::is_temporary;
 use parking_lot::Mutex;
@@ -29,7 +30,7 @@ pub struct Transaction {
     pub(crate) user: String,
     /// In microseconds since 1970, by this node's clock.
     pub began_at: i64,
-    pub(crate) snapshot: OnceCell<Names>,
+    snapshot: OnceCell<Mutex<Names>>,
     pub(crate) write: LazyWrite,
     pub(crate) temporary: Arc<Temporary>,
     pub(crate) state: Mutex<State>,
@@ -73,17 +74,21 @@ impl Transaction {
         let take = async || {
             let names = self.cluster.names(is_wanted).await?;
             if wanted.iter().all(|name| names.contains(name) || is_temporary(name)) {
-                return Ok(names);
+                return Ok(Mutex::new(names));
             }
             // So that what one node shows, all do, even if its writer died before telling them.
-            Box::pin(self.cluster.fresh_names(is_wanted)).await
+            Box::pin(self.cluster.fresh_names(is_wanted)).await.map(Mutex::new)
         };
         self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
     }
 
     /// The same for a statement that writes, and had better not start from what is known to be old.
     pub async fn open_fresh(&self) -> Result<()> {
-        self.snapshot.get_or_try_init(|| self.cluster.fresh_names(|_| true)).await.map(drop).map_err(from_cluster)
+        self.snapshot
+            .get_or_try_init(|| self.cluster.fresh_names(|_| true).map_ok(Mutex::new))
+            .await
+            .map(drop)
+            .map_err(from_cluster)
     }
 
     /// Whether the snapshot has been taken.
@@ -91,8 +96,18 @@ impl Transaction {
         self.snapshot.initialized()
     }
 
-    pub(crate) async fn snapshot(&self) -> Result<&Names> {
-        self.snapshot.get_or_try_init(|| self.cluster.names(|_| true)).await.map_err(from_cluster)
+    pub(crate) async fn snapshot(&self) -> Result<Names> {
+        let snapshot = self.snapshot.get_or_try_init(|| self.cluster.names(|_| true).map_ok(Mutex::new)).await;
+        Ok(snapshot.map_err(from_cluster)?.lock().clone())
+    }
+
+    /// For a long statement that is the transaction's last, and will look up no other name than this. Without it, nothing
+    /// that is dropped while the statement runs would give its space back.
+    pub fn narrow_to(&self, name: &str) {
+        if let Some(snapshot) = self.snapshot.get() {
+            let mut snapshot = snapshot.lock();
+            *snapshot = snapshot.only(name);
+        }
     }
 
     /// What a name stands for.
@@ -108,7 +123,7 @@ impl Transaction {
                 .get(name)
                 .map(|entry| Found { entry: entry.clone(), snapshot: None }));
         }
-        if is_pin(name) { Ok(None) } else { Found::among(self.snapshot().await?, name).await }
+        if is_pin(name) { Ok(None) } else { Found::among(&self.snapshot().await?, name).await }
     }
 
     /// Notes that the transaction's outcome depends on the rows that a name stands for.

@@ -75,6 +75,7 @@ async fn make(
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     may_replace(call.transaction.find(name).await?.as_ref())?;
+    call.transaction.narrow_to(name);
 
     let write = call.begin(Kind::Capture, name).await?;
     let Artefacts { polynomials, variables, why_not, stored } =

@@ -17,6 +17,8 @@ pub struct Names {
     manifests: Arc<Manifests>,
     keys: Consistent,
     timeout: Duration,
+    /// See [`Names::only`].
+    narrowed_to: Option<String>,
 }
 
 impl Manifests {
@@ -32,7 +34,7 @@ impl Manifests {
     }
 
     fn with_keys(self: &Arc<Self>, keys: Consistent) -> Names {
-        Names { manifests: self.clone(), keys, timeout: self.catalog.context.unreachable_timeout() }
+        Names { manifests: self.clone(), keys, timeout: self.catalog.context.unreachable_timeout(), narrowed_to: None }
     }
 }
 
@@ -41,13 +43,35 @@ fn on_keys(is_wanted: impl Fn(&str) -> bool) -> impl Fn(&str) -> bool {
 }
 
 impl Names {
-    /// What a name stood for. No I/O, unless this node has yet to read the manifest.
+    /// What a name stood for. No I/O, unless this node has yet to read the manifest, or the name was in doubt. Then it
+    /// waits for that to be settled, and fails with [`Error::Aborted`] if these names turn out to be too old.
     pub async fn get(&self, name: &str) -> Result<Option<Snapshot>> {
-        let key = record::name_key(name);
-        if self.keys.doubted.contains(&key) {
-            return Err(Error::Unreachable(format!("\"{name}\" was being changed when nodes were lost")));
+        if self.narrowed_to.as_ref().is_some_and(|only| only != name) {
+            return Err(Error::Invalid(format!("\"{name}\" was looked up after it had been let go")));
         }
-        UNREACHABLE_TIMEOUT.scope(self.timeout, self.manifests.snapshot_of(self.keys.bindings.get(&key).cloned())).await
+        let key = record::name_key(name);
+        let binding = self.keys.bindings.get(&key).cloned();
+        let getting = async {
+            if self.keys.doubted.contains(&key) {
+                let settled = Box::pin(self.manifests.catalog.fresh_binding(&key)).await?;
+                if settled.map(|it| it.value) != binding.as_ref().map(|it| it.value.clone()) {
+                    return Err(Error::Aborted(format!("\"{name}\" was being changed when nodes were lost")));
+                }
+            }
+            self.manifests.snapshot_of(binding).await
+        };
+        UNREACHABLE_TIMEOUT.scope(self.timeout, getting).await
+    }
+
+    /// Lets go of all names but this one, so that what they list can be collected. To get another is then an error.
+    pub fn only(&self, name: &str) -> Names {
+        let kept = self.keys.bindings.get_key_value(&record::name_key(name));
+        let bindings = Arc::new(kept.into_iter().map(|(key, binding)| (key.clone(), binding.clone())).collect());
+        Names {
+            keys: Consistent { bindings, doubted: self.keys.doubted.clone() },
+            narrowed_to: Some(name.to_owned()),
+            ..self.clone()
+        }
     }
 
     /// Whether the name stood for anything.

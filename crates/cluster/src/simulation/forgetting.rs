@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::client::{NAMES, read, write};
 use super::world::World;
@@ -74,6 +74,24 @@ fn what_was_read_outlives_a_catalog_that_forgets() {
     for case in [(false, false), (true, false), (true, true)] {
         assert!(outcomes.contains(&case), "no seed led to {case:?}");
     }
+}
+
+#[test]
+fn a_name_in_doubt_is_waited_for_even_by_a_reader_that_did_not_ask_for_it_at_first() {
+    let is_refused = async |seed| {
+        let world = interrupted_write(seed, true).await;
+        world.cut_from_catalog(&world.nodes());
+        sleep(FORGETS_AFTER).await;
+        let remembered = world.laggards.lock().clone().unwrap();
+        *world.catalog.lock() = remembered;
+        world.mend();
+        let Ok(names) = world.serving(WRITER + 1).unwrap().manifests.names(|_| false).await else { return false };
+        let began = Instant::now();
+        let is_refused = matches!(names.get(TABLE).await, Err(crate::Error::Unreachable(_)));
+        assert!(!is_refused || began.elapsed() >= Duration::from_secs(10), "seed {seed}: refused at once");
+        is_refused
+    };
+    assert!((0..200).filter(|seed| paused_runtime().block_on(is_refused(*seed))).count() > 0, "no name was in doubt");
 }
 
 #[test]

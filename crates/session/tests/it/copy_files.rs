@@ -81,6 +81,52 @@ async fn columns_are_matched_by_name_only() {
 }
 
 #[tokio::test]
+async fn folders_give_the_values_that_files_lack_and_patterns_choose_among_them() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (n int, month int, city text DEFAULT 'none')").await;
+    for (folder, numbers) in
+        [("month=1/city=A%2FB", 0..2), ("month=2/city=__HIVE_DEFAULT_PARTITION__", 2..3), ("n=9/month=13", 3..4)]
+    {
+        fs::create_dir_all(node.import(folder)).unwrap();
+        fs::write(node.import(folder).join("part.parquet"), parquet(numbers)).unwrap();
+        fs::write(node.import(folder).join("part.csv"), "7\n").unwrap();
+    }
+    for (copy, rows) in [
+        ("t FROM '{}month=*/*/*.parquet' (FORMAT parquet)", "0|1|A/B\n1|1|A/B\n2|2|NULL"),
+        ("t (n, month) FROM '{}n*/**/*.parquet' (FORMAT parquet)", "3|13|none"),
+        ("t (n) FROM '{}month=1/**/*.csv' (FORMAT csv)", "7|1|A/B"),
+    ] {
+        client.run(&format!("TRUNCATE t; COPY {}", copy.replace("{}", node.import("").to_str().unwrap()))).await;
+        assert_eq!(client.run("SELECT * FROM t ORDER BY 1").await, rows, "{copy}");
+    }
+    assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import("*.none").display())).await, "58P01");
+    assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import("../*").display())).await, "42501");
+}
+
+#[tokio::test]
+async fn compressed_text_is_loaded_whole_or_not_at_all() {
+    use async_compression::tokio::bufread::{GzipEncoder, ZstdEncoder};
+    use tokio::io::AsyncReadExt;
+    let node = Node::start().await;
+    let mut client = node.client();
+    let text: String = (0..100_000).map(|n| format!("{n}\n")).collect();
+    let [mut gzip, mut zstd] = [vec![], vec![]];
+    GzipEncoder::new(text.as_bytes()).read_to_end(&mut gzip).await.unwrap();
+    ZstdEncoder::new(text.as_bytes()).read_to_end(&mut zstd).await.unwrap();
+    client.run("CREATE TABLE t (n int)").await;
+    for (name, member) in [("t.csv.gz", gzip), ("t.csv.zst", zstd)] {
+        let copy = format!("COPY t FROM '{}' (FORMAT csv)", node.import(name).display());
+        fs::write(node.import(name), member.repeat(2)).unwrap();
+        assert_eq!(client.run(&copy).await, "COPY 200000");
+        for missing_bytes in [1, member.len() / 2] {
+            fs::write(node.import(name), &member.repeat(2)[..2 * member.len() - missing_bytes]).unwrap();
+            assert_eq!(client.code(&copy).await, "22P04", "{name} without {missing_bytes} bytes");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_lake_tables_folder_is_refused_from_above_and_from_within() {
     let node = Node::start().await;
     let mut client = node.client();

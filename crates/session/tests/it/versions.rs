@@ -100,6 +100,19 @@ async fn a_version_keeps_its_space_for_as_long_as_it_is_pinned() {
 }
 
 #[tokio::test]
+async fn a_load_that_runs_keeps_no_other_table() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.numbers("dropped", "BY (n)", 1000, |n| n).await;
+    client.run("CREATE TABLE loaded (n int)").await;
+    let stored_bytes = client.run("SELECT stored_bytes FROM whatif.nodes").await;
+    let mut loader = node.client();
+    let _running = loader.start_copy("COPY loaded FROM STDIN").await.unwrap();
+    client.run("DROP TABLE dropped").await;
+    client.wait_for(&format!("SELECT stored_bytes < {stored_bytes} / 2 FROM whatif.nodes"), "t").await;
+}
+
+#[tokio::test]
 async fn a_customer_who_is_erased_is_on_no_disk() {
     // The greatest of all names, and so in the statistics too.
     const ERASED: &str = "zQ8#kW2!vB7%";
