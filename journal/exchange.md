@@ -67,3 +67,16 @@ paid that back.
   that only counts, and the sender waits on it.
 - **DataFusion collects 8,192 rows for each receiver**, whatever their width. A load's reader has collected them by bytes already, so it turns that off.
 - **A lost node** costs the round, where it used to cost only its parts. That is the price of one hop.
+
+## Scratch rows
+
+A shuffle used to register a write in the catalog, only so that the collector would spare its segments. That made a scenario wait for an
+election, and made every node reload the catalog twice for each shuffle. Now the write's number names its coordinator, and a node that has such
+segments asks it each second whether the write still runs. What that gains has not been measured.
+
+They still have three synced copies, which was not the aim. With one, in the receiver's memory, the stage that reads them could not be hedged,
+and a node lost after the shuffle would have every reader (gathers, waves that have already given rows, a capture's stores) run the plan again
+from its start. That was not built.
+
+Nor were the stand-ins deleted. One hop needs a link between every two nodes whatever its scratch is, and behind a partial partition they
+are what took a scenario's wait from 13.5 s to 0.49 s ([faults.md](faults.md)).

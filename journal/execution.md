@@ -43,8 +43,8 @@ Still poor: query 17 aggregates all of `lineitem` for 200 parts, and a semi join
 
 datafusion-distributed pipelines a shuffle into the stage that reads it, so all readers must run at once and none can be
 retried. Our stages take turns on one core and are hedged shard by shard. So it is used only to move the rows: each node
-stages what it receives as scratch segments, and the next stage reads them like a table. That costs a catalog write and three
-synced copies. Plans travel inside our two operators, so no codec for expressions was needed. It routes only by its own
+stages what it receives as scratch segments, and the next stage reads them like a table. That costs three
+synced copies (and once a catalog write: see [exchange.md](exchange.md)). Plans travel inside our two operators, so no codec for expressions was needed. It routes only by its own
 hash, so each row carries a value that this hash is known to send to the right node.
 
 12 node processes on one machine, not pinned, TPC-H at scale 1, at load average 170: wall times are too noisy to mean much,

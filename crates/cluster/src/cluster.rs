@@ -27,7 +27,7 @@ use crate::placement::losses_survived;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
-use crate::{Names, Place, Result, Segment, Shard, Staged, WriteId};
+use crate::{Names, Place, Result, Scratch, Segment, Shard, Staged, WriteId};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -207,12 +207,12 @@ impl Cluster {
     /// Registers a write. `name` and `note` are kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
         self.timed(self.node.catalog.await_margin()).await?;
-        self.begin_scratch(name, note).await
+        self.timed(self.node.committer.begin(name, note)).await
     }
 
-    /// The same for a write that will be discarded. Reads make those, so a bare quorum of voters has to do.
-    pub async fn begin_scratch(&self, name: &str, note: Bytes) -> Result<Write> {
-        self.timed(self.node.committer.begin(name, note)).await
+    /// Begins a write that will never be committed. Reads make those, so it does not touch the catalog.
+    pub fn begin_scratch(&self) -> Result<Scratch> {
+        self.node.scratch.begin()
     }
 
     /// Running writes and the latest that failed, oldest first. It reads the catalog, so a [`Cluster::list`]

@@ -60,6 +60,7 @@ pub use gather::task::{AnyTask, Handler, Task};
 pub use placement::losses_survived;
 pub use remote::Remote;
 pub use replication::names::Names;
+pub use replication::scratch::Scratch;
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;
 pub use store::SegmentWriter;

@@ -23,6 +23,7 @@ use crate::replication::copies::Replicator;
 use crate::replication::fetch::Fetcher;
 use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
+use crate::replication::scratch::ScratchWrites;
 use crate::transport::message::{Network, Reply, Request, Responder};
 use crate::transport::peers::Peers;
 
@@ -34,6 +35,7 @@ pub(crate) struct Node {
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub manifests: Arc<Manifests>,
+    pub scratch: Arc<ScratchWrites>,
     pub repair: Arc<Repair>,
     pub replicator: Arc<Replicator>,
     pub committer: Arc<Committer>,
@@ -59,8 +61,9 @@ impl Node {
             let peers = Peers::new(&context, &catalog, network, node.clone());
             let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
             let manifests = Manifests::new(&catalog, &fetcher);
-            let repair = Repair::new(&disk, &catalog, &peers, &fetcher, &manifests);
-            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &repair);
+            let scratch = ScratchWrites::new(&context, &disk, &catalog, &peers);
+            let repair = Repair::new(&disk, &catalog, &peers, &fetcher, &manifests, &scratch);
+            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &repair, &scratch);
             let committer = Committer::new(&context, &catalog, &peers, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&context, &disk, &catalog, &peers, &manifests, &repair);
@@ -71,6 +74,7 @@ impl Node {
                 peers,
                 fetcher,
                 manifests,
+                scratch,
                 repair,
                 replicator,
                 committer,
@@ -94,6 +98,7 @@ impl Node {
         self.context.spawn(self.peers.clone().keep_connections_warm());
         self.context.spawn(self.repair.clone().keep_copies());
         self.context.spawn(self.repair.clone().keep_scrubbing());
+        self.context.spawn(self.scratch.clone().keep_collecting());
         Ok(())
     }
 
@@ -104,6 +109,7 @@ impl Node {
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
             Request::Holds { segments, map } => Reply::Held(self.repair.confirm(&segments, map).await?),
+            Request::ScratchWrites => Reply::ScratchWrites(self.scratch.running()),
             Request::Relay { requests, ping_timeout } => {
                 Reply::Relayed(self.peers.ask_each(requests, ping_timeout).await)
             }

@@ -29,7 +29,7 @@ impl Place {
     }
 }
 
-/// Names a write in all of the cluster: the catalog's revision when it began.
+/// Names a write in all of the cluster: the catalog's revision when it began, unless it is a [`crate::Scratch`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriteId(pub(crate) u64);
 

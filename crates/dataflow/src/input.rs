@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Distribution, Source, Sources, Statistics};
+use cluster::Scratch;
 use exact::{Type, Value, Vector};
 use tables::{Found, Relation};
 use term_executor::Batch;
 
 use crate::budget::Held;
 use crate::shards::ShardTask;
-use crate::shuffle::Scratch;
 
 /// Cheap to clone.
 #[derive(Clone)]

@@ -1,9 +1,9 @@
 //! A stage whose rows go to other shards.
 //!
-//! An [`Exchange`] moves the rows, and each node stages those of its shards as segments of a write that is never
-//! committed. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and a node
-//! that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so each attempt
-//! begins with a roll call, and a scenario does not rely on a shuffle alone (see `stand_in`).
+//! An [`Exchange`] moves the rows, and each node stages those of its shards as segments of a [`cluster::Scratch`] write,
+//! which needs no catalog. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and
+//! a node that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so a
+//! scenario does not rely on a shuffle alone (see `stand_in`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,13 +12,12 @@ use std::time::{Duration, Instant};
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{LatencyClass, Place, Shard, Write, WriteId};
+use cluster::{LatencyClass, Place, Shard, WriteId};
 use exact::{Code, Result, Type};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tables::{Format, Kind, Note, Relation, encode, from_cluster, shards_of};
+use tables::{Format, Relation, from_cluster, shards_of};
 use term_executor::{Batch, Encoder, Layout, Terms};
-use tokio::runtime::Handle;
 
 use crate::exchange::{Attempt, Exchange, Outgoing};
 use crate::input::Input;
@@ -35,19 +34,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Those after so many are patient even if an analyst waits, since the nodes may only be busy.
 const HASTY_ATTEMPTS_MAX: u32 = 2;
-
-/// Keeps a shuffle's segments from being collected.
-pub struct Scratch {
-    /// Absent only while it is dropped.
-    write: Option<Write>,
-    network: Handle,
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        self.network.spawn(self.write.take().expect("it is dropped once").discard());
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sending {
@@ -67,10 +53,8 @@ impl Dataflow {
     /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
     pub(crate) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
         let _permit = self.node.shuffles.permit().await?;
-        let note = encode(&Note { kind: Kind::Table, owner: String::new() });
-        let write = self.cluster.begin_scratch("a shuffle", note).await.map_err(from_cluster)?;
-        let (id, types) = (write.id(), step.types());
-        let scratch = Arc::new(Scratch { write: Some(write), network: Handle::current() });
+        let scratch = Arc::new(self.cluster.begin_scratch().map_err(from_cluster)?);
+        let types = step.types();
 
         let (mut attempts, mut first_failure) = (1, None);
         let reports = loop {
@@ -80,7 +64,7 @@ impl Dataflow {
                 holders: self.call_the_roll(latency).await?,
                 latency,
                 sending: Sending { step: step.request()?, key },
-                receiving: Receiving { write: id, types: types.clone(), key, latency },
+                receiving: Receiving { write: scratch.id(), types: types.clone(), key, latency },
             };
             match self.exchange(self, attempt).await {
                 Err(error) if error.code == Code::UNREACHABLE => {

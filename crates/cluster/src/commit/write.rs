@@ -47,7 +47,7 @@ impl Write {
         self.tidy(&self.fence(reason)).await;
     }
 
-    /// Gives up a write that only held scratch segments, leaving no failure for anyone to read.
+    /// Gives the write up, leaving no failure for anyone to read.
     pub async fn discard(self) {
         self.tidy(&Transaction::default().set(&self.key, None)).await;
     }

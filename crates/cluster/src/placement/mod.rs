@@ -93,6 +93,11 @@ impl Map {
         self.holders.len() as u32
     }
 
+    /// Whether the node is a member or once was.
+    pub fn has_known(&self, node: NodeId) -> bool {
+        node < self.next_id
+    }
+
     /// The nodes that are meant to stay, whether up or not.
     pub fn node_count(&self) -> usize {
         self.members.values().filter(|member| !member.retiring).count()

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::fetch::Fetcher;
 use super::repair::Repair;
+use super::scratch::ScratchWrites;
 use crate::catalog::lease::CatalogClient;
 use crate::context::{Context, RETRY_AFTER};
 use crate::disk::{CHUNK_BYTES, Disk};
@@ -36,6 +37,7 @@ pub(crate) struct Replicator {
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     repair: Arc<Repair>,
+    scratch: Arc<ScratchWrites>,
 }
 
 impl Replicator {
@@ -46,6 +48,7 @@ impl Replicator {
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         repair: &Arc<Repair>,
+        scratch: &Arc<ScratchWrites>,
     ) -> Arc<Replicator> {
         Arc::new(Replicator {
             context: context.clone(),
@@ -54,6 +57,7 @@ impl Replicator {
             peers: peers.clone(),
             fetcher: fetcher.clone(),
             repair: repair.clone(),
+            scratch: scratch.clone(),
         })
     }
 
@@ -65,6 +69,7 @@ impl Replicator {
 
     /// Gives a segment that is synced here the rest of its copies.
     pub async fn stage(&self, segment: Segment, ping_timeout: PingTimeout) -> Result<Staged> {
+        self.scratch.note(&segment);
         let view = self.catalog.view();
         if segment.home(view.map.shard_count()) >= view.map.shard_count() {
             return Err(Error::Invalid(format!("there is no {:?}", segment.place())));
@@ -152,10 +157,12 @@ impl Replicator {
 
     pub async fn keep(&self, segment: Segment, sources: Vec<String>, content: Option<Bytes>) -> Result<()> {
         match content {
-            _ if self.disk.holds(segment).await? => Ok(()),
-            Some(content) => self.store(segment, content).await,
-            None => self.fetcher.fetch(segment, sources, self.context.unreachable_timeout()).await,
+            _ if self.disk.holds(segment).await? => {}
+            Some(content) => self.store(segment, content).await?,
+            None => self.fetcher.fetch(segment, sources, self.context.unreachable_timeout()).await?,
         }
+        self.scratch.note(&segment);
+        Ok(())
     }
 
     async fn store(&self, segment: Segment, content: Bytes) -> Result<()> {

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::fetch::Fetcher;
 use super::manifests::{LiveSet, Manifests};
+use super::scratch::ScratchWrites;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
 use crate::catalog::snapshot::Manifest;
@@ -50,6 +51,7 @@ pub(crate) struct Repair {
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     manifests: Arc<Manifests>,
+    scratch: Arc<ScratchWrites>,
     wanted: Notify,
     /// The shards of which this node held every segment at the last pass.
     whole_shards: Mutex<BTreeSet<Shard>>,
@@ -67,6 +69,7 @@ impl Repair {
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         manifests: &Arc<Manifests>,
+        scratch: &Arc<ScratchWrites>,
     ) -> Arc<Repair> {
         Arc::new(Repair {
             disk: disk.clone(),
@@ -74,6 +77,7 @@ impl Repair {
             peers: peers.clone(),
             fetcher: fetcher.clone(),
             manifests: manifests.clone(),
+            scratch: scratch.clone(),
             wanted: Notify::new(),
             whole_shards: Mutex::default(),
             shedding: RwLock::default(),
@@ -137,7 +141,8 @@ impl Repair {
         let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Replicated).collect();
         let shed = self.shed(view, &surplus).await?;
         let finished = collected && missing.is_empty() && shed;
-        let has_duties = self.catalog.votes_here() || !self.catalog.running_writes.lock().is_empty();
+        let is_writing = !self.catalog.running_writes.lock().is_empty() || !self.scratch.running().is_empty();
+        let has_duties = self.catalog.votes_here() || is_writing;
         if retiring && finished && !is_read && !has_duties && !view.map.holds_shards(me) {
             self.drained.cancel();
         }

@@ -1,5 +1,6 @@
 //! What nodes say to each other.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use super::latency::LatencyClass;
 use crate::catalog::lease::Notice;
 use crate::catalog::record::Revision;
 use crate::statement::StatementId;
-use crate::{Error, NodeId, Result, Segment, Shard};
+use crate::{Error, NodeId, Result, Segment, Shard, WriteId};
 
 #[async_trait]
 pub(crate) trait Network: Send + Sync {
@@ -67,6 +68,8 @@ pub(crate) enum Request {
     Retire(String),
     /// Put a question to the layers above, and answer with their `Answer` or with `Declined`.
     Ask(Bytes),
+    /// Tell which of the scratch writes that this node began are still running.
+    ScratchWrites,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub(crate) enum Reply {
     FreeBytes(u64),
     Health(Health),
     Answer(Bytes),
+    ScratchWrites(BTreeSet<WriteId>),
 }
 
 impl Reply {

@@ -15,7 +15,7 @@ async fn open(folder: &Path) -> Cluster {
     cluster
 }
 
-async fn eventually(holds: impl AsyncFn() -> bool) {
+pub async fn eventually(holds: impl AsyncFn() -> bool) {
     while !holds().await {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

@@ -74,6 +74,34 @@ fn answers_are_exact_while_two_nodes_are_paused() {
     stays_exact_under(|service, node| service.pause(node).unwrap());
 }
 
+/// The others take a node without a lease for dead, and collect the rows of its shuffles.
+#[test]
+fn a_coordinator_that_wakes_from_a_long_pause_is_right_or_refuses() {
+    let service = start();
+    let (answers, done) = (AtomicUsize::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let ask = |mut client: Connection| {
+            client.execute("SET unreachable_timeout = '5s'").unwrap();
+            while !done.load(Ordering::Relaxed) {
+                match client.run(QUERY).unwrap() {
+                    Ok(answer) => assert_eq!(answer.golden_rows(), expected(1)),
+                    Err(failure) => assert_eq!(failure.code, "WI002", "{failure:?}"),
+                }
+                answers.fetch_add(1, Ordering::Relaxed);
+            }
+        };
+        let clients = (0..CLIENTS).map(|_| connect(&service, NODES - 1));
+        let clients: Vec<_> = clients.map(|client| scope.spawn(move || ask(client))).collect();
+        while answers.load(Ordering::Relaxed) < ANSWERS_A_FAULT && !clients.iter().any(|client| client.is_finished()) {
+            std::thread::sleep(Duration::from_millis(7));
+        }
+        service.pause(NODES - 1).unwrap();
+        std::thread::sleep(Duration::from_secs(15));
+        service.resume(NODES - 1).unwrap();
+        done.store(true, Ordering::Relaxed);
+    });
+}
+
 #[test]
 fn a_capture_that_shuffles_answers_scenarios() {
     let service = start();
