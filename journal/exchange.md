@@ -66,7 +66,8 @@ paid that back.
   sender to 519 MiB, and with a pool of 32 MiB it spilled. A spill needs a disk and a file for each receiver, so instead each task has a pool
   that only counts, and the sender waits on it.
 - **DataFusion collects 8,192 rows for each receiver**, whatever their width. A load's reader has collected them by bytes already, so it turns that off.
-- **A lost node** costs the round, where it used to cost only its parts. That is the price of one hop.
+- **A lost node** costs the round, where it used to cost only its parts. That is the price of one hop. With one of 12 paused 1.5 s into the
+  load, the second attempt gave the same 48 segments and the right totals.
 
 ## Scratch rows
 
