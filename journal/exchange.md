@@ -8,7 +8,7 @@ synced copies: 326 files became 111,000 on 48 local nodes. The network was not t
 
 ## Which engine
 
-A program outside the product (`trials/exchange`, added and removed by the two commits named "… the trial of two exchanges") ran the same
+A program outside the product (`trials/exchange`, added in b50a735 and removed in 71ec31e) ran the same
 exchange on datafusion-distributed 4.0.0 and on Ballista 55.0.0. Ballista's attraction was that it recovers from a lost node by itself.
 
 Each process made a million rows of 32 bytes and sent each to its key's owner, which checked place, count and checksum. Cells are for
