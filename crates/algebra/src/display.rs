@@ -15,6 +15,7 @@ impl Display for Source {
             Source::Inserted(table) => write!(f, "rows inserted into {table}"),
             Source::Stage(number) => write!(f, "stage {number}"),
             Source::FirstShard => f.write_str("the first shard"),
+            Source::OwnHashes => f.write_str("the shard's own hashes"),
         }
     }
 }

@@ -18,6 +18,8 @@ pub enum Source {
     Stage(u32),
     /// No columns, and one row in the first shard only. Joined to replicated rows, it makes them count once among shards.
     FirstShard,
+    /// A row in each shard, with the least and the greatest `Function::Hash` of the keys that belong there.
+    OwnHashes,
 }
 
 /// Where a source's rows lie.

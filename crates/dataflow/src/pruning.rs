@@ -12,6 +12,9 @@ impl Step {
     pub fn shards_needed(&self) -> Vec<Shard> {
         let all = self.dataflow.shards();
         let mut needed = vec![];
+        if self.plan.sources().contains(&Source::OwnHashes) {
+            return all;
+        }
         for (source, input) in self.inputs.iter() {
             let Some(relation) = input.relation().filter(|relation| !relation.is_replicated()) else { continue };
             match selected_shards(relation, &Selection::of(&self.plan, source), all.len() as u32) {

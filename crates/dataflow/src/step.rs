@@ -6,14 +6,14 @@ use std::sync::Arc;
 use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
-use exact::{Error, Result, Type, Vector};
+use exact::{Error, Result, Type, Value, Vector};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tables::{Format, Found, Relation, from_cluster};
+use tables::{Format, Found, Relation, from_cluster, hashes_of};
 use term_executor::{Answer, Batch, Limits, Outcome, Part, Remainder, Terms, Trace};
 
 use crate::budget::Held;
-use crate::input::{Input, Inputs, statistics};
+use crate::input::{Input, Inputs, batch_of, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::read_terms;
 use crate::pools::{Permit, Priority, PriorityPool};
@@ -290,6 +290,11 @@ impl Step {
         }
         let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
         opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
+        if scans(&self.plan, &Source::OwnHashes) > 0 {
+            let ends = |shard: &Shard| hashes_of(*shard, self.dataflow.cluster.shard_count()).map(Value::Int).to_vec();
+            let ranges = batch_of(&[Type::Int8; 2], &Vec::from_iter(shards.iter().map(ends)));
+            opened.insert(Source::OwnHashes, Opened::Parts(vec![Part::Rows(ranges)]));
+        }
         Ok(opened)
     }
 

@@ -166,7 +166,7 @@ impl Expr {
             _ => (None, false),
         };
         let nullable = match function {
-            IsNull | Same | NotNull(_) | Presumed(_) | Concat => false,
+            IsNull | Same | NotNull(_) | Presumed(_) | Hash | Concat => false,
             Coalesce | Greatest | Least => args.iter().all(|arg| arg.nullable),
             Lookup(_) | NullIf | ToChar | RegexMatch | RegexGroup => true,
             In(members) if members.has_null() => true,

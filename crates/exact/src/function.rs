@@ -141,6 +141,8 @@ pub enum Function {
     RegexGroup,
     /// `text, pattern, replacement`, and perhaps flags.
     RegexReplace,
+    /// The argument's [`crate::Value::stable_hash`] less 2⁶³, as a `bigint`. NULL has one too.
+    Hash,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -271,6 +273,7 @@ impl Function {
             Function::Canonical => "canonical",
             Function::NotNull(_) => "not_null",
             Function::Presumed(_) => "presumed",
+            Function::Hash => "hash",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
             Function::Root => "root",
@@ -309,7 +312,7 @@ impl Function {
         match self {
             In(members) => !members.is_empty(),
             And | Or | IsNull | Same | Case | Coalesce | NullIf | Greatest | Least => false,
-            Lookup(_) | NotNull(_) | Presumed(_) | OnlyRow | Concat | ConcatWith => false,
+            Lookup(_) | NotNull(_) | Presumed(_) | Hash | OnlyRow | Concat | ConcatWith => false,
             _ => true,
         }
     }

@@ -204,6 +204,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             (vec![ty; types.len()], ty)
         }
         (Canonical | NotNull(_) | Presumed(_), [ty]) | (OnlyRow, [_, ty]) | (Negate, [ty @ Interval]) => unchanged(*ty),
+        (Hash, [ty]) => (vec![*ty], Type::Int8),
         (Negate | Abs, [ty]) if ty.is_number() => unchanged(*ty),
         (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {
             unchanged(arithmetic(function, a, b))

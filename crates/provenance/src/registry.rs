@@ -15,6 +15,11 @@ use crate::valuation::Valuation;
 
 /// A key with this share of its rows as distinct values folds too little to be worth grouping by.
 const NEAR_UNIQUE: f64 = 0.9;
+/// Nor does one with so few rows for each value, if the other keys have many more combinations than those rows.
+const FEW_ROWS_A_VALUE: f64 = 32.0;
+const SCATTERED: f64 = 4.0;
+/// Fewer rows than this are grouped in any case, since it costs little to find out.
+const SCATTERED_ROWS_MIN: f64 = 500_000.0;
 
 /// One table of terms.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,12 +106,21 @@ impl Registry {
         terms_in(plan).map(|id| self.statistics(id).rows).fold(0, u64::saturating_add)
     }
 
-    /// Whether grouping the plan's rows by these keys is likely to leave fewer.
+    /// Whether grouping the plan's rows by these keys is likely to leave far fewer.
     pub fn folds(&self, plan: &Plan, keys: &BTreeSet<Column>) -> bool {
         let estimates = Estimates::of(plan, self);
-        let rows =
-            plan.sources().iter().filter_map(|source| self.sources.get(source)).map(|statistics| statistics.rows).max();
-        keys.iter().all(|key| estimates.column(*key).distinct < NEAR_UNIQUE * rows.unwrap_or(0) as f64)
+        let sources = plan.sources();
+        let rows = sources.iter().filter_map(|source| Some(self.sources.get(source)?.rows)).max().unwrap_or(0) as f64;
+        let Some(finest) =
+            keys.iter().map(|key| estimates.column(*key)).max_by(|a, b| a.distinct.total_cmp(&b.distinct))
+        else {
+            return true;
+        };
+        // Keys may well depend on each other, so they are taken to be independent only where little could be lost.
+        let of_its_table = keys.iter().map(|key| estimates.column(*key)).filter(|key| key.origin == finest.origin);
+        let combinations: f64 = of_its_table.map(|key| key.distinct).product();
+        let is_scattered = finest.distinct * FEW_ROWS_A_VALUE >= rows && combinations >= SCATTERED * rows;
+        finest.distinct < NEAR_UNIQUE * rows && !(is_scattered && rows >= SCATTERED_ROWS_MIN)
     }
 
     /// Notes a table of terms that is yet to be kept, and returns the scan that will read it.

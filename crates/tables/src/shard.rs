@@ -12,6 +12,12 @@ pub fn shard_of(hash: u64, shards: u32) -> u32 {
     ((u128::from(hash) * u128::from(shards)) >> 64) as u32
 }
 
+/// The least and the greatest hash that belong to a shard, as `exact::Function::Hash` gives them.
+pub fn hashes_of(shard: u32, shards: u32) -> [i64; 2] {
+    let start = |shard: u32| (u128::from(shard) << 64).div_ceil(u128::from(shards));
+    [start(shard), start(shard + 1) - 1].map(|hash| i64::MIN.wrapping_add_unsigned(hash as u64))
+}
+
 /// A hash of each key, on which equal values of any types agree.
 pub fn key_hashes(keys: &Vector) -> Vec<u64> {
     let mut hashes = vec![0; keys.len];

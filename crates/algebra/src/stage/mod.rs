@@ -172,7 +172,8 @@ impl Planner<'_> {
                     let own = input.columns();
                     Ok((self.part(input, &own.iter().copied().collect(), None)?, own))
                 };
-                Part::union(inputs.iter().map(branch).collect::<Result<_>>()?, columns.clone())
+                let branches = inputs.iter().map(branch).collect::<Result<_>>()?;
+                Part::union(self.keyed_alike(branches)?, columns.clone())
             }
             Plan::Sort { input, keys } => {
                 let sort = |input| Plan::Sort { input: Box::new(input), keys: keys.clone() };
@@ -186,6 +187,23 @@ impl Planner<'_> {
                 input.map(|input| Plan::Limit { input: Box::new(input), offset: offset.clone(), count: count.clone() })
             }
         })
+    }
+
+    /// A union's branches, each with its own names for the columns. A few replicated rows, such as those that a scenario
+    /// inserts, go to the shards where the others have their key. Otherwise the union would have none.
+    fn keyed_alike(&mut self, mut branches: Vec<(Part, Vec<Column>)>) -> Result<Vec<(Part, Vec<Column>)>> {
+        let sharded = || branches.iter().filter(|(part, _)| !part.is_replicated());
+        let is_key = |place: &usize| sharded().all(|(part, own)| part.key(&own[*place].into()).is_some());
+        let Some(place) = sharded().next().and_then(|(_, own)| (0..own.len()).find(is_key)) else {
+            return Ok(branches);
+        };
+        for (part, own) in branches.iter_mut().filter(|(part, _)| part.is_replicated()) {
+            if !reads_a_stage(&part.plan) && crate::estimate_rows(&part.plan, self.sources) <= self.few_rows {
+                let rows = self.repeatable(part.clone(), &own.iter().copied().collect());
+                *part = rows.in_own_shards(own[place], &mut self.fresh)?;
+            }
+        }
+        Ok(branches)
     }
 
     /// The part as a replicated one.

@@ -111,6 +111,18 @@ impl Part {
         Part { plan: self.plan.join(JoinKind::Semi, first, vec![]), keys: Some(keys) }
     }
 
+    /// A replicated part as one that is sharded by this column. Every shard computes it, and keeps its own rows.
+    pub fn in_own_shards(self, column: Column, fresh: &mut Fresh) -> Result<Part> {
+        let [least, greatest] = [(); 2].map(|()| fresh.column(Type::Int8));
+        let own = Plan::Scan { source: Source::OwnHashes, columns: vec![(0, least), (1, greatest)] };
+        let hash = Expr::Call { function: Function::Hash, args: vec![column.into()], ty: Type::Int8 };
+        let on = vec![
+            Expr::call(Function::GreaterOrEqual, vec![hash.clone(), least.into()])?,
+            Expr::call(Function::LessOrEqual, vec![hash, greatest.into()])?,
+        ];
+        Ok(Part { plan: self.plan.join(JoinKind::Semi, own, on), keys: Some(vec![Key { column, split: vec![] }]) })
+    }
+
     pub fn distribution(&self, columns: &[Column]) -> Distribution {
         let Some(keys) = &self.keys else { return Distribution::Replicated };
         let placed = keys.iter().filter_map(|key| Some((columns.iter().position(|c| *c == key.column)?, &key.split)));

@@ -1,21 +1,24 @@
 //! Correcting an aggregate: its stored result, with the changed rows as they are now, and without them as they were.
 //!
 //! Not all can be taken back. Subtraction cannot tell a sum of zero from a sum of nothing, which is NULL or a group that
-//! has vanished; and if the greatest value is taken out, the next greatest is unknown. Both are rare when few rows
+//! has vanished; and if the greatest value is taken out, the next greatest is unknown; nor always the
+//! places that a sum shows (`scales`). All are rare when few rows
 //! change. The plan tests for them and gives up, and the scenario is then answered by a scan.
 
 use algebra::Plan;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};
 
 use super::delta::Delta;
+use super::scales::scales;
 use super::{Corrector, is_unrepeatable};
 use crate::build::{choose, is_null, is_true, name, not, only_if};
+use crate::registry::Registry;
 
 impl Corrector<'_> {
     /// The plan's rows, if it is an aggregate of stale terms of which few change.
     pub(super) fn corrected_aggregate(&mut self, plan: &Plan) -> Result<Option<Plan>> {
         let Plan::Aggregate { input, keys, aggregates, .. } = plan else { return Ok(None) };
-        if !is_correctable(plan) || self.acts_in(plan) {
+        if !is_correctable(plan, self.registry) || self.acts_in(plan) {
             return Ok(None);
         }
         let rows = self.expanded(input)?;
@@ -39,7 +42,7 @@ impl Corrector<'_> {
             let sums = sums.renumbered(&mut self.fresh);
             inputs.push(self.signed(sums, aggregates)?);
         }
-        self.total(inputs, keys, aggregates).map(Some)
+        self.total(inputs, input, keys, aggregates).map(Some)
     }
 
     /// A part of the change: its keys, its partial results with the sums signed, and whether it adds.
@@ -56,7 +59,13 @@ impl Corrector<'_> {
     }
 
     /// Merges the stored results and the parts of the change, and gives up on a group that is in doubt.
-    fn total(&mut self, inputs: Vec<Plan>, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Result<Plan> {
+    fn total(
+        &mut self,
+        inputs: Vec<Plan>,
+        rows: &Plan,
+        keys: &[Column],
+        aggregates: &[(Column, Aggregate)],
+    ) -> Result<Plan> {
         let partials: Vec<Column> = aggregates.iter().map(|(column, _)| self.fresh.column(column.ty)).collect();
         let adds = self.fresh.column(Type::Bool);
         let union = Plan::Union { inputs, columns: [keys, &partials, &[adds]].concat() };
@@ -74,6 +83,11 @@ impl Corrector<'_> {
                 lost.into()
             };
             doubts.push(is_true(Expr::call(Function::Equal, vec![(*column).into(), doubtful_value])?));
+            let places = scales(&aggregate.argument, rows, self.registry).filter(|_| column.ty == Type::Numeric);
+            if let Some(fewer) = places.and_then(|places| places.into_iter().nth_back(1)) {
+                let cut = Expr::call(Function::Truncate, vec![(*column).into(), Expr::integer(fewer.into())])?;
+                doubts.push(is_true(Expr::call(Function::Equal, vec![(*column).into(), cut])?));
+            }
         }
         let is_sure = not(Expr::all([has_lost.into(), Expr::any(doubts)]));
         let check = Function::Presumed("a corrected aggregate is in doubt".into());
@@ -97,22 +111,25 @@ fn assume(plan: &mut Plan, condition: &Expr) -> bool {
 }
 
 /// A column of each aggregate that could be corrected, and that lies under no other.
-pub(crate) fn outermost_correctable(plan: &Plan) -> Vec<Column> {
+pub(crate) fn outermost_correctable(plan: &Plan, registry: &Registry) -> Vec<Column> {
     match plan {
-        Plan::Aggregate { aggregates, .. } if is_correctable(plan) && !is_unrepeatable(plan) => vec![aggregates[0].0],
-        _ => plan.inputs().into_iter().flat_map(outermost_correctable).collect(),
+        Plan::Aggregate { aggregates, .. } if is_correctable(plan, registry) && !is_unrepeatable(plan) => {
+            vec![aggregates[0].0]
+        }
+        _ => plan.inputs().into_iter().flat_map(|input| outermost_correctable(input, registry)).collect(),
     }
 }
 
-fn is_correctable(plan: &Plan) -> bool {
-    matches!(plan, Plan::Aggregate { aggregates, additive: false, .. } if !aggregates.is_empty() && can_be_taken_back(aggregates))
-}
-
-/// Of equal values that are not the same, such as 1.5 and 1.50, a result shows what it does because of all its rows.
-pub(super) fn can_be_taken_back(aggregates: &[(Column, Aggregate)]) -> bool {
-    aggregates.iter().all(|(_, aggregate)| {
-        !aggregate.distinct && !aggregate.ty.has_synonyms() && (!is_sum(aggregate) || aggregate.ty.is_number())
-    })
+fn is_correctable(plan: &Plan, registry: &Registry) -> bool {
+    let Plan::Aggregate { input, aggregates, additive: false, .. } = plan else { return false };
+    // Of equal values that are not the same, such as 1.5 and 1.50, a result shows what it does because of all its rows.
+    let can_be_taken_back = |aggregate: &Aggregate| match is_sum(aggregate) {
+        true if aggregate.ty == Type::Numeric => scales(&aggregate.argument, input, registry).is_some(),
+        true => aggregate.ty.is_number(),
+        false => !aggregate.ty.has_synonyms(),
+    };
+    !aggregates.is_empty()
+        && aggregates.iter().all(|(_, aggregate)| !aggregate.distinct && can_be_taken_back(aggregate))
 }
 
 fn is_sum(aggregate: &Aggregate) -> bool {

@@ -23,6 +23,7 @@ mod aggregates;
 mod delta;
 mod ranking;
 mod runs;
+mod scales;
 
 use algebra::{Fresh, JoinKind, Plan, Source, Vary, estimate_rows};
 use exact::{Column, Expr, Function, Result};
@@ -50,6 +51,8 @@ struct Corrector<'a> {
     valuation: &'a Valuation<'a>,
     /// The classes that are corrected for. Any others that the scenario uses are live in the coarser level.
     few: Classes,
+    /// Those of the level that it starts from.
+    finest_terms: u64,
     context: CostContext,
     fresh: Fresh,
     /// An estimate of the plan's work so far, in terms read.
@@ -81,6 +84,7 @@ impl Polynomials {
                 registry: &self.registry,
                 valuation,
                 few,
+                finest_terms: self.terms(start),
                 context,
                 fresh: Fresh::after([&coarse.residual]),
                 cost_terms: 0.0,

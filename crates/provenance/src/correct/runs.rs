@@ -1,10 +1,9 @@
 //! Finding the runs that a scenario changes, and recomputing only those.
 //!
-//! A run is the rows with one value in some column, its *key*, and terms lie so that those are mostly together.
-//! If no statement sets that column, and every
-//! aggregate and window on its way up keeps its values apart, then each run is computed from the terms with that key
-//! alone. The keys of the changed runs are found from the changed terms, and a semi-join with them, placed right above
-//! the scans, leaves those runs and no others.
+//! A run is the rows with one value in some column, its *key*, and terms lie so that those are mostly together. If no
+//! statement sets that column, and every aggregate and window on its way up keeps its values apart, then each run is
+//! computed from the terms with that key alone. The keys of the changed runs are found from the changed terms, and a
+//! semi-join with them, placed right above the scans, leaves those runs and no others.
 
 use algebra::{Fresh, JoinKind, Plan, join_keys};
 use exact::{Column, Expr, Function, Result, Type};
@@ -131,6 +130,8 @@ impl Corrector<'_> {
             Some(inputs) => inputs
                 .into_iter()
                 .for_each(|(index, column)| self.restrict(plan.inputs_mut().remove(index), column, keys)),
+            // Inserted rows are changes, and so are in those runs.
+            None if matches!(plan, Plan::Scan { .. }) && self.acts_at(plan) => {}
             None => *plan = keys.join(plan.take(), JoinKind::Semi, key, &mut self.fresh),
         }
     }

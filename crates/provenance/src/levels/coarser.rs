@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use algebra::{Plan, Source, estimate_rows};
+use algebra::{Distribution, Plan, Source, estimate_rows};
 use exact::{Code, Error, Result};
 use language::Action;
 
@@ -45,7 +45,7 @@ const WORK_A_TERM_MADE: u64 = 2;
 const WORK_A_LEVEL: u64 = 30_000;
 const WORK_AN_ESTIMATE: u64 = 3000;
 /// The budget has this much for each row that the query works on, one for each of the finest terms, and a base.
-const WORK_A_ROW: u64 = 2;
+const WORK_A_ROW: u64 = 3;
 const WORK_BASE: u64 = 500_000;
 
 pub(super) struct LevelChooser<'a, Sink> {
@@ -59,7 +59,7 @@ pub(super) struct LevelChooser<'a, Sink> {
 struct Candidate {
     live: Footprint,
     finer: usize,
-    keeps_sums: bool,
+    keeps_aggregates: bool,
     terms: u64,
     work: u64,
     /// Whether it adds like terms up at all.
@@ -116,10 +116,10 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let finer_terms = self.polynomials.terms(candidate.finer);
         let merge_limit_terms = self.subject.context.merge_limit_terms;
         if finer_terms > merge_limit_terms {
-            // Sums can be corrected, and an answer that has been filtered or ranked cannot.
-            let sums = self.estimate(Footprint::default(), true)?;
-            if sums.terms <= finer_terms / SIDE_GAIN {
-                candidate = sums;
+            // Aggregates can be corrected, and an answer that has been filtered or ranked cannot.
+            let groups = self.estimate(Footprint::default(), true)?;
+            if groups.terms <= finer_terms / SIDE_GAIN {
+                candidate = groups;
             }
         }
         let terms_max = (finer_terms / CHAIN_GAIN).max(merge_limit_terms);
@@ -180,8 +180,15 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         for line in self.polynomials.levels[0].live.classes.clone() {
             seeds.extend(self.seeds(line)?);
         }
-        // Those that would read the most are served first, and are the first to be taken along.
-        seeds.sort_by_cached_key(|seed| std::cmp::Reverse(self.terms_serving(seed)));
+        // Those that would gain the most are served first, and are the first to be taken along.
+        let mut gains = vec![];
+        for seed in seeds {
+            let terms_now = self.terms_serving(&seed);
+            gains
+                .push((self.worthwhile(seed.clone())?.map_or(0, |candidate| terms_now / candidate.terms.max(1)), seed));
+        }
+        gains.sort_by_key(|(gain, _)| std::cmp::Reverse(*gain));
+        let seeds = Vec::from_iter(gains.into_iter().map(|(_, seed)| seed));
         for takes_others_along in [true, false] {
             for seed in &seeds {
                 let Some(mut candidate) = self.worthwhile(seed.clone())? else { continue };
@@ -287,12 +294,12 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         Ok(candidate)
     }
 
-    fn estimate(&mut self, live: Footprint, keeps_sums: bool) -> Result<Candidate> {
+    fn estimate(&mut self, live: Footprint, keeps_aggregates: bool) -> Result<Candidate> {
         self.work_left = self.work_left.saturating_sub(WORK_AN_ESTIMATE);
         let finer = self.polynomials.smallest(&live);
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
-        let cut = Cut { keeps_sums, ..Cut::new(self.subject.declaration, &live.classes) };
+        let cut = Cut { keeps_aggregates, ..Cut::new(self.subject.declaration, &live.classes) };
         let terms = levels[finer].cut(&live, cut, registry).map(|level| {
             let rows = |id| if id < first { registry.statistics(id).rows } else { registry.pessimistic_rows(id) };
             terms_in(&level.residual).map(rows).fold(0, u64::saturating_add)
@@ -300,18 +307,18 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let folds = (first..registry.len()).any(|id| registry.get(id).definition.contains(&is_aggregate));
         let work = work_of(first, registry, self.subject.context.partitions);
         registry.truncate(first);
-        Ok(Candidate { live, finer, keeps_sums, terms: terms?, work, folds })
+        Ok(Candidate { live, finer, keeps_aggregates, terms: terms?, work, folds })
     }
 
     /// Adds the level, unless it turns out to have more than `terms_max` terms.
     async fn store(&mut self, candidate: Candidate, terms_max: u64, in_chain: bool) -> Result<()> {
         let Subject { declaration, context, .. } = self.subject;
-        let Candidate { live, finer, keeps_sums, work, .. } = candidate;
+        let Candidate { live, finer, keeps_aggregates, work, .. } = candidate;
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
         let mut spent = work;
         for preserves_errors in [false, true] {
-            let cut = Cut { keeps_sums, preserves_errors, ..Cut::new(declaration, &live.classes) };
+            let cut = Cut { keeps_aggregates, preserves_errors, ..Cut::new(declaration, &live.classes) };
             let level = levels[finer].cut(&live, cut, registry)?;
             let stored = registry.store(first, Some(&level.residual), terms_max, declaration, context, self.sink).await;
             if stored.is_ok() && (level.is_baseline() || registry.terms_read(&level.residual) <= terms_max) {
@@ -347,7 +354,10 @@ fn work_of(first: u32, registry: &Registry, partitions: u64) -> u64 {
                 rows = rows.max(estimate_rows(node, &registry.sources) as u64);
             }
         });
-        let parts = if registry.reads_partitions(definition) { partitions } else { 1 };
+        // A table that is merged has been made in every partition.
+        let is_merged =
+            registry.reads_partitions(definition) && registry.statistics(id).distribution == Distribution::Replicated;
+        let parts = if is_merged { partitions } else { 1 };
         let made = registry.statistics(id).rows.saturating_mul(parts).min(rows / CHAIN_GAIN);
         rows.saturating_add(made.saturating_mul(WORK_A_TERM_MADE))
     };

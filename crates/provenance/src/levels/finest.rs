@@ -165,8 +165,13 @@ impl<'a> Draft<'a> {
     /// A measure of the plain query's cost. A row that it drops at once counts for less, since it may never be read.
     fn rows_worked_on(&self) -> u64 {
         let rows = |table: &String| {
-            let all = self.subject.tables.get(&Source::Named(table.clone())).map_or(0, |statistics| statistics.rows);
-            (all as f64 * self.rows_kept(table) as f64).sqrt() as u64
+            let source = Source::Named(table.clone());
+            let all = self.subject.tables.get(&source).map_or(0, |statistics| statistics.rows);
+            let mut scans = 0;
+            self.subject
+                .plan
+                .walk(&mut |node| scans += u64::from(matches!(node, Plan::Scan { source: own, .. } if *own == source)));
+            scans * (all as f64 * self.rows_kept(table) as f64).sqrt() as u64
         };
         self.subject.declaration.tables.keys().map(rows).sum()
     }

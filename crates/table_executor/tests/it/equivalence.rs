@@ -13,6 +13,7 @@ use crate::{Rows, bag, executor, input, run_with};
 use table_executor::Options;
 
 const SHARDS: usize = 3;
+const SHARD_HASHES: u64 = u64::MAX / SHARDS as u64 + 1;
 
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
@@ -86,7 +87,7 @@ fn is_well_formed(plan: &Plan) {
 
 /// The shard that a value must be in, if there is one.
 fn home(value: &Value, split: &[Value]) -> Option<usize> {
-    (!split.iter().any(|heavy| heavy.compare(value).is_eq())).then(|| (value.stable_hash() % SHARDS as u64) as usize)
+    (!split.iter().any(|heavy| heavy.compare(value).is_eq())).then(|| (value.stable_hash() / SHARD_HASHES) as usize)
 }
 
 fn deal(rows: &Rows, distribution: &Distribution, shard: usize) -> Rows {
@@ -106,7 +107,11 @@ fn run_stages(staged: &Staged, case: &Case) -> Result<Vec<Rows>> {
     let shard = |shard: usize| {
         let own =
             case.tables.iter().map(|(name, rows)| (name.clone(), deal(rows, &case.sources[name].distribution, shard)));
-        own.chain([(Source::FirstShard, vec![vec![]; usize::from(shard == 0)])]).collect()
+        let least = shard as u64 * SHARD_HASHES;
+        let hashes =
+            [least, least.saturating_add(SHARD_HASHES - 1)].map(|end| Value::Int(i64::MIN.wrapping_add_unsigned(end)));
+        let first = vec![vec![]; usize::from(shard == 0)];
+        own.chain([(Source::FirstShard, first), (Source::OwnHashes, vec![hashes.to_vec()])]).collect()
     };
     let mut shards: Vec<Tables> = (0..SHARDS).map(shard).collect();
     let mut runs = vec![];

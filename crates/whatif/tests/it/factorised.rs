@@ -196,6 +196,8 @@ fn sums_are_corrected_through_any_operator_that_keeps_runs_apart() -> Result<()>
         ] {
             assert!(star.is_corrected(query, statements)?, "{query}: {statements}");
         }
+        // For one of the queries a side level serves this, and is as quick.
+        star.ask(query, "INSERT INTO f VALUES (-1, 5, 5, 5, 5000); DELETE FROM f WHERE a = 9")?;
         assert!(!star.is_corrected(query, "UPDATE f SET x = 999 WHERE id > 100")?);
     }
     Ok(())
@@ -208,6 +210,30 @@ fn an_extreme_is_corrected_unless_it_is_taken_out() -> Result<()> {
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_corrected(query, "UPDATE f SET x = 99999 WHERE id = 4711; DELETE FROM f WHERE id = 5000")?);
     assert!(!star.is_corrected(query, "DELETE FROM f WHERE id = 0")?);
+    Ok(())
+}
+
+#[test]
+fn a_corrected_sum_shows_the_places_of_the_rows_that_are_left() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT h, sum(CASE WHEN id >= 1000 THEN 1 ELSE x * 0.000001 END)::text FROM f GROUP BY 1";
+    star.capture(query, "DELETE FROM f")?;
+    assert!(star.is_corrected(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
+    assert!(!star.is_corrected(query, "DELETE FROM f WHERE id < 1000")?);
+    Ok(())
+}
+
+#[test]
+fn inserted_rows_join_their_key_where_it_lies() -> Result<()> {
+    let mut star = Star::on(3)?;
+    let query = "SELECT max(total), count(*) FROM (SELECT a, h, sum(x) total FROM f GROUP BY 1, 2) t";
+    star.capture(query, "INSERT INTO f; UPDATE f SET x")?;
+    let rows = (0..40).map(|a| format!("(-1, {a}, 0, 0, {})", 5000 + a)).collect::<Vec<_>>().join(", ");
+    let statements = format!("INSERT INTO f VALUES {rows}, (-2, NULL, 0, 0, 1); UPDATE f SET x = x + id % 2");
+    star.client.execute("SET gather_limit_rows = 100")?;
+    star.ask(query, &statements)?;
+    let explained = star.client.execute(&format!("EXPLAIN WHAT IF ({statements}) SELECT * FROM c"))?.to_string();
+    assert!(!explained.contains("Shuffle"), "{explained}");
     Ok(())
 }
 
