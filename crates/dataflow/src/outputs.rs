@@ -60,9 +60,6 @@ impl Dataflow {
         let originals = Vec::from_iter((0..outputs.len()).filter(|place| original(*place) == *place));
 
         let mut scans = self.scans(tasks(outputs, &originals), inputs);
-        if std::env::var("WHATIF_TRIAL").is_ok_and(|trial| trial == "separate") {
-            scans = originals.iter().map(|place| tasks(outputs, &[*place])).collect();
-        }
         scans.sort_by_cached_key(|tasks| std::cmp::Reverse(rows_read(&tasks[0].plan, inputs)));
         // The largest scan stands for all in the progress.
         let silent = Storing { progress: None, ..storing.clone() };

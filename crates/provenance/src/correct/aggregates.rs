@@ -21,9 +21,6 @@ impl Corrector<'_> {
         if !is_correctable(plan, self.registry) || self.acts_in(plan) {
             return Ok(None);
         }
-        if std::env::var("WHATIF_TRIAL").is_ok_and(|trial| trial == "swap") {
-            return Ok(None);
-        }
         let rows = self.expanded(input)?;
         let is_now = self.fresh.column(Type::Bool);
         let Some(delta) = self.delta(&rows, is_now)? else { return Ok(None) };

@@ -84,9 +84,7 @@ impl Corrector<'_> {
         let rows = self.as_before(input).filter(picked.clone());
         let share = PICKED_TERM_COST * passing;
         let terms = passing * self.finest_terms as f64;
-        if std::env::var("WHATIF_TRIAL").is_ok_and(|trial| trial == "doubled")
-            || terms <= self.context.thresholds.shrink(DOUBLED_TERMS_MAX) as f64
-        {
+        if terms <= self.context.thresholds.shrink(DOUBLED_TERMS_MAX) as f64 {
             return vec![Delta { rows: self.doubled(rows, vary, is_now), picked, share }];
         }
         let now = Plan::Vary { input: Box::new(rows), vary: vary.clone() };
