@@ -217,8 +217,16 @@ impl Estimate {
                 let source = self.spread(&args[1]);
                 let periods = source.range.zip(literal(&args[0]).and_then(period_micros));
                 let periods = periods.map_or(f64::INFINITY, |((low, high), period)| (high - low) / period + 1.0);
+                let cycle = match (function, literal(&args[0])) {
+                    (Function::Extract, Some(Value::Text(field))) => cycle_of(field),
+                    _ => None,
+                };
                 let range = source.range.filter(|_| *function == Function::DateTrunc);
-                Spread { distinct: source.distinct.min(periods), range }
+                Spread { distinct: cycle.into_iter().fold(source.distinct.min(periods), f64::min), range }
+            }
+            Expr::Call { function: Function::Modulo, args, ty } if ty.is_integer() => {
+                let divisor = literal(&args[1]).and_then(magnitude).map_or(f64::INFINITY, f64::abs);
+                unknown((self.distinct(&args[0]) * self.distinct(&args[1])).min(divisor).max(1.0))
             }
             Expr::Call { function: Function::Case, args, .. } => {
                 unknown(args.chunks(2).filter_map(<[_]>::last).map(|branch| self.distinct(branch)).sum())
@@ -242,6 +250,21 @@ fn period_micros(field: &Value) -> Option<f64> {
         _ => return None,
     };
     Some(days * MICROS_A_DAY)
+}
+
+/// How many values a field of a date takes before it begins again.
+pub fn cycle_of(field: &str) -> Option<f64> {
+    Some(match field {
+        "quarter" => 4.0,
+        "dow" | "isodow" => 7.0,
+        "month" => 12.0,
+        "hour" => 24.0,
+        "day" => 31.0,
+        "week" => 53.0,
+        "minute" => 60.0,
+        "doy" => 366.0,
+        _ => return None,
+    })
 }
 
 fn literal(expr: &Expr) -> Option<&Value> {

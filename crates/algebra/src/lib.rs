@@ -19,7 +19,7 @@ mod traverse;
 
 pub use defer::{Lookup, defer};
 pub use distinct::without_distinct;
-pub use estimate::{Estimate, estimate_rows};
+pub use estimate::{Estimate, cycle_of, estimate_rows};
 pub use existence::condense;
 pub use join_keys::{JoinKey, join_keys};
 pub use optimize::{optimize, prune};

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use algebra::{ColumnStatistics, JoinKind, Plan, Source};
+use algebra::{ColumnStatistics, JoinKind, Plan, Source, cycle_of};
 use exact::{Bounds, Column, Expr, Fold, Function, Type, Value};
 use serde::{Deserialize, Serialize};
 
@@ -263,21 +263,6 @@ fn clamped_span(case: &[Expr]) -> Option<f64> {
     };
     let end = |end: &Expr| magnitude(end.clone().simplify().ok()?.literal()?);
     Some((end(high)? - end(low)?).abs())
-}
-
-/// How many values a field of a date takes before it begins again.
-fn cycle_of(field: &str) -> Option<f64> {
-    Some(match field {
-        "quarter" => 4.0,
-        "dow" | "isodow" => 7.0,
-        "month" => 12.0,
-        "hour" => 24.0,
-        "day" => 31.0,
-        "week" => 53.0,
-        "minute" => 60.0,
-        "doy" => 366.0,
-        _ => return None,
-    })
 }
 
 fn days_in(field: &str) -> Option<f64> {

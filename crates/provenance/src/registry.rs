@@ -15,8 +15,9 @@ use crate::valuation::Valuation;
 
 /// A key with this share of its rows as distinct values folds too little to be worth grouping by.
 const NEAR_UNIQUE: f64 = 0.9;
-/// Nor does one with so few rows for each value, if the other keys have many more combinations than those rows.
+/// A key with no more rows for each value can fold them only so far. That bounds the loss if they are left ungrouped.
 const FEW_ROWS_A_VALUE: f64 = 32.0;
+/// Keys with so many combinations for each row leave nearly every row in a group of its own.
 const SCATTERED: f64 = 4.0;
 /// Fewer rows than this are grouped in any case, since it costs little to find out.
 const SCATTERED_ROWS_MIN: f64 = 500_000.0;
@@ -117,8 +118,10 @@ impl Registry {
             return true;
         };
         // Keys may well depend on each other, so they are taken to be independent only where little could be lost.
-        let of_its_table = keys.iter().map(|key| estimates.column(*key)).filter(|key| key.origin == finest.origin);
-        let combinations: f64 = of_its_table.map(|key| key.distinct).product();
+        let of_largest_table = keys.iter().map(|key| estimates.column(*key));
+        let is_largest = |key: &&ColumnEstimate| key.origin.is_some_and(|origin| origin.rows as f64 >= rows);
+        let combinations = of_largest_table.filter(is_largest).map(|key| key.distinct).product::<f64>()
+            * if is_largest(&finest) { 1.0 } else { finest.distinct };
         let is_scattered = finest.distinct * FEW_ROWS_A_VALUE >= rows && combinations >= SCATTERED * rows;
         finest.distinct < NEAR_UNIQUE * rows && !(is_scattered && rows >= SCATTERED_ROWS_MIN)
     }

@@ -24,3 +24,21 @@ pub fn key_hashes(keys: &Vector) -> Vec<u64> {
     keys.mix_hashes(&mut hashes);
     hashes
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hashes_of_a_shard_end_where_its_neighbours_begin() {
+        for shards in [1, 3, 7, 64] {
+            for shard in 0..shards {
+                let [least, greatest] = hashes_of(shard, shards).map(|end| end.abs_diff(i64::MIN));
+                let home = |hash: Option<u64>| hash.map(|hash| shard_of(hash, shards));
+                assert_eq!([home(Some(least)), home(Some(greatest))], [Some(shard); 2]);
+                assert_eq!(home(least.checked_sub(1)), shard.checked_sub(1));
+                assert_eq!(home(greatest.checked_add(1)), Some(shard + 1).filter(|next| *next < shards));
+            }
+        }
+    }
+}

@@ -1,9 +1,9 @@
 //! Correcting an aggregate: its stored result, with the changed rows as they are now, and without them as they were.
 //!
 //! Not all can be taken back. Subtraction cannot tell a sum of zero from a sum of nothing, which is NULL or a group that
-//! has vanished; and if the greatest value is taken out, the next greatest is unknown; nor always the
-//! places that a sum shows (`scales`). All are rare when few rows
-//! change. The plan tests for them and gives up, and the scenario is then answered by a scan.
+//! has vanished. If the greatest value is taken out, the next greatest is unknown. A sum may lose the only rows that had
+//! all its decimal places (`scales`). All three are rare when few rows change. The plan tests for them and gives up, and
+//! the scenario is then answered by a scan.
 
 use algebra::Plan;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};

@@ -51,7 +51,7 @@ struct Corrector<'a> {
     valuation: &'a Valuation<'a>,
     /// The classes that are corrected for. Any others that the scenario uses are live in the coarser level.
     few: Classes,
-    /// Those of the level that it starts from.
+    /// How many terms the level has in which the changes are looked for.
     finest_terms: u64,
     context: CostContext,
     fresh: Fresh,

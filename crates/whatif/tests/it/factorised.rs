@@ -233,7 +233,40 @@ fn inserted_rows_join_their_key_where_it_lies() -> Result<()> {
     star.client.execute("SET gather_limit_rows = 100")?;
     star.ask(query, &statements)?;
     let explained = star.client.execute(&format!("EXPLAIN WHAT IF ({statements}) SELECT * FROM c"))?.to_string();
-    assert!(!explained.contains("Shuffle"), "{explained}");
+    assert!(!explained.contains("Shuffle") && !explained.contains("table executor"), "{explained}");
+    Ok(())
+}
+
+#[test]
+fn inserted_keys_of_any_type_find_their_shard() -> Result<()> {
+    let mut star = Star::on(3)?;
+    for (ty, key) in [("text", "a::text"), ("numeric(8, 2)", "a / 4.0"), ("date", "DATE '2020-01-01' + a")] {
+        star.client.execute(&format!(
+            "DROP TABLE IF EXISTS g; CREATE TABLE g (id int, k {ty}, x int) DISTRIBUTED BY (k); \
+             INSERT INTO g SELECT id, {key}, x FROM f"
+        ))?;
+        let query = "SELECT max(total), count(*) FROM (SELECT k, sum(x) total FROM g GROUP BY 1) t";
+        star.capture(query, "INSERT INTO g; UPDATE g SET x")?;
+        let rows = Vec::from_iter((0..40).map(|a| format!("(-1, {}, 1)", key.replacen('a', &a.to_string(), 1))));
+        star.ask(query, &format!("INSERT INTO g VALUES {}; UPDATE g SET x = x + id % 2", rows.join(", ")))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_join_on_the_hour_alone_is_known_to_multiply() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.client.execute(
+        "CREATE TABLE g (made timestamp, x int); \
+         INSERT INTO g SELECT TIMESTAMP '2026-01-01' + id * INTERVAL '7 minutes', x FROM f",
+    )?;
+    let explained = star.client.execute(
+        "EXPLAIN SELECT sum(x * z) FROM g JOIN b ON b = x \
+         JOIN p ON p.m = b.m AND p.h = extract(hour FROM made)::integer",
+    )?;
+    let joins = explained.to_string();
+    let mut joins = joins.lines().filter(|line| line.contains("join") && line.contains("extract"));
+    assert!(joins.all(|line| line.contains(';')), "{explained}");
     Ok(())
 }
 
