@@ -1,7 +1,8 @@
 //! The change in a plan's rows, as a Z-set: rows that the scenario adds, and rows that it takes away.
 //!
-//! A changed row is there twice, as it is now and as it was. Where a change reaches an operator on two ways,
-//! `L′ ⋈ R′ − L ⋈ R` is `ΔL ⋈ R′ + L ⋈ ΔR`.
+//! A changed row is there twice, as it is now and as it was. Finding the changed terms is most of the work, so it is done
+//! once: each is doubled, and the statements act on only one of the two copies. Where a change reaches an operator on
+//! two ways, `L′ ⋈ R′ − L ⋈ R` is `ΔL ⋈ R′ + L ⋈ ΔR`.
 
 use algebra::{JoinKind, Plan, Vary};
 use exact::{Column, Expr, Result};
@@ -13,8 +14,6 @@ use crate::classes::Line;
 
 /// What a changed term costs, in terms of a scan: it is picked out, and then evaluated twice.
 const PICKED_TERM_COST: f64 = 3.0;
-/// With no more picked terms than this, finding them is most of the work.
-const DOUBLED_TERMS_MAX: u64 = 50_000;
 
 /// A part of the change in a plan's rows.
 pub(super) struct Delta {
@@ -37,7 +36,7 @@ impl Corrector<'_> {
             Plan::Scan { .. } => {
                 parts.push(Delta { rows: plan.clone().extend(is_now, true.into()), picked: vec![], share: 0.0 });
             }
-            Plan::Vary { input, vary } if self.acts_at(plan) => parts.extend(self.picked_rows(input, vary, is_now)),
+            Plan::Vary { input, vary } if self.acts_at(plan) => parts.push(self.doubled(input, vary, is_now)),
             Plan::Join { kind: JoinKind::Full, .. } | Plan::Sort { .. } | Plan::Limit { .. } => return Ok(None),
             Plan::Join { kind, left, right, on } if *kind != JoinKind::Inner && self.acts_in(right) => {
                 let keys = Vec::from_iter(equal_columns(left, on).into_iter().map(|(ours, _)| ours));
@@ -74,39 +73,22 @@ impl Corrector<'_> {
         operator
     }
 
-    /// The rows that the statements pick, as they leave them and as they found them.
-    fn picked_rows(&mut self, input: &Plan, vary: &Vary, is_now: Column) -> Vec<Delta> {
+    /// The picked rows, each twice. The classes that are corrected for act only on the copy that `is_now`.
+    fn doubled(&mut self, input: &Plan, vary: &Vary, is_now: Column) -> Delta {
         let conditions = self.picked(vary);
-        let passing = self.share_passing(input, &conditions);
+        let share = PICKED_TERM_COST * self.share_passing(input, &conditions);
         // Both ends of a range have to be in one condition, for its terms to be found without a scan.
         let by_columns = conditions.chunk_by(|a, b| a.columns() == b.columns());
         let picked = Vec::from_iter(by_columns.map(|alike| Expr::all(alike.to_vec())));
-        let rows = self.as_before(input).filter(picked.clone());
-        let share = PICKED_TERM_COST * passing;
-        let terms = passing * self.finest_terms as f64;
-        if terms <= self.context.thresholds.shrink(DOUBLED_TERMS_MAX) as f64 {
-            return vec![Delta { rows: self.doubled(rows, vary, is_now), picked, share }];
-        }
-        let now = Plan::Vary { input: Box::new(rows), vary: vary.clone() };
-        let versions = [(self.as_before(&now), false), (now, true)];
-        let part = |(rows, version): (Plan, bool)| Delta {
-            rows: rows.extend(is_now, version.into()),
-            picked: picked.clone(),
-            share: share / 2.0,
-        };
-        versions.map(part).into()
-    }
 
-    /// Each row twice. The classes that are corrected for act only on the copy that `is_now`.
-    fn doubled(&mut self, rows: Plan, vary: &Vary, is_now: Column) -> Plan {
         let copies = Plan::Values { columns: vec![is_now], rows: vec![vec![true.into()], vec![false.into()]] };
-        let mut rows = rows.join(JoinKind::Inner, copies, vec![]);
+        let mut rows = self.as_before(input).filter(picked.clone()).join(JoinKind::Inner, copies, vec![]);
         let mut vary = vary.clone();
         for (_, scope) in vary.classes.iter_mut().filter(|(class, _)| self.few.contains(&Line::Edit(*class))) {
             let within = Expr::all(scope.iter().chain([&is_now]).copied().map(Expr::from));
             *scope = Some(name(&mut rows, within, &mut self.fresh));
         }
-        Plan::Vary { input: Box::new(rows), vary }
+        Delta { rows: Plan::Vary { input: Box::new(rows), vary }, picked, share }
     }
 
     /// The changed runs by one of these keys, as they are now and as they were.

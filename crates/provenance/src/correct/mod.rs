@@ -51,8 +51,6 @@ struct Corrector<'a> {
     valuation: &'a Valuation<'a>,
     /// The classes that are corrected for. Any others that the scenario uses are live in the coarser level.
     few: Classes,
-    /// How many terms the level has in which the changes are looked for.
-    finest_terms: u64,
     context: CostContext,
     fresh: Fresh,
     /// An estimate of the plan's work so far, in terms read.
@@ -84,7 +82,6 @@ impl Polynomials {
                 registry: &self.registry,
                 valuation,
                 few,
-                finest_terms: self.terms(start),
                 context,
                 fresh: Fresh::after([&coarse.residual]),
                 cost_terms: 0.0,
