@@ -5,7 +5,7 @@
 
 use arrow::array::{Array, make_view};
 use arrow::buffer::NullBuffer;
-use exact::{Data, Type, Value, Vector, lanes};
+use exact::{Data, Numeric, Shown, Type, Value, Vector, lanes};
 use hashbrown::HashMap;
 
 use crate::integers::Integers;
@@ -215,6 +215,7 @@ pub struct Interner {
     /// By the view, which holds the whole of a short text.
     short: HashMap<u128, u32>,
     long: HashMap<Box<str>, u32>,
+    numbers: HashMap<Shown, u32>,
     other: HashMap<Value, u32>,
     long_bytes: usize,
 }
@@ -222,7 +223,7 @@ pub struct Interner {
 impl Interner {
     /// How many different values it has numbered.
     pub fn len(&self) -> usize {
-        self.short.len() + self.long.len() + self.other.len()
+        self.short.len() + self.long.len() + self.numbers.len() + self.other.len()
     }
 
     /// Whether it has numbered no value.
@@ -237,6 +238,13 @@ impl Interner {
 
     /// Each row's number. A value that is new gets the next.
     pub fn ids(&mut self, vector: &Vector) -> Vec<u32> {
+        if let Some(numbers) = vector.shown_numbers() {
+            let id = |number| match number {
+                Some(number) => self.number_id(number),
+                None => self.id(Value::Null),
+            };
+            return numbers.map(id).collect();
+        }
         let Data::Text(texts) = &vector.data else {
             return (0..vector.len).map(|row| self.id(vector.value(row))).collect();
         };
@@ -268,7 +276,7 @@ impl Interner {
             Data::Text(texts) => text(texts.value(row)),
             _ => match vector.value(row) {
                 Value::Text(value) => text(&value),
-                value => self.other.get(&value),
+                value => shown(&value).map_or_else(|| self.other.get(&value), |number| self.numbers.get(&number)),
             },
         };
         (0..vector.len).map(move |row| id(row).copied())
@@ -279,8 +287,14 @@ impl Interner {
         match value {
             Value::Text(text) if text.len() <= INLINE_BYTES => self.short_id(make_view(text.as_bytes(), 0, 0)),
             Value::Text(text) => self.long_id(&text),
+            _ if let Some(number) = shown(&value) => self.number_id(number),
             _ => *self.other.entry(value).or_insert(next),
         }
+    }
+
+    fn number_id(&mut self, number: Shown) -> u32 {
+        let next = self.len() as u32;
+        *self.numbers.entry(number).or_insert(next)
     }
 
     #[inline]
@@ -305,7 +319,15 @@ impl Interner {
 
     /// The values, by their numbers.
     pub fn into_vector(self, ty: Type) -> Vector {
+        if ty == Type::Numeric && self.other.keys().all(Value::is_null) {
+            let mut numbers = vec![None; self.len()];
+            self.numbers.into_iter().for_each(|(number, id)| numbers[id as usize] = Some(number));
+            return Vector::from_shown_numbers(&numbers);
+        }
         let mut values = vec![Value::Null; self.len()];
+        for ((digits, places), id) in self.numbers {
+            values[id as usize] = Value::Numeric(Numeric::new(digits, places));
+        }
         for (view, id) in self.short {
             let text = &view.to_le_bytes()[4..][..view as u32 as usize];
             values[id as usize] = Value::Text(str::from_utf8(text).expect("the view came from a text").into());
@@ -314,4 +336,8 @@ impl Interner {
         self.other.into_iter().for_each(|(value, id)| values[id as usize] = value);
         Vector::from_values(&values, ty)
     }
+}
+
+fn shown(value: &Value) -> Option<Shown> {
+    if let Value::Numeric(number) = value { Some((value.digits()?, number.scale)) } else { None }
 }

@@ -14,7 +14,7 @@ pub use self::builder::Builder;
 use crate::kernel::text::MAX_INLINE;
 use crate::kernel::{Digits, Number, lanes};
 use crate::numeric::{TENS, write_decimal};
-use crate::{Function, Result, Type, Value};
+use crate::{Function, Numeric, Result, Type, Value};
 
 /// Cheap to clone and to slice.
 #[derive(Clone, Debug)]
@@ -105,10 +105,35 @@ impl Vector {
             Data::Bool(bits) => Value::Bool(bits.value(row)),
             Data::Narrow { values, .. } => Value::from_digits(values[row].into(), self.ty),
             Data::Wide(values) => Value::from_digits(values[row], self.ty),
-            Data::Scaled(_) => Value::Numeric(Number::of(self).expect("scaled digits fit 128 bits").at(row)),
+            Data::Scaled(scaled) => {
+                let (digits, places) = scaled.shown(row);
+                Value::Numeric(Numeric::new(digits, places))
+            }
             Data::Text(texts) => Value::Text(texts.value(row).into()),
             Data::Values(values) => values[row].clone(),
         }
+    }
+
+    /// Each row's digits and places, if they are numbers of at most 128 bits whose places may differ.
+    ///
+    /// Unlike [`Vector::values`], it allocates nothing for a row.
+    pub fn shown_numbers(&self) -> Option<impl Iterator<Item = Option<Shown>>> {
+        let Data::Scaled(scaled) = &self.data else { return None };
+        governor::checkpoint();
+        Some((0..self.len).map(|row| (!self.is_null(row)).then(|| scaled.shown(row))))
+    }
+
+    /// The inverse of [`Vector::shown_numbers`].
+    pub fn from_shown_numbers(numbers: &[Option<Shown>]) -> Vector {
+        let nulls = numbers.contains(&None).then(|| numbers.iter().map(Option::is_some).collect());
+        if let Some(number) = from_numerics(numbers.iter().map(|number| number.or(Some((0, 0)))), Type::Numeric) {
+            return number.into_vector(Type::Numeric, numbers.len(), nulls);
+        }
+        let value = |(digits, places)| Value::Numeric(Numeric::new(digits, places));
+        Vector::from_values(
+            &Vec::from_iter(numbers.iter().map(|number| number.map_or(Value::Null, value))),
+            Type::Numeric,
+        )
     }
 
     pub fn values(&self) -> impl Iterator<Item = Value> {
@@ -210,6 +235,24 @@ impl Vector {
             Data::Values(values) => values.iter().map(Value::size_bytes).sum(),
         };
         size_of::<Vector>() + data + self.nulls.as_ref().map_or(0, |_| self.len / 8)
+    }
+}
+
+/// A number as it is shown: its digits, and how many of them are behind the point.
+pub type Shown = (i128, u16);
+
+impl Scaled {
+    fn shown(&self, row: usize) -> Shown {
+        let digits_in = |vector: &Vector| match &vector.data {
+            Data::Narrow { values, .. } => values[row].into(),
+            Data::Wide(values) => values[row],
+            _ => vector.value(row).digits().expect("scaled digits fit 128 bits"),
+        };
+        let (digits, places) = (digits_in(&self.fixed), digits_in(&self.places) as u16);
+        match usize::from(self.fixed.ty.scale() - places) {
+            0 => (digits, places),
+            hidden => (TENS.get(hidden).map_or(0, |power| digits / power), places),
+        }
     }
 }
 

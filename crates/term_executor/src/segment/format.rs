@@ -1,7 +1,7 @@
 //! The bytes of a segment: packed bits and lists of values, then a header that says where each lies, then a footer.
 //!
 //! ```text
-//! bits … | header (postcard) | header's length (u32) | "WIT4"
+//! bits … | header (postcard) | header's length (u32) | "WIT5"
 //! ```
 //!
 //! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use exact::{Error, Result, Type, Value, Vector};
+use exact::{Error, Result, Shown, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::column::StoredColumn;
@@ -19,7 +19,7 @@ use super::permutation::Permutation;
 use super::prefetch::CACHE_LINE_BYTES;
 use crate::integers;
 
-const MAGIC: &[u8; 4] = b"WIT4";
+const MAGIC: &[u8; 4] = b"WIT5";
 
 /// The encoder starts a new segment here, which bounds its memory.
 pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
@@ -207,16 +207,33 @@ impl Reader<'_> {
     }
 }
 
+/// A column that is not made of integers.
+#[derive(Serialize, Deserialize)]
+enum List {
+    Values(Vec<Value>),
+    /// Sums of `greatest(fee, charge)` and the like are nearly all different, and too many to make a [`Value`] of each.
+    Numbers(Vec<Option<Shown>>),
+}
+
+impl List {
+    fn to_bytes(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("values serialise").into()
+    }
+}
+
 pub fn write_list(vector: &Vector) -> Bytes {
-    let values: Vec<Value> = (0..vector.len).map(|row| vector.value(row)).collect();
-    postcard::to_stdvec(&values).expect("values serialise").into()
+    let numbers = vector.shown_numbers().map(|numbers| List::Numbers(numbers.collect()));
+    numbers.unwrap_or_else(|| List::Values(vector.values().collect())).to_bytes()
 }
 
 /// Of a list that was just written.
 pub fn take_from_list(list: &[u8], rows: &[u32]) -> Bytes {
-    let values: Vec<Value> = postcard::from_bytes(list).expect("it was just written");
-    let taken: Vec<&Value> = rows.iter().map(|row| &values[*row as usize]).collect();
-    postcard::to_stdvec(&taken).expect("values serialise").into()
+    let rows = rows.iter().map(|row| *row as usize);
+    let taken = match postcard::from_bytes(list).expect("it was just written") {
+        List::Values(values) => List::Values(rows.map(|row| values[row].clone()).collect()),
+        List::Numbers(numbers) => List::Numbers(rows.map(|row| numbers[row]).collect()),
+    };
+    taken.to_bytes()
 }
 
 pub fn read_list(list: &[u8], ty: Type, rows: usize) -> Result<Vector> {
@@ -231,6 +248,11 @@ pub fn read_list(list: &[u8], ty: Type, rows: usize) -> Result<Vector> {
         | (Value::Float(_), Type::Float4 | Type::Float8) => true,
         _ => false,
     };
-    let values: Vec<Value> = postcard::from_bytes(list).map_err(|_| damaged())?;
-    if values.len() == rows && values.iter().all(fits) { Ok(Vector::from_values(&values, ty)) } else { Err(damaged()) }
+    match postcard::from_bytes(list).map_err(|_| damaged())? {
+        List::Values(values) if values.len() == rows && values.iter().all(fits) => Ok(Vector::from_values(&values, ty)),
+        List::Numbers(numbers) if numbers.len() == rows && ty == Type::Numeric => {
+            Ok(Vector::from_shown_numbers(&numbers))
+        }
+        _ => Err(damaged()),
+    }
 }
