@@ -10,6 +10,8 @@ taskset -c 0 whatif node --data /tmp/costs --sql 127.0.0.1:5432 &
 whatif-bench setup --addresses 127.0.0.1:5432 --calls 15000000 --costs    # it works on a cluster too
 ```
 
+Passes were later replaced by one plan with several outputs, and [factorised.md](factorised.md) has newer figures.
+
 ## Where it stood
 
 The latest figures are [further down](#what-those-two-changes-came-to).

@@ -11,7 +11,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use super::digits::{Digits, multiply};
 use super::divide::divide_wide;
 use crate::numeric::{Leading, Rounding, TENS, quotient_scale};
-use crate::{Data, Function, Numeric, Scaled, Type, Value, Vector};
+use crate::{Data, Function, Scaled, Type, Value, Vector};
 
 /// The most places that kernels work with. Beyond it PostgreSQL's limits on scale start to matter.
 const MAX_KERNEL_SCALE: u16 = 1000;
@@ -66,11 +66,6 @@ impl Number {
             }
         };
         Vector { ty, len, data, nulls }
-    }
-
-    /// One row's value.
-    pub fn at(&self, row: usize) -> Numeric {
-        Numeric::new(self.digits.at(row), self.scale).round(self.places.at(row) as i64, Rounding::Truncate)
     }
 
     /// Its digits at a scale that is no smaller.
