@@ -49,5 +49,5 @@ pub use numeric::{Numeric, Rounding};
 pub use series::{Series, SeriesCursor};
 pub use types::{Coercion, Type};
 pub use value::Value;
-pub use vector::{Builder, Data, Scaled, Shown, Vector};
+pub use vector::{Builder, Data, Scaled, SmallNumeric, Vector};
 pub use window::{Exclusion, FrameBound, FrameUnit, OrderedSet, SortedRows, WindowCall, WindowFrame, WindowFunction};

@@ -5,7 +5,7 @@
 
 use arrow::array::{Array, make_view};
 use arrow::buffer::NullBuffer;
-use exact::{Data, Numeric, Shown, Type, Value, Vector, lanes};
+use exact::{Data, SmallNumeric, Type, Value, Vector, lanes};
 use hashbrown::HashMap;
 
 use crate::integers::Integers;
@@ -215,7 +215,7 @@ pub struct Interner {
     /// By the view, which holds the whole of a short text.
     short: HashMap<u128, u32>,
     long: HashMap<Box<str>, u32>,
-    numbers: HashMap<Shown, u32>,
+    numbers: HashMap<SmallNumeric, u32>,
     other: HashMap<Value, u32>,
     long_bytes: usize,
 }
@@ -238,7 +238,7 @@ impl Interner {
 
     /// Each row's number. A value that is new gets the next.
     pub fn ids(&mut self, vector: &Vector) -> Vec<u32> {
-        if let Some(numbers) = vector.shown_numbers() {
+        if let Some(numbers) = vector.small_numerics() {
             let id = |number| match number {
                 Some(number) => self.number_id(number),
                 None => self.id(Value::Null),
@@ -276,7 +276,9 @@ impl Interner {
             Data::Text(texts) => text(texts.value(row)),
             _ => match vector.value(row) {
                 Value::Text(value) => text(&value),
-                value => shown(&value).map_or_else(|| self.other.get(&value), |number| self.numbers.get(&number)),
+                value => {
+                    small_numeric(&value).map_or_else(|| self.other.get(&value), |number| self.numbers.get(&number))
+                }
             },
         };
         (0..vector.len).map(move |row| id(row).copied())
@@ -287,12 +289,12 @@ impl Interner {
         match value {
             Value::Text(text) if text.len() <= INLINE_BYTES => self.short_id(make_view(text.as_bytes(), 0, 0)),
             Value::Text(text) => self.long_id(&text),
-            _ if let Some(number) = shown(&value) => self.number_id(number),
+            _ if let Some(number) = small_numeric(&value) => self.number_id(number),
             _ => *self.other.entry(value).or_insert(next),
         }
     }
 
-    fn number_id(&mut self, number: Shown) -> u32 {
+    fn number_id(&mut self, number: SmallNumeric) -> u32 {
         let next = self.len() as u32;
         *self.numbers.entry(number).or_insert(next)
     }
@@ -322,12 +324,10 @@ impl Interner {
         if ty == Type::Numeric && self.other.keys().all(Value::is_null) {
             let mut numbers = vec![None; self.len()];
             self.numbers.into_iter().for_each(|(number, id)| numbers[id as usize] = Some(number));
-            return Vector::from_shown_numbers(&numbers);
+            return Vector::from_small_numerics(&numbers);
         }
         let mut values = vec![Value::Null; self.len()];
-        for ((digits, places), id) in self.numbers {
-            values[id as usize] = Value::Numeric(Numeric::new(digits, places));
-        }
+        self.numbers.into_iter().for_each(|(number, id)| values[id as usize] = number.into());
         for (view, id) in self.short {
             let text = &view.to_le_bytes()[4..][..view as u32 as usize];
             values[id as usize] = Value::Text(str::from_utf8(text).expect("the view came from a text").into());
@@ -338,6 +338,10 @@ impl Interner {
     }
 }
 
-fn shown(value: &Value) -> Option<Shown> {
-    if let Value::Numeric(number) = value { Some((value.digits()?, number.scale)) } else { None }
+fn small_numeric(value: &Value) -> Option<SmallNumeric> {
+    if let Value::Numeric(number) = value {
+        Some(SmallNumeric { digits: value.digits()?, scale: number.scale })
+    } else {
+        None
+    }
 }

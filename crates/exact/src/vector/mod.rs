@@ -105,10 +105,7 @@ impl Vector {
             Data::Bool(bits) => Value::Bool(bits.value(row)),
             Data::Narrow { values, .. } => Value::from_digits(values[row].into(), self.ty),
             Data::Wide(values) => Value::from_digits(values[row], self.ty),
-            Data::Scaled(scaled) => {
-                let (digits, places) = scaled.shown(row);
-                Value::Numeric(Numeric::new(digits, places))
-            }
+            Data::Scaled(scaled) => scaled.at(row).into(),
             Data::Text(texts) => Value::Text(texts.value(row).into()),
             Data::Values(values) => values[row].clone(),
         }
@@ -117,23 +114,21 @@ impl Vector {
     /// Each row's digits and places, if they are numbers of at most 128 bits whose places may differ.
     ///
     /// Unlike [`Vector::values`], it allocates nothing for a row.
-    pub fn shown_numbers(&self) -> Option<impl Iterator<Item = Option<Shown>>> {
+    pub fn small_numerics(&self) -> Option<impl Iterator<Item = Option<SmallNumeric>>> {
         let Data::Scaled(scaled) = &self.data else { return None };
         governor::checkpoint();
-        Some((0..self.len).map(|row| (!self.is_null(row)).then(|| scaled.shown(row))))
+        Some((0..self.len).map(|row| (!self.is_null(row)).then(|| scaled.at(row))))
     }
 
-    /// The inverse of [`Vector::shown_numbers`].
-    pub fn from_shown_numbers(numbers: &[Option<Shown>]) -> Vector {
+    /// The inverse of [`Vector::small_numerics`].
+    pub fn from_small_numerics(numbers: &[Option<SmallNumeric>]) -> Vector {
         let nulls = numbers.contains(&None).then(|| numbers.iter().map(Option::is_some).collect());
-        if let Some(number) = from_numerics(numbers.iter().map(|number| number.or(Some((0, 0)))), Type::Numeric) {
+        let parts = numbers.iter().map(|number| Some(number.map_or((0, 0), |number| (number.digits, number.scale))));
+        if let Some(number) = from_numerics(parts, Type::Numeric) {
             return number.into_vector(Type::Numeric, numbers.len(), nulls);
         }
-        let value = |(digits, places)| Value::Numeric(Numeric::new(digits, places));
-        Vector::from_values(
-            &Vec::from_iter(numbers.iter().map(|number| number.map_or(Value::Null, value))),
-            Type::Numeric,
-        )
+        let values = Vec::from_iter(numbers.iter().map(|number| number.map_or(Value::Null, Value::from)));
+        Vector::from_values(&values, Type::Numeric)
     }
 
     pub fn values(&self) -> impl Iterator<Item = Value> {
@@ -238,21 +233,32 @@ impl Vector {
     }
 }
 
-/// A number as it is shown: its digits, and how many of them are behind the point.
-pub type Shown = (i128, u16);
+/// A [`Numeric`] whose digits fit 128 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct SmallNumeric {
+    pub digits: i128,
+    pub scale: u16,
+}
+
+impl From<SmallNumeric> for Value {
+    fn from(number: SmallNumeric) -> Value {
+        Value::Numeric(Numeric::new(number.digits, number.scale))
+    }
+}
 
 impl Scaled {
-    fn shown(&self, row: usize) -> Shown {
+    fn at(&self, row: usize) -> SmallNumeric {
         let digits_in = |vector: &Vector| match &vector.data {
             Data::Narrow { values, .. } => values[row].into(),
             Data::Wide(values) => values[row],
             _ => vector.value(row).digits().expect("scaled digits fit 128 bits"),
         };
-        let (digits, places) = (digits_in(&self.fixed), digits_in(&self.places) as u16);
-        match usize::from(self.fixed.ty.scale() - places) {
-            0 => (digits, places),
-            hidden => (TENS.get(hidden).map_or(0, |power| digits / power), places),
-        }
+        let (digits, scale) = (digits_in(&self.fixed), digits_in(&self.places) as u16);
+        let digits = match usize::from(self.fixed.ty.scale() - scale) {
+            0 => digits,
+            hidden => TENS.get(hidden).map_or(0, |power| digits / power),
+        };
+        SmallNumeric { digits, scale }
     }
 }
 

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use exact::{Error, Result, Shown, Type, Value, Vector};
+use exact::{Error, Result, SmallNumeric, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::column::StoredColumn;
@@ -212,7 +212,7 @@ impl Reader<'_> {
 enum List {
     Values(Vec<Value>),
     /// Sums of `greatest(fee, charge)` and the like are nearly all different, and too many to make a [`Value`] of each.
-    Numbers(Vec<Option<Shown>>),
+    Numbers(Vec<Option<SmallNumeric>>),
 }
 
 impl List {
@@ -222,7 +222,7 @@ impl List {
 }
 
 pub fn write_list(vector: &Vector) -> Bytes {
-    let numbers = vector.shown_numbers().map(|numbers| List::Numbers(numbers.collect()));
+    let numbers = vector.small_numerics().map(|numbers| List::Numbers(numbers.collect()));
     numbers.unwrap_or_else(|| List::Values(vector.values().collect())).to_bytes()
 }
 
@@ -251,7 +251,7 @@ pub fn read_list(list: &[u8], ty: Type, rows: usize) -> Result<Vector> {
     match postcard::from_bytes(list).map_err(|_| damaged())? {
         List::Values(values) if values.len() == rows && values.iter().all(fits) => Ok(Vector::from_values(&values, ty)),
         List::Numbers(numbers) if numbers.len() == rows && ty == Type::Numeric => {
-            Ok(Vector::from_shown_numbers(&numbers))
+            Ok(Vector::from_small_numerics(&numbers))
         }
         _ => Err(damaged()),
     }

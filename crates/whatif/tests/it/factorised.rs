@@ -248,7 +248,10 @@ fn inserted_keys_of_any_type_find_their_shard() -> Result<()> {
         let query = "SELECT max(total), count(*) FROM (SELECT k, sum(x) total FROM g GROUP BY 1) t";
         star.capture(query, "INSERT INTO g; UPDATE g SET x")?;
         let rows = Vec::from_iter((0..40).map(|a| format!("(-1, {}, 1)", key.replacen('a', &a.to_string(), 1))));
-        star.ask(query, &format!("INSERT INTO g VALUES {}; UPDATE g SET x = x + id % 2", rows.join(", ")))?;
+        let statements = format!("INSERT INTO g VALUES {}; UPDATE g SET x = x + id % 2", rows.join(", "));
+        star.ask(query, &statements)?;
+        let explained = star.client.execute(&format!("EXPLAIN WHAT IF ({statements}) SELECT * FROM c"))?.to_string();
+        assert!(explained.contains("own hashes"), "{explained}");
     }
     Ok(())
 }
@@ -265,8 +268,8 @@ fn a_join_on_the_hour_alone_is_known_to_multiply() -> Result<()> {
          JOIN p ON p.m = b.m AND p.h = extract(hour FROM made)::integer",
     )?;
     let joins = explained.to_string();
-    let mut joins = joins.lines().filter(|line| line.contains("join") && line.contains("extract"));
-    assert!(joins.all(|line| line.contains(';')), "{explained}");
+    let on_hour = joins.lines().find(|line| line.contains("join") && line.contains("extract"));
+    assert!(on_hour.is_some_and(|line| line.contains(';')), "{explained}");
     Ok(())
 }
 
@@ -311,4 +314,24 @@ fn a_corrected_sum_of_zero_is_left_to_a_scan_on_a_cluster_too() -> Result<()> {
     assert!(star.is_corrected(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
     star.ask(query, "DELETE FROM f WHERE b = 7 AND id >= 0")?;
     star.ask(query, "UPDATE f SET x = 0 WHERE b = 7").map(drop)
+}
+
+#[test]
+fn terms_keep_the_scale_of_each_number() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT id % 7, sum(n * k)::text FROM g JOIN a USING (a) GROUP BY 1";
+    for numbers in [
+        "NULL",
+        "CASE WHEN id % 7 < 3 THEN 1.5 WHEN id % 7 < 6 THEN 1.50 END",
+        "CASE WHEN id % 7 = 0 THEN 1e30 WHEN id % 7 = 1 THEN 1e-20 WHEN id % 7 = 2 THEN -x * 0.1 END",
+        "CASE WHEN id = 59000 THEN 1e60 WHEN id % 7 = 0 THEN x ELSE x * 0.01 END",
+    ] {
+        star.client.execute(&format!(
+            "DROP TABLE IF EXISTS g; CREATE TABLE g (id int, a int, n numeric); \
+             INSERT INTO g SELECT id, a, {numbers} FROM f"
+        ))?;
+        star.capture(query, "UPDATE a SET k")?;
+        star.ask(query, "UPDATE a SET k = k + a % 3")?;
+    }
+    Ok(())
 }
