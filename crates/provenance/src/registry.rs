@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
-use exact::{Column, Result};
+use exact::{Column, Expr, Function, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
 
@@ -175,7 +175,11 @@ impl Registry {
         let sources = input.sources();
         let largest =
             sources.iter().filter_map(|source| Some(self.sources.get(source)?.rows)).max().unwrap_or(0) as f64;
-        let rows = estimate_rows(input, &self.sources);
+        let mut input = input.clone();
+        if terms_in(&input).next().is_some() {
+            drop_inequalities(&mut input);
+        }
+        let rows = estimate_rows(&input, &self.sources);
         let is_limited = input.contains(&|node| matches!(node, Plan::Limit { .. } | Plan::Aggregate { .. }));
         groups.min(if is_limited { rows } else { rows.max((rows * largest).sqrt()) }).ceil() as u64
     }
@@ -322,4 +326,15 @@ fn groups_and_input<'p>(plan: &'p Plan, estimates: &Estimates) -> (f64, &'p Plan
         Plan::Aggregate { input, keys, .. } => (estimates.combinations(keys.iter().copied()), input),
         _ => (f64::INFINITY, plan),
     }
+}
+
+/// The ranges of stored terms are not known, and a threshold at its baseline often lets nearly all of them pass.
+fn drop_inequalities(plan: &mut Plan) {
+    use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
+    if let Plan::Filter { conditions, .. } = plan {
+        conditions.retain(|condition| {
+            !matches!(condition, Expr::Call { function: Less | LessOrEqual | Greater | GreaterOrEqual, .. })
+        });
+    }
+    plan.inputs_mut().into_iter().for_each(drop_inequalities);
 }

@@ -251,7 +251,7 @@ fn inserted_keys_of_any_type_find_their_shard() -> Result<()> {
         let statements = format!("INSERT INTO g VALUES {}; UPDATE g SET x = x + id % 2", rows.join(", "));
         star.ask(query, &statements)?;
         let explained = star.client.execute(&format!("EXPLAIN WHAT IF ({statements}) SELECT * FROM c"))?.to_string();
-        assert!(explained.contains("own hashes"), "{explained}");
+        assert!(explained.contains("Semi join hash("), "{explained}");
     }
     Ok(())
 }
