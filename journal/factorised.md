@@ -84,9 +84,21 @@ Outputs that read one table share its scan, and one that is a filter of another 
   the rows 36 times, in captures and in scenarios.
 - A coefficient such as `sum(greatest(fee, charge))` has no fixed scale. Each became a big integer on its way into a segment, and
   again on its way out. That led the profile of five of the six dearest captures that we looked at.
+- Stored terms have no known ranges, so each threshold at its baseline was taken to pass a third of them. Levels that hardly shrank
+  were then tried, merged and thrown away. Estimates of levels now ignore thresholds. No level of Larkspur or `tariffs` changed.
+  TPC-H's `q22` lost one. `q18` got its chain back: its capture takes 4.2×, and its three scenarios 211, 1 and 86 ms against 57, 53 and 56.
+
+`python -m speed costs --seed 0 --cases 48 --rows 1000000`, with the median, the ninth tenth and the worst:
+
+| | At 913d598 | With the first two mended | With all three |
+|---|--:|--:|--:|
+| Capture over plain query, time | 5.2×, 11×, 29× | 3.8×, 8.4×, 28× | 3.2×, 7.7×, 11× |
+| … memory | 2.0×, 14×, 18× | 1.5×, 3.6×, 6.8× | 1.3×, 1.9×, 3.0× |
+| Rerun over scenario | 5.8×, 1.4×, 0.5× | 7.4×, 2.2×, 0.6× | 6.9×, 2.2×, 0.8× |
 
 ## Not solved
 
 - A broad change under `ORDER BY … LIMIT` recomputes every run that it touches. Intervals on runs could rule most of them out.
 - An aggregate of aggregates stores no result for each inner run. Inserting one plan into `best_plan` evaluates all plans again.
+- Seeds 13 and 15 of the cost fuzzer take 11 times their queries. Seed 44 has a scenario slower than its rerun.
 - `REFRESH CAPTURE` does not use the corrections.

@@ -328,6 +328,8 @@ fn groups_and_input<'p>(plan: &'p Plan, estimates: &Estimates) -> (f64, &'p Plan
     }
 }
 
+/// Removes `<`, `<=`, `>` and `>=` from all the plan's filters, so that an estimate takes every row to pass them.
+///
 /// The ranges of stored terms are not known, and a threshold at its baseline often lets nearly all of them pass.
 fn drop_inequalities(plan: &mut Plan) {
     use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
