@@ -27,5 +27,5 @@ carries the sort's columns up to the `LIMIT` and sorts there (`language/src/buil
 ## TPC-DS
 
 `python -m tpcds ADDRESS` loads the data into a node and into a private PostgreSQL, and compares each query as a plain query, as a
-capture and under scenarios. At scale 0.2 on one node (cc6af7f), all 99 agreed in all three ways. At that scale 84 of them have rows,
+capture and under scenarios. At scale 0.2 on one node (cc6af7f, and again ef059e7), all 99 agreed in all three ways. At that scale 84 of them have rows,
 and a scenario changes the rows of 79.
