@@ -60,7 +60,7 @@ fail. To grow it by every operator would try a million sets for one guarded divi
 It still tries 2^15, each in full, if fifteen conjuncts do hold back rows and none can mend the division.
 
 `python -m tpcds ADDRESS --why-not` asks each query about a row that only a scenario gives. It was run on the first 59 queries, at scale 0.2
-on one node of a machine whose load average was about 100 on 32 cores, and before trials were charged as they are now. 48 were answered, three of them cut short.
+on one node of a machine whose load average was about 100 on 32 cores, with a build from just before ef059e7 that charged an operator 2,000 terms. 48 were answered, three of them cut short.
 PostgreSQL's rerun contradicted none, though for one it took too long. For ten the question, and for one the capture, passed the
 30 s that were allowed. Nothing there checks that no explanation is missing; the fuzzer does, on small queries.
 
