@@ -51,9 +51,8 @@ async fn describe_resolved(
     }
     let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at);
     let fields = fields(&mut binder, &scope, &what_if, statement)?;
-    if !matches!(statement.command, Command::Explore { .. }) {
-        ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    }
+    // The binder is now at a point of the sweep, if the statement is one.
+    ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
     Ok(Description { parameters: binder.argument_types(), fields })
 }
 
@@ -119,7 +118,7 @@ async fn run_resolved(
 ) -> Result<Outcome> {
     let statement = resolved.statement();
     access::check_rights(&call.user, &statement.command)?;
-    let Names { mut scope, mentioned, what_if, inner } = names;
+    let Names { mut scope, what_if, inner, .. } = names;
     if call.settings.is_serializable() {
         let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
         read.for_each(|name| call.transaction.note_read(name));
@@ -133,14 +132,7 @@ async fn run_resolved(
         let view = holding.await.map_err(without_position)?;
         scope.views.insert(name, view);
     }
-    let scope = Arc::new(scope);
-    match carry_out(call, loader, &scope, &what_if, resolved).await {
-        // The statements of a sweep or a search mean nothing apart from a point.
-        Err(error) if !what_if.is_empty() && !matches!(statement.command, Command::Explore { .. }) => {
-            Err(ask::first_fault(call, &scope, &mentioned, &what_if, error).boxed().await)
-        }
-        outcome => outcome,
-    }
+    carry_out(call, loader, &Arc::new(scope), &what_if, resolved).await
 }
 
 async fn carry_out(

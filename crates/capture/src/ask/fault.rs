@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use exact::{Code, Error, Result};
-use language::WhatIf;
+use language::{Answer, WhatIf};
 use statement::{Call, Scope};
 
 use super::question::Asker;
@@ -17,7 +17,33 @@ use super::strategy;
 use crate::stored::Capture;
 
 /// The error to report, given the one that reading these `names` under the scenario raised.
-pub async fn first_fault(
+pub(crate) async fn first_fault(
+    call: &Call,
+    scope: &Scope,
+    names: &BTreeSet<String>,
+    what_if: &WhatIf,
+    error: Error,
+) -> Error {
+    if !is_fault(error.code) {
+        return error;
+    }
+    // An answer in `FROM` has a scenario of its own.
+    let quiet = Call { notices: Arc::new(drop), ..call.clone() };
+    for (_, answer) in names.iter().filter_map(|name| scope.answers.get(name)) {
+        if let Answer::WhatIf { capture, what_if } | Answer::Sources { capture, what_if, .. } = answer {
+            let own = BTreeSet::from([capture.text.clone()]);
+            if let Err(fault) = check(&quiet, scope, &own, what_if).await
+                && is_fault(fault.code)
+            {
+                // A position in that string means nothing in the statement around it.
+                return Error { position: None, ..among_statements(&quiet, scope, &own, what_if, fault).await };
+            }
+        }
+    }
+    among_statements(&quiet, scope, names, what_if, error).await
+}
+
+async fn among_statements(
     call: &Call,
     scope: &Scope,
     names: &BTreeSet<String>,
@@ -31,12 +57,11 @@ pub async fn first_fault(
     if let Err(unknown) = super::check_parameters(scope, names, what_if) {
         return unknown;
     }
-    let quiet = Call { notices: Arc::new(drop), ..call.clone() };
     let mut sound = 0;
     let mut faulty = what_if.steps().len();
     while sound + 1 < faulty {
         let middle = sound.midpoint(faulty);
-        match check(&quiet, scope, names, &what_if.first(middle)).await {
+        match check(call, scope, names, &what_if.first(middle)).await {
             Ok(()) => sound = middle,
             Err(earlier) if is_fault(earlier.code) => (faulty, error) = (middle, earlier),
             Err(trouble) => return trouble,

@@ -33,13 +33,20 @@ use statement::{Call, Rows, Scope};
 
 pub(crate) use self::compose::splice;
 pub use self::database::values;
-pub use self::fault::first_fault;
+pub(crate) use self::fault::first_fault;
 use self::question::Asker;
 pub(crate) use self::validate::validate;
 use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about.
 pub async fn select(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
+    match answer(call, scope, what_if, select, explain).await {
+        Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),
+        rows => rows,
+    }
+}
+
+async fn answer(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
     let query = call.binder(scope).query(select)?;
     let names = select.relations();
     check_parameters(scope, &names, what_if)?;

@@ -54,7 +54,7 @@ pub async fn answer(
     Ok(Rows { fields, batches: call.interrupt.clone().guard_stream(batches), tag: None })
 }
 
-/// Checks the statement, at the first point if it has axes, and gives its columns.
+/// Checks the `SELECT` and the axes, and gives the statement's columns. It leaves the binder at one of the points.
 pub fn describe(
     binder: &mut Binder,
     scope: &Scope,
@@ -73,7 +73,6 @@ pub fn describe(
     }
     binder.move_to(ticks.iter().map(|ticks| ticks.at(0)).collect());
     let mut own = binder.query(select)?.fields;
-    ask::check_scenario(binder, scope, &select.relations(), what_if)?;
     // Points may differ in type, and each column must hold its values at all of them.
     for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product().skip(1) {
         binder.move_to(point);

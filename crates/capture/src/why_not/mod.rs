@@ -43,6 +43,13 @@ impl Question {
 
 /// The explanations of the question's row under the scenario.
 pub async fn answer(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
+    match explanations(call, scope, name, what_if, question).await {
+        Err(error) => Err(ask::first_fault(call, scope, &[name.text.clone()].into(), what_if, error).await),
+        rows => rows,
+    }
+}
+
+async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
     let Some(why_not) = &capture.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
