@@ -3,6 +3,7 @@
 //! A kernel never raises an error. It returns `None` when it meets anything hard: a value beyond 128 bits, a zero
 //! divisor, a result out of its type's range. The rows then go through [`crate::scalar`], which decides.
 
+mod bucket;
 mod digits;
 mod divide;
 pub mod lanes;
@@ -73,6 +74,7 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
                 (Texts::of(text)?, Pattern::new(constant_text(pattern)?, escape, *function == ILike).ok()?);
             BooleanBuffer::collect_bool(len, |row| pattern.matches(texts.at(row)))
         }
+        (WidthBucket, _) => return bucket::width_bucket(args, nulls),
         (Varchar { chars, .. }, [arg @ Vector { data: Data::Text(texts), .. }]) => {
             return texts.lengths().all(|bytes| bytes <= *chars).then(|| arg.clone());
         }
