@@ -72,15 +72,19 @@ impl Cluster {
         self.node.gatherer.handler.get_or_init(|| handler);
     }
 
-    /// Starts to answer [`Cluster::broadcast`]s, on the network's threads. Only the first call counts.
-    pub fn on_broadcast(&self, answer: impl Fn(&[u8]) -> Option<Bytes> + Send + Sync + 'static) {
-        self.node.answerer.get_or_init(|| Box::new(answer));
+    /// Starts to answer [`Cluster::broadcast`]s on this topic, on the network's threads.
+    pub fn on_broadcast(&self, topic: &'static str, answer: impl Fn(&[u8]) -> Option<Bytes> + Send + Sync + 'static) {
+        self.node.answerers.write().insert(topic, Box::new(answer));
     }
 
     /// Puts a question to every node that is up, this one too. Gives each one's peer address, and its answer unless it is silent.
-    pub async fn broadcast(&self, question: Bytes) -> Vec<(String, Option<Bytes>)> {
+    pub async fn broadcast(&self, topic: &str, question: Bytes) -> Vec<(String, Option<Bytes>)> {
         let view = self.node.catalog.view();
-        let requests = view.map.up().map(|node| (node, Request::Ask(question.clone()))).collect();
+        let requests = view
+            .map
+            .up()
+            .map(|node| (node, Request::Ask { topic: topic.into(), question: question.clone() }))
+            .collect();
         let mut replies = self.node.peers.broadcast(&view, requests, BROADCAST_PING_TIMEOUT).await;
         let answer = |reply| if let Reply::Answer(answer) = reply { Some(answer) } else { None };
         view.map.up().map(|node| (view.map.address(node).into(), replies.remove(&node).and_then(answer))).collect()

@@ -3,10 +3,12 @@
 //! No part opens a socket or a file, draws a random number, iterates over a hash table or reads any clock but tokio's.
 //! That is what lets the simulation replay a node from a seed.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::RwLock;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -41,7 +43,7 @@ pub(crate) struct Node {
     pub committer: Arc<Committer>,
     pub gatherer: Arc<Gatherer>,
     pub monitor: Monitor,
-    pub answerer: OnceLock<Box<Answerer>>,
+    pub answerers: RwLock<BTreeMap<&'static str, Box<Answerer>>>,
 }
 
 /// Answers the questions of [`crate::Cluster::broadcast`].
@@ -80,7 +82,7 @@ impl Node {
                 committer,
                 gatherer,
                 monitor,
-                answerer: OnceLock::new(),
+                answerers: RwLock::default(),
             }
         })
     }
@@ -123,8 +125,9 @@ impl Node {
                 self.replicator.keep(segment, sources, content).await.map(|()| Reply::Done)?
             }
             Request::Audit { map } => Reply::Audit(self.monitor.audit(map).await?),
-            Request::Ask(question) => {
-                self.answerer.get().and_then(|answer| answer(&question)).map_or(Reply::Declined, Reply::Answer)
+            Request::Ask { topic, question } => {
+                let answer = self.answerers.read().get(&*topic).and_then(|answer| answer(&question));
+                answer.map_or(Reply::Declined, Reply::Answer)
             }
             Request::Health => Reply::Health(self.monitor.health().await?),
             Request::Retire(address) => self.monitor.retire(&address).await.map(|()| Reply::Done)?,

@@ -16,6 +16,8 @@ use crate::implied::Picked;
 use crate::valuation::{Edited, Valuation};
 use crate::variables::{Holds, Variables};
 
+const ADVICE: &str = "Capture again with this line in ALLOW: ";
+
 /// A scenario whose text fits the declaration.
 pub struct Admission<'a> {
     changes: &'a [Change],
@@ -352,5 +354,10 @@ fn undeclared(change: &Change, message: String, declaration: &Declaration) -> Er
 }
 
 fn advice(line: &str) -> String {
-    format!("Capture again with this line in ALLOW: {line}")
+    format!("{ADVICE}{line}")
+}
+
+/// The line of `ALLOW` for lack of which a scenario was refused, if there is one that would admit it.
+pub fn missing_line(refusal: &Error) -> Option<&str> {
+    refusal.hint.as_deref()?.strip_prefix(ADVICE)
 }

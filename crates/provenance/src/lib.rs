@@ -45,7 +45,7 @@ mod valuation;
 mod variables;
 mod vary;
 
-pub use admit::Admission;
+pub use admit::{Admission, missing_line};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
 pub use footprint::Footprint;

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::{Backends, Status};
 
+/// Of the broadcasts that [`answer`] answers.
+pub const TOPIC: &str = "activity";
+
 /// A session somewhere in the cluster.
 #[derive(Clone)]
 pub struct Activity {
@@ -59,7 +62,7 @@ pub async fn survey(cluster: &Cluster) -> Result<(Vec<Activity>, Vec<String>)> {
     let mut sessions = vec![];
     let mut silent = vec![];
     let mut totals = HashMap::<u64, Usage>::new();
-    for (node, reply) in cluster.broadcast(encode(&Question::Report)).await {
+    for (node, reply) in cluster.broadcast(TOPIC, encode(&Question::Report)).await {
         let Some(reply) = reply else {
             silent.push(node);
             continue;
@@ -81,7 +84,7 @@ pub async fn survey(cluster: &Cluster) -> Result<(Vec<Activity>, Vec<String>)> {
 /// Sends signals, which the sender is known to have the right to.
 pub async fn deliver(cluster: &Cluster, signals: Vec<Signal>) {
     if !signals.is_empty() {
-        cluster.broadcast(encode(&Question::Obey(signals))).await;
+        cluster.broadcast(TOPIC, encode(&Question::Obey(signals))).await;
     }
 }
 

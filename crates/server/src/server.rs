@@ -60,7 +60,7 @@ impl Server {
         let backends = Backends::default();
         tokio::spawn(backends.clone().enforce_rights(engine.cluster().clone()));
         let asked = backends.clone();
-        engine.cluster().on_broadcast(move |question| activity::answer(&asked, question));
+        engine.cluster().on_broadcast(activity::TOPIC, move |question| activity::answer(&asked, question));
         Arc::new(Server {
             engine,
             access: options.access,

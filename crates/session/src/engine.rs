@@ -9,7 +9,7 @@ use exact::Result;
 use language::Table;
 use load::{Generator, Loader, Loads, Origins};
 use object_store::aws::AmazonS3Builder;
-use statement::{Settings, User};
+use statement::{Reruns, Settings, User};
 use tables::Kind;
 
 use crate::session::Session;
@@ -67,6 +67,7 @@ pub struct Listed {
 pub struct Engine {
     dataflow: Dataflow,
     loads: Arc<Loads>,
+    reruns: Arc<Reruns>,
 }
 
 impl Engine {
@@ -85,7 +86,7 @@ impl Engine {
         let mut requests = Requests::default();
         Loader { dataflow: dataflow.clone(), loads: loads.clone() }.serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
-        Ok(Engine { dataflow, loads })
+        Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads })
     }
 
     /// This node's part in the cluster.
@@ -95,6 +96,6 @@ impl Engine {
 
     /// A new conversation with a user who has signed in.
     pub fn session(&self, user: User) -> Session {
-        Session::new(self.dataflow.clone(), self.loads.clone(), user)
+        Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user)
     }
 }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use language::{Argument, Command, Field, Statement, Transaction as Control};
 use load::{Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
-use statement::{Call, Canceller, Interrupt, Notices, Quotas, Role, Rows, Settings, User};
+use statement::{Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
 use tables::{CONFLICT, Kind, Temporary, Transaction};
 
 use crate::access::Writes;
@@ -26,6 +26,7 @@ const MAX_ATTEMPTS: u32 = 50;
 pub struct Session {
     dataflow: Dataflow,
     loads: Arc<Loads>,
+    reruns: Arc<Reruns>,
     user: Arc<User>,
     state: State,
     temporary: Arc<Temporary>,
@@ -33,10 +34,11 @@ pub struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(dataflow: Dataflow, loads: Arc<Loads>, user: User) -> Session {
+    pub(crate) fn new(dataflow: Dataflow, loads: Arc<Loads>, reruns: Arc<Reruns>, user: User) -> Session {
         Session {
             dataflow,
             loads,
+            reruns,
             user: Arc::new(user),
             state: State::default(),
             temporary: Arc::default(),
@@ -257,6 +259,7 @@ impl Session {
             arguments: arguments.into(),
             point: Arc::default(),
             notices: notices.clone(),
+            reruns: self.reruns.clone(),
         }
     }
 

@@ -1,10 +1,13 @@
 //! The system views, in the schema `whatif`.
 
+use std::time::UNIX_EPOCH;
+
 use algebra::Distribution;
 use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
-use language::{Table, TableColumn};
+use language::{CreateCapture, Table, TableColumn};
+use statement::{MissingLine, Reruns};
 use tables::{Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster};
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
@@ -22,6 +25,14 @@ const CAPTURES: Columns = &[
     ("definition", Type::Text),
     ("captured_at", Type::Timestamp),
     ("stale", Type::Bool),
+];
+const RERUNS: Columns = &[
+    ("capture", Type::Text),
+    ("line", Type::Text),
+    ("reruns", Type::Int8),
+    ("last_rerun_at", Type::Timestamp),
+    ("more_terms", Type::Int8),
+    ("more_bytes", Type::Int8),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const UNREADABLE: Columns = &[("name", Type::Text), ("reason", Type::Text)];
@@ -68,6 +79,7 @@ impl Views<'_> {
     pub(crate) async fn view(&self, name: &str) -> Result<Option<(Table, Input)>> {
         let (columns, rows) = match name {
             "whatif.captures" => (CAPTURES, self.captures().await?),
+            "whatif.reruns" => (RERUNS, self.reruns().await?),
             "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
             "whatif.unreadable" => (UNREADABLE, self.unreadable().await?),
@@ -110,6 +122,24 @@ impl Views<'_> {
                 row.resize(CAPTURES.len(), Value::Null);
                 rows.push(row);
             }
+        }
+        Ok(rows)
+    }
+
+    async fn reruns(&self) -> Result<Vec<Vec<Value>>> {
+        let mut rows = vec![];
+        for (MissingLine { capture, line }, demand) in Reruns::survey(self.cluster).await {
+            let found = self.transaction.find(&capture).await?;
+            let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { continue };
+            if CreateCapture::parse(&origin.definition)?.has_line(&line) {
+                continue;
+            }
+            let last = demand.last.duration_since(UNIX_EPOCH).unwrap_or_default();
+            let mut row =
+                vec![text(&capture), text(&line), count(demand.reruns), Value::Timestamp(last.as_micros() as i64)];
+            row.extend(demand.cost.into_iter().flat_map(|(terms, bytes)| [terms, bytes].map(count)));
+            row.resize(RERUNS.len(), Value::Null);
+            rows.push(row);
         }
         Ok(rows)
     }

@@ -12,6 +12,7 @@ use language::{Argument, Binder, Coordinate, Relations};
 use scheduler::{Account, Canceller};
 use tables::{Entry, Found, Kind, Transaction};
 
+use crate::reruns::Reruns;
 use crate::rows::Notices;
 use crate::settings::Settings;
 use crate::user::User;
@@ -30,6 +31,7 @@ pub struct Call {
     pub point: Arc<[Coordinate]>,
     pub notices: Notices,
     pub interrupt: Interrupt,
+    pub reruns: Arc<Reruns>,
 }
 
 impl Call {

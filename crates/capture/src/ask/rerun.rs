@@ -3,9 +3,10 @@
 use algebra::Plan;
 use dataflow::{Inputs, statistics};
 use exact::{Code, Error, Expr, Result};
-use statement::Call;
+use statement::{Call, MissingLine};
 
 use super::question::Asked;
+use crate::build;
 
 /// Tells the client of the rerun, and runs the scenario's statements on every row, as PostgreSQL would.
 pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) -> Result<()> {
@@ -19,6 +20,10 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) ->
     let hint = undeclared.hint.as_deref().unwrap_or_default();
     call.notice(format!("{}, so \"{}\" is rerun. {hint}", undeclared.message, asked.found.entry.table.name));
     metrics::counter!("whatif_reruns_total").increment(1);
+    if let Some(line) = provenance::missing_line(undeclared) {
+        let cost = build::cost_of_allowing(call, asked.found, line).await.ok();
+        call.reruns.count(MissingLine { capture: asked.found.entry.table.name.clone(), line: line.into() }, cost);
+    }
     asked.database.run_changes().await.map_err(is_gone)
 }
 

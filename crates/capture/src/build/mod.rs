@@ -19,6 +19,7 @@ use tables::{Body, Encoded, Entry, Found, Kind, Origin, PinnedTable};
 use self::artefacts::Artefacts;
 use crate::stored::Capture;
 pub use explain::size_fields;
+pub(crate) use refresh::cost_of_allowing;
 pub use refresh::{alter, refresh};
 pub(crate) use why_not::switches;
 

@@ -2,12 +2,15 @@
 //!
 //! Either is one commit, like any capture's, so until then the capture answers as before.
 
+use dataflow::statistics;
 use exact::{Error, Result};
 use language::{AlterCapture, CreateCapture, Name};
+use provenance::Size;
 use statement::{Call, Scope};
 use tables::{CONFLICT, Found, Kind, Origin};
 
-use super::{Made, make, now};
+use super::artefacts::subject;
+use super::{Made, bind, make, now};
 
 /// `REFRESH CAPTURE`
 pub async fn refresh(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
@@ -27,16 +30,35 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let (old, origin) = own_capture(call, scope, &alter.name)?;
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
+    let tables = pinned_tables(call, old, origin, &create).await?;
+    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
+    make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
+        .await
+        .map_err(in_definition)
+}
+
+/// An estimate of the terms and bytes that [`alter`] would add to a capture with this line.
+pub(crate) async fn cost_of_allowing(call: &Call, old: &Found, line: &str) -> Result<(u64, u64)> {
+    let origin = old.entry.origin().expect("it is a capture");
+    let before = CreateCapture::parse(&origin.over_tables)?;
+    let after = before.allowing(&[line.into()])?;
+    let (scope, call) = (pinned_tables(call, old, origin, &after).await?, with_arguments(call, origin));
+    let tables = statistics(&scope.inputs());
+    let size =
+        |create| Result::<Size>::Ok(subject(&call, &bind(&call, &scope, create)?, &tables).likely_draft()?.size());
+    let (before, after) = (size(&before)?, size(&after)?);
+    Ok((after.terms.saturating_sub(before.terms), after.bytes.saturating_sub(before.bytes)))
+}
+
+/// The versions that the capture pinned, and whatever else its new definition names.
+async fn pinned_tables(call: &Call, old: &Found, origin: &Origin, create: &CreateCapture) -> Result<Scope> {
     let mut tables = Scope::default();
     for table in &origin.tables {
         tables.stored.insert(table.name.clone(), call.transaction.pinned(&old.entry, &table.name).await?);
     }
     // A new class may name a table that the capture has not read.
     tables.add(&call.transaction, create.relations()).await?;
-    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
-    make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
-        .await
-        .map_err(in_definition)
+    Ok(tables)
 }
 
 fn own_capture<'a>(call: &Call, scope: &'a Scope, name: &Name) -> Result<(&'a Found, &'a Origin)> {

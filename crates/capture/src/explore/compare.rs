@@ -14,8 +14,8 @@ use language::{Field, Name};
 
 use super::{Subject, collect};
 
-/// Both answers are held in memory, as single values.
-const VALUES_MAX: usize = 1_000_000;
+/// Of the result. Both answers are held in memory, which the statement's account bounds.
+const BATCH_ROWS: usize = 8192;
 
 type Row = Vec<Value>;
 
@@ -45,6 +45,7 @@ impl Roles {
     }
 
     fn order(&self, a: &Row, b: &Row) -> Ordering {
+        governor::checkpoint();
         self.keys.iter().map(|&key| a[key].compare(&b[key])).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
     }
 
@@ -115,23 +116,22 @@ pub(super) async fn answer(
             let after = side(&subject, &roles, count).await?;
             let pairing = async move {
                 let pairs = before.iter().merge_join_by(&after, |a, b| roles.order(a, b));
-                let rows: Vec<_> = pairs.map(|pair| roles.pair(pair, head.clone())).collect();
-                Ok(Some((batch_of(&types, &rows), (steps, after))))
+                let rows = pairs.map(|pair| roles.pair(pair, head.clone())).chunks(BATCH_ROWS);
+                let batches: Vec<_> =
+                    rows.into_iter().map(|rows| Ok(batch_of(&types, &Vec::from_iter(rows)))).collect();
+                drop(rows);
+                Result::<_>::Ok(Some((stream::iter(batches), (steps, after))))
             };
             subject.call.dataflow.node.pools.of(Priority::Scan).spawn(pairing).await
         }
     };
-    Ok(stream::try_unfold((steps.into_iter(), baseline), next).into_stream().boxed())
+    Ok(stream::try_unfold((steps.into_iter(), baseline), next).try_flatten().boxed())
 }
 
 /// The answer after the first `count` statements, in the order of its keys.
 async fn side(subject: &Subject, roles: &Roles, count: usize) -> Result<Vec<Row>> {
-    let too_many = || {
-        Error::new(Code::LIMIT_EXCEEDED, format!("COMPARE takes results of at most {VALUES_MAX} values"))
-            .with_hint("Filter or group the rows in its SELECT.")
-    };
     let rows = subject.ask(&subject.what_if.first(count), &subject.select, vec![]).await?;
-    let (rows, roles) = (collect(rows, VALUES_MAX, too_many).await?, roles.clone());
+    let (rows, roles) = (collect(rows, usize::MAX).await?, roles.clone());
     subject.call.dataflow.node.pools.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
 }
 

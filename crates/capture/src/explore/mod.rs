@@ -148,13 +148,12 @@ impl Subject {
     }
 }
 
-/// All the rows, unless they have more than `values_max` values.
-async fn collect(mut rows: Rows, values_max: usize, too_many: impl FnOnce() -> Error) -> Result<Vec<Vec<Value>>> {
+/// The rows, or at least so many of them.
+async fn collect(mut rows: Rows, enough: usize) -> Result<Vec<Vec<Value>>> {
     let mut all = vec![];
-    while let Some(batch) = rows.batches.try_next().await? {
-        if (all.len() + batch.rows) * batch.columns.len().max(1) > values_max {
-            return Err(too_many());
-        }
+    while all.len() < enough
+        && let Some(batch) = rows.batches.try_next().await?
+    {
         all.extend((0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()));
     }
     Ok(all)

@@ -58,8 +58,10 @@ async fn result_at(subject: &Subject, ticks: &Ticks, index: u64) -> Result<(u64,
 }
 
 async fn number(rows: Rows, what: &str) -> Result<Numeric> {
-    let too_many = || Error::new(Code::CARDINALITY, format!("the {what} has more than one row"));
-    let rows = collect(rows, 1, too_many).await?;
+    let rows = collect(rows, 2).await?;
+    if rows.len() > 1 {
+        return Err(Error::new(Code::CARDINALITY, format!("the {what} has more than one row")));
+    }
     rows.first().and_then(|row| row[0].to_numeric()).ok_or_else(|| {
         Error::new(Code::new(b"22004"), format!("the {what} is NULL")).with_hint("Say what that means: coalesce(…, 0).")
     })

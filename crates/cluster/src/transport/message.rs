@@ -67,7 +67,10 @@ pub(crate) enum Request {
     /// Begin to retire the node at this address.
     Retire(String),
     /// Put a question to the layers above, and answer with their `Answer` or with `Declined`.
-    Ask(Bytes),
+    Ask {
+        topic: String,
+        question: Bytes,
+    },
     /// Tell which of the scratch writes that this node began are still running.
     ScratchWrites,
 }

@@ -129,6 +129,18 @@ impl Pair {
         assert_eq!(verdict(valley), "not_monotone 0.0");
     }
 
+    /// Reruns are counted by the node that was asked, and listed by all.
+    fn list_reruns(&mut self) {
+        let line = "UPDATE calls SET seconds";
+        for node in [0, self.service.node_count() - 1] {
+            self.service.connect(node).unwrap().execute(&format!("WHAT IF ({line} = 5) {TOTAL}")).unwrap();
+        }
+        let list = format!("SELECT capture, reruns, more_bytes >= 0 FROM whatif.reruns WHERE line = '{line}'");
+        assert_eq!(self.ours.execute(&list).unwrap().golden_rows(), [["revenue", "2", "t"]]);
+        self.ours.execute(&format!("ALTER CAPTURE revenue ALLOW ({line})")).unwrap();
+        assert!(self.ours.execute(&list).unwrap().golden_rows().is_empty());
+    }
+
     fn name(&mut self) {
         let [cut, students, minimum, leave] = STATEMENTS;
         self.ours
@@ -158,6 +170,7 @@ fn agrees_with_postgresql(nodes: usize) {
     pair.compare();
     pair.sweep();
     pair.seek();
+    pair.list_reruns();
     pair.name();
 }
 
