@@ -175,7 +175,8 @@ impl Plan {
             Plan::Scan { .. } | Plan::Values { .. } | Plan::Union { .. } => vec![],
             Plan::Keep { columns, .. } | Plan::Aggregate { keys: columns, .. } => columns.clone(),
             Plan::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), left, .. } => left.columns(),
-            _ => self.inputs().into_iter().flat_map(Plan::columns).collect(),
+            // The first input's list is kept, so that a long chain of operators does not copy it at each.
+            _ => self.inputs().into_iter().map(Plan::columns).concat(),
         };
         columns.extend(self.defines());
         columns

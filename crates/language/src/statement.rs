@@ -347,11 +347,6 @@ impl CreateCapture {
         CreateCapture::parse(&self.definition_with(&Vec::from_iter(self.allow.lines.iter().chain(new).cloned())))
     }
 
-    /// Whether `ALLOW` has a line with just this text.
-    pub fn has_line(&self, line: &str) -> bool {
-        self.allow.lines.iter().any(|own| own == line)
-    }
-
     fn definition_with(&self, lines: &[String]) -> String {
         let allow = if lines.is_empty() { String::new() } else { format!("\nALLOW (\n  {}\n)", lines.join(";\n  ")) };
         format!("CREATE CAPTURE {} AS\n{}{allow}", quote_relation(&self.name.text), self.query_text)

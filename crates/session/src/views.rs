@@ -6,7 +6,7 @@ use algebra::Distribution;
 use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
-use language::{CreateCapture, Table, TableColumn};
+use language::{Table, TableColumn};
 use statement::{MissingLine, Reruns};
 use tables::{Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster};
 
@@ -128,10 +128,9 @@ impl Views<'_> {
 
     async fn reruns(&self) -> Result<Vec<Vec<Value>>> {
         let mut rows = vec![];
-        for (MissingLine { capture, line }, demand) in Reruns::survey(self.cluster).await {
+        for (MissingLine { capture, definition, line }, demand) in Reruns::survey(self.cluster).await {
             let found = self.transaction.find(&capture).await?;
-            let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { continue };
-            if CreateCapture::parse(&origin.definition)?.has_line(&line) {
+            if found.as_ref().and_then(|found| found.entry.origin()).is_none_or(|now| now.definition != definition) {
                 continue;
             }
             let last = demand.last.duration_since(UNIX_EPOCH).unwrap_or_default();

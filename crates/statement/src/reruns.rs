@@ -20,6 +20,8 @@ const LINES_MAX: usize = 1000;
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MissingLine {
     pub capture: String,
+    /// The capture's, at the time. A line that an earlier definition lacked may be needless now.
+    pub definition: String,
     pub line: String,
 }
 
@@ -28,7 +30,7 @@ pub struct MissingLine {
 pub struct Demand {
     pub reruns: u64,
     pub last: SystemTime,
-    /// The terms and bytes that the line would add to the capture, as estimated at the last rerun.
+    /// The terms and bytes that the line would add to the capture, by estimate.
     pub cost: Option<(u64, u64)>,
 }
 
@@ -45,8 +47,13 @@ impl Reruns {
         reruns
     }
 
-    /// Counts one rerun.
-    pub fn count(&self, missing: MissingLine, cost: Option<(u64, u64)>) {
+    /// Counts one rerun. The line's cost is estimated only at its first.
+    pub async fn count(&self, missing: MissingLine, estimate: impl Future<Output = Option<(u64, u64)>>) {
+        let known = self.0.lock().get(&missing).map(|demand| demand.cost);
+        let cost = match known {
+            Some(cost) => cost,
+            None => estimate.await,
+        };
         let mut lines = self.0.lock();
         add(&mut lines, missing, Demand { reruns: 1, last: SystemTime::now(), cost });
         if lines.len() > LINES_MAX {

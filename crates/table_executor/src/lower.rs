@@ -56,7 +56,7 @@ impl Demand {
     /// What this asks of the input of an operator that makes one row, or none, of each.
     fn through(mut self, operator: &Plan, input: &Plan) -> Demand {
         self.columns.extend(operator.reads());
-        Demand { tests: self.tests.over(&input.columns()), ..self }
+        if self.tests.is_empty() { self } else { Demand { tests: self.tests.over(&input.columns()), ..self } }
     }
 }
 

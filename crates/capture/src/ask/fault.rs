@@ -58,7 +58,8 @@ async fn among_statements(
         return unknown;
     }
     let mut sound = 0;
-    let mut faulty = what_if.steps().len();
+    // The query comes after the last statement, and its constants can fail as it is bound.
+    let mut faulty = what_if.steps().len() + usize::from(error.code.is_about_data());
     while sound + 1 < faulty {
         let middle = sound.midpoint(faulty);
         match check(call, scope, names, &what_if.first(middle)).await {
@@ -71,7 +72,7 @@ async fn among_statements(
         return error;
     }
     // Mending a value in a statement that would be refused anyway would be of no use.
-    let leading = what_if.first(faulty);
+    let leading = what_if.first(faulty.min(what_if.steps().len()));
     let captures = Capture::among(scope, names).into_iter().flatten();
     let mut refusals =
         captures.filter_map(|(.., capture)| capture.admission(&leading.outline(&capture.declaration)).err());

@@ -3,6 +3,7 @@
 use algebra::Plan;
 use dataflow::{Inputs, statistics};
 use exact::{Code, Error, Expr, Result};
+use futures::FutureExt;
 use statement::{Call, MissingLine};
 
 use super::question::Asked;
@@ -21,8 +22,10 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) ->
     call.notice(format!("{}, so \"{}\" is rerun. {hint}", undeclared.message, asked.found.entry.table.name));
     metrics::counter!("whatif_reruns_total").increment(1);
     if let Some(line) = provenance::missing_line(undeclared) {
-        let cost = build::cost_of_allowing(call, asked.found, line).await.ok();
-        call.reruns.count(MissingLine { capture: asked.found.entry.table.name.clone(), line: line.into() }, cost);
+        let entry = &asked.found.entry;
+        let definition = entry.origin().expect("it is a capture").definition.clone();
+        let missing = MissingLine { capture: entry.table.name.clone(), definition, line: line.into() };
+        call.reruns.count(missing, build::cost_of_allowing(call, asked.found, line).map(Result::ok)).await;
     }
     asked.database.run_changes().await.map_err(is_gone)
 }

@@ -3,6 +3,8 @@
 //! A difference counts an absent row, or a NULL, as zero. So the differences of a column add up to the change in its
 //! sum; and `STEPWISE`, which compares each run of the first statements with the one before, gives differences that add
 //! up to the whole scenario's.
+//!
+//! Both answers are held in memory, like any other allocation under the statement's account.
 
 use std::cmp::Ordering;
 
@@ -14,7 +16,7 @@ use language::{Field, Name};
 
 use super::{Subject, collect};
 
-/// Of the result. Both answers are held in memory, which the statement's account bounds.
+/// The rows in a batch of the result.
 const BATCH_ROWS: usize = 8192;
 
 type Row = Vec<Value>;
@@ -60,6 +62,7 @@ impl Roles {
 
     /// The two rows side by side, after what `row` has.
     fn pair(&self, pair: EitherOrBoth<&Row>, mut row: Row) -> Row {
+        governor::checkpoint();
         let (before, after) = pair.clone().left_and_right();
         let value = |side: Option<&Row>, place: usize| side.map_or(Value::Null, |row| row[place].clone());
         row.extend(self.keys.iter().map(|&key| value(after.or(before), key)));

@@ -154,7 +154,10 @@ async fn collect(mut rows: Rows, enough: usize) -> Result<Vec<Vec<Value>>> {
     while all.len() < enough
         && let Some(batch) = rows.batches.try_next().await?
     {
-        all.extend((0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()));
+        for row in 0..batch.rows {
+            governor::checkpoint();
+            all.push(batch.columns.iter().map(|column| column.value(row)).collect());
+        }
     }
     Ok(all)
 }

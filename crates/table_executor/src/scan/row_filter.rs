@@ -95,6 +95,10 @@ impl RowTests {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Those that read only these columns.
     pub fn over(&self, columns: &[Column]) -> RowTests {
         let applies = |test: &&RowTest| test.value.columns().iter().all(|column| columns.contains(column));

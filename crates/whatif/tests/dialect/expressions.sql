@@ -52,4 +52,4 @@ SELECT CASE d WHEN '2024-03-01 10:00' THEN 1 WHEN d + interval '1 day' THEN 2 EN
 SELECT DATE '2024-01-31' + span FROM (VALUES (interval '1 month'), (interval '1 month') EXCEPT ALL VALUES (interval '30 days')) v(span)
 SELECT n::text FROM (VALUES (1.5::numeric), (1.5), (0.125) EXCEPT ALL VALUES (1.50)) v(n)
 SELECT sum(1 / 0) FILTER (WHERE false) FROM a
-SELECT n, width_bucket(n * 0.25, -2, 1.5, 3), width_bucket(n, -7, 7, 14), width_bucket(n, 5, -5, 4) FROM generate_series(-12, 12) n
+SELECT n, width_bucket(n * 0.25, -2, 1.5, 3), width_bucket(n * 1.0, -7, 7.001, 9999), width_bucket(n * 1.0, 5, -5, 10000), width_bucket(nullif(n, 3) * 1.0, 0, 1e14, 7) FROM generate_series(-12, 12) n
