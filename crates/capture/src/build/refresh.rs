@@ -44,8 +44,11 @@ pub(crate) async fn cost_of_allowing(call: &Call, old: &Found, line: &str) -> Re
     let after = before.allowing(&[line.into()])?;
     let (scope, call) = (pinned_tables(call, old, origin, &after).await?, with_arguments(call, origin));
     let tables = statistics(&scope.inputs());
-    let size =
-        |create| Result::<Size>::Ok(subject(&call, &bind(&call, &scope, create)?, &tables).likely_draft()?.size());
+    let size = |create| {
+        Result::<Size>::Ok(
+            subject(&call, &bind(&call, &scope, create, &origin.captured_at)?, &tables).likely_draft()?.size(),
+        )
+    };
     let (before, after) = (size(&before)?, size(&after)?);
     Ok((after.terms.saturating_sub(before.terms), after.bytes.saturating_sub(before.bytes)))
 }
