@@ -48,7 +48,7 @@ impl<T> Artefact<T> {
     /// Runs a plan over its tables of terms.
     pub async fn run(&self, call: &Call, found: &Found, plan: Plan, executor: Executor) -> Result<Batches> {
         let inputs = self.inputs(found, plan.sources());
-        Ok(call.dataflow.run(plan, inputs, executor).await?.batches)
+        Ok(call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
     }
 }
 

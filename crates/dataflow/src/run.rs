@@ -32,7 +32,13 @@ pub struct Route {
 impl Dataflow {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let spare = stand_in::reads_sharded_terms(&inputs).then(|| plan.clone());
+        let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
+        self.run_stages(stages, inputs, executor).await
+    }
+
+    /// The same for a plan that must not depend on a shuffle if its rows are few enough to be gathered.
+    pub async fn run_or_gather(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
+        let spare = stand_in::reads_shards(&inputs).then(|| plan.clone());
         let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
         match spare.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
             Some(plan) => self.run_with_stand_in(stages, plan, inputs, executor).boxed().await,

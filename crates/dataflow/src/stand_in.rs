@@ -11,7 +11,6 @@ use std::time::Duration;
 use algebra::{Goal, Plan, Runs, Source, Stage};
 use exact::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tables::Format;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -40,11 +39,8 @@ impl StandIns {
     }
 }
 
-pub(crate) fn reads_sharded_terms(inputs: &Inputs) -> bool {
-    inputs
-        .values()
-        .filter_map(Input::relation)
-        .any(|relation| relation.format == Format::Terms && !relation.is_replicated())
+pub(crate) fn reads_shards(inputs: &Inputs) -> bool {
+    inputs.values().filter_map(Input::relation).any(|relation| !relation.is_replicated())
 }
 
 impl Dataflow {

@@ -147,7 +147,8 @@ impl<'a> Database<'a> {
     async fn count_changed(&self, edits: &Edits<'_>, place: usize) -> Result<i64> {
         let plan = edits.count_changed(place)?;
         let inputs = self.inputs(&plan).await?;
-        let rows = values(self.call, self.call.dataflow.run(plan, inputs, Executor::Tables).await?.batches).await?;
+        let rows =
+            values(self.call, self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches).await?;
         match rows.first().and_then(|row| row.first()) {
             Some(Value::Int(count)) => Ok(*count),
             _ => Err(Error::internal("a count gave no number")),

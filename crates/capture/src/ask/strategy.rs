@@ -226,7 +226,7 @@ impl Question<'_> {
         let is_for_terms =
             !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;
         let executor = if is_for_terms && self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        let flow = self.call.dataflow.run(plan, inputs, executor).await?;
+        let flow = self.call.dataflow.run_or_gather(plan, inputs, executor).await?;
         if plainer(strategy).is_none() {
             return Ok(flow);
         }

@@ -124,7 +124,7 @@ impl Together<'_> {
         let (dataflow, mut terms, mut count) = (&self.subject.call.dataflow, Inputs::new(), 0);
         for (id, query) in queries {
             let stored = self.capture.polynomials.inputs(self.found, query.sources());
-            let mut batches = dataflow.run(query, stored, Executor::Terms).await?.batches;
+            let mut batches = dataflow.run_or_gather(query, stored, Executor::Terms).await?.batches;
             let mut held = dataflow.node.transit.hold();
             while let Some(batch) = batches.try_next().await? {
                 count += batch.rows as u64;
@@ -152,7 +152,7 @@ impl Together<'_> {
         let dataflow = &self.subject.call.dataflow;
         let plan = algebra::optimize(plan, &statistics(&inputs))?;
         let (mut batches, mut held) =
-            (dataflow.run(plan, inputs, Executor::Terms).await?.batches, dataflow.node.transit.hold());
+            (dataflow.run_or_gather(plan, inputs, Executor::Terms).await?.batches, dataflow.node.transit.hold());
         while let Some(batch) = batches.try_next().await? {
             held.push(batch)?;
         }
