@@ -69,7 +69,10 @@ pub(super) async fn build(
 ) -> Result<Artefacts> {
     let budget_bytes = match call.settings.capture_budget() {
         Some(bytes) => bytes,
-        None => call.dataflow.cluster.available_bytes().await.map_err(from_cluster)?,
+        None => match call.dataflow.cluster.available_bytes().await.map_err(from_cluster)? {
+            0 => return Err(from_cluster(cluster::Error::DiskFull("the disks have no room for a capture".into()))),
+            bytes => bytes,
+        },
     };
     let builder = Builder::new(call, write, scope.inputs(), budget_bytes);
     let subject = subject(call, definition, tables);

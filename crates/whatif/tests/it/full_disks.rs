@@ -92,6 +92,17 @@ fn loads_stop_at_the_reserve_and_a_drop_makes_room(nodes: usize) -> Result<()> {
 }
 
 #[test]
+fn a_capture_with_no_room_blames_the_disk_and_not_a_class() -> Result<()> {
+    let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
+    let service = fill(Service::start_in(disk.0.path(), WHATIF, 1)?)?;
+    disk.resize(disk.used_bytes()? / 5 * 6)?;
+    await_answer(&service, 0, "SELECT max(free_bytes) = 0 FROM whatif.nodes", "t")?;
+    let refusal = service.connect(0)?.run(&capture("refused", 2))?.expect_err("only the reserve is left");
+    assert_eq!(refusal.code, "53100", "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn a_lone_node_keeps_a_reserve() -> Result<()> {
     loads_stop_at_the_reserve_and_a_drop_makes_room(1)
 }
