@@ -58,7 +58,19 @@ impl Aggregate {
         accumulator.take(ends.len())
     }
 
-    /// Likewise, but a run is `width` groups, whose values are interleaved.
+    /// Its result for each of so many groups, all of which have a value among these.
+    pub fn of_groups(&self, values: &Vector, groups: &[u32], count: usize) -> Result<Vector> {
+        if self.fold == Fold::Sum
+            && let Some(sums) = kernel::sum_groups(values, groups, count)
+        {
+            return sums.cast(self.ty);
+        }
+        let mut accumulator = Accumulator::new(self);
+        accumulator.update(values, groups, count)?;
+        accumulator.take(count)
+    }
+
+    /// As [`Aggregate::of_runs`], but a run is `width` groups, whose values are interleaved.
     pub fn of_interleaved(&self, values: &Vector, width: usize, ends: &[u32]) -> Result<Vector> {
         if let Some(folded) = kernel::fold_interleaved(self.fold, values, width, ends) {
             return folded.cast(self.ty);
@@ -69,9 +81,7 @@ impl Aggregate {
                 groups.extend(first..first + width as u32);
             }
         }
-        let mut accumulator = Accumulator::new(self);
-        accumulator.update(values, &groups, ends.len() * width)?;
-        accumulator.take(ends.len() * width)
+        self.of_groups(values, &groups, ends.len() * width)
     }
 
     /// The aggregate that makes the whole from this one's results on parts of the rows. It has the same type, but

@@ -123,12 +123,10 @@ impl Runs {
 
     /// The runs of the rows that pass.
     pub fn filter(&self, passing: &BooleanBuffer) -> Runs {
-        let mut kept = Builder::default();
-        self.codes
-            .iter()
-            .zip(lanes::set_bits_before(passing, &self.ends))
-            .for_each(|(code, end)| kept.push(*code, end));
-        kept.finish()
+        let ends = lanes::set_bits_before(passing, &self.ends);
+        let starts = [&[0], &ends[..]].concat();
+        let kept = lanes::set_places(&lanes::test_pairs(&ends, &starts[..ends.len()], |end, start| end > start));
+        Runs { codes: lanes::take(&self.codes, &kept, 0), ends: lanes::take(&ends, &kept, 0) }
     }
 
     /// With `new[code]` in the place of each code.
@@ -162,9 +160,7 @@ impl Runs {
 
     /// Each row's code.
     pub fn expand(&self) -> ScalarBuffer<u32> {
-        let mut codes = vec![0; self.rows()];
-        lanes::repeat(&self.codes, &self.ends, 0, &mut codes);
-        codes.into()
+        lanes::repeated(&self.codes, &self.ends)
     }
 }
 

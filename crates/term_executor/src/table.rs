@@ -67,9 +67,9 @@ pub fn set_rows(truths: &BooleanBuffer) -> ScalarBuffer<u32> {
 
 /// At most how many different values there are. Those near the least are counted exactly, and so is the greatest, which
 /// may stand for none.
-fn distinct_max(values: &[i64], min: i64, max: i64) -> usize {
+fn distinct_max(values: &[i64], min: i64, max: i64, counted_rows_max: usize) -> usize {
     let span = usize::try_from(max.abs_diff(min)).unwrap_or(usize::MAX).saturating_add(1);
-    if span < FEW_VALUES || values.len() > COUNTED_ROWS_MAX {
+    if span < FEW_VALUES || values.len() > counted_rows_max.min(COUNTED_ROWS_MAX) {
         return span;
     }
     let mut is_used = vec![false; span.min(COUNTED_SPAN_MAX)];
@@ -262,18 +262,19 @@ impl Table {
         Ok(column)
     }
 
-    /// At most how many [classes](Table::classes) these keys make. It costs far less than making them.
-    pub fn combinations_max(&self, keys: &Columns) -> usize {
+    /// At most how many [classes](Table::classes) these keys make. It looks at the values of no table with more than so
+    /// many rows.
+    pub fn combinations_max(&self, keys: &Columns, counted_rows_max: usize) -> usize {
         let own = self.columns.iter().filter(|(column, _)| keys.contains(column)).map(|(_, vector)| {
             let values = match vector.data {
                 Data::Constant(_) => 1,
                 Data::Bool(_) => 2,
-                Data::Narrow { ref values, min, max } => distinct_max(values, min, max),
+                Data::Narrow { ref values, min, max } => distinct_max(values, min, max, counted_rows_max),
                 _ => self.rows,
             };
             values.saturating_add(vector.nulls.iter().len())
         });
-        let nested = self.dimensions.iter().map(|dimension| dimension.table.combinations_max(keys));
+        let nested = self.dimensions.iter().map(|dimension| dimension.table.combinations_max(keys, counted_rows_max));
         own.chain(nested).fold(1, usize::saturating_mul).min(self.rows)
     }
 

@@ -224,10 +224,9 @@ lanes::vectorised! {
     }
 
     fn look_up(tile: &mut [f64], codes: &[u32], table: &[f64]) {
-        // Clamping, unlike checking, lets the loop be vectorised.
-        let Some(last) = table.len().checked_sub(1) else { return };
+        let Some(value_of) = lanes::clamped(table) else { return };
         for (value, code) in tile.iter_mut().zip(codes) {
-            *value = table[last.min(*code as usize)];
+            *value = value_of(*code);
         }
     }
 }

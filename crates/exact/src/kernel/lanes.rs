@@ -49,6 +49,15 @@ const PLACES_IN_BYTE: [[u8; 8]; 256] = {
     table
 };
 
+/// A look-up in a table that a loop can do in vectors, with 32-bit indices. A place past the end gives the last value,
+/// and so needs no branch. None if the table is empty, or so long that places have a sign.
+#[inline(always)]
+pub fn clamped<T: Copy>(table: &[T]) -> Option<impl Fn(u32) -> T + Copy> {
+    let last = u32::try_from(i32::try_from(table.len()).ok()? - 1).ok()?;
+    // SAFETY: the place is no more than the last.
+    Some(move |place: u32| unsafe { *table.get_unchecked((place.min(last) & i32::MAX as u32) as usize) })
+}
+
 /// `collect`, which would not be inlined, and so would be compiled for the oldest machine.
 #[inline(always)]
 fn gather<T: ArrowNativeType>(items: impl ExactSizeIterator<Item = T>) -> ScalarBuffer<T> {
@@ -160,10 +169,10 @@ vectorised! {
     ///
     /// Only as arguments are the slices known to lie apart, without which no vector instruction may gather from one.
     fn spread_bits(out: &mut [u32], rows: &[u32], words: &[u32], end: u32) {
-        let Some(last) = words.len().checked_sub(1) else { return };
+        let Some(word) = clamped(words) else { return };
         for (out, row) in out.iter_mut().zip(rows) {
             let place = end.min(*row);
-            *out = words[last.min((place / 32) as usize)] >> (place % 32);
+            *out = word(place / 32) >> (place % 32);
         }
     }
 
@@ -279,13 +288,14 @@ vectorised! {
     /// The places of the set bits.
     pub fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
         let count = bits.count_set_bits();
-        let mut places = vec![0; count + 8];
+        let mut all = Vec::with_capacity(count + 8);
+        let places = all.spare_capacity_mut();
         let mut found = 0;
         let is_sparse = count < bits.len() / u8::BITS as usize;
         for (mut word, start) in bits.bit_chunks().iter_padded().zip((0_u32..).step_by(WORD)) {
             if is_sparse || word == 0 {
                 while word != 0 {
-                    places[found] = start + word.trailing_zeros();
+                    places[found].write(start + word.trailing_zeros());
                     found += 1;
                     word &= word - 1;
                 }
@@ -296,22 +306,25 @@ vectorised! {
                 let own = PLACES_IN_BYTE[usize::from(byte)];
                 let slots = places[found..].first_chunk_mut::<8>().expect("there is room for eight more");
                 for place in 0..8 {
-                    slots[place] = start + u32::from(own[place]);
+                    slots[place].write(start + u32::from(own[place]));
                 }
                 found += byte.count_ones() as usize;
             }
         }
-        places.truncate(count);
-        places
+        // SAFETY: a place was written for each bit that was found.
+        unsafe { all.set_len(found) };
+        all
     }
 
-    /// As [`take`], where every row is one of the values'.
-    fn gather_into<T: Copy>(out: &mut [MaybeUninit<T>], values: &[T], rows: &[u32]) {
-        // Clamping, unlike checking, lets the loop be vectorised.
-        let Some(last) = values.len().checked_sub(1) else { return };
-        for (out, row) in out.iter_mut().zip(rows) {
-            out.write(values[last.min(*row as usize)]);
+    /// Writes the values at these rows, of which there is room for all, and tells whether every row is one of theirs.
+    fn gather_into<T: Copy>(out: &mut [MaybeUninit<T>], values: &[T], rows: &[u32]) -> bool {
+        let Some(value) = clamped(values) else { return false };
+        let mut last = 0;
+        for (out, &row) in out.iter_mut().zip(rows) {
+            out.write(value(row));
+            last = last.max(row);
         }
+        (last as usize) < values.len()
     }
 
     /// For each of some ascending places, how many bits before it are set.
@@ -378,14 +391,32 @@ pub fn prefetch<T>(_values: &[T], _at: usize) {
     }
 }
 
+/// The values at these rows. None if one is past the end.
+pub(crate) fn take_all<T: ArrowNativeType>(values: &[T], rows: &[u32]) -> Option<ScalarBuffer<T>> {
+    let mut taken = Vec::with_capacity(rows.len());
+    gather_into(taken.spare_capacity_mut(), values, rows).then(|| {
+        // SAFETY: a value was written for each row.
+        unsafe { taken.set_len(rows.len()) };
+        taken.into()
+    })
+}
+
+/// Each value as often as its run has rows. `ends` has the row after each run's last.
+pub fn repeated<T: ArrowNativeType>(values: &[T], ends: &[u32]) -> ScalarBuffer<T> {
+    assert!(values.len() == ends.len() && ends.is_sorted());
+    let rows = ends.last().map_or(0, |end| *end as usize);
+    let values: Vec<_> = values.iter().copied().map(MaybeUninit::new).collect();
+    let mut all = Vec::with_capacity(rows);
+    repeat(&values, ends, 0, &mut all.spare_capacity_mut()[..rows]);
+    // SAFETY: the runs cover every row, and each was filled.
+    unsafe { all.set_len(rows) };
+    all.into()
+}
+
 /// The values at these rows, and `absent` for a row past the end.
 pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
-    if size_of::<T>() <= size_of::<u64>() && rows.len() >= WORD && (extremes(rows).1 as usize) < values.len() {
-        let mut taken = Vec::with_capacity(rows.len());
-        gather_into(taken.spare_capacity_mut(), values, rows);
-        // SAFETY: there are values, so one was written for each row.
-        unsafe { taken.set_len(rows.len()) };
-        return taken.into();
+    if let Some(taken) = take_all(values, rows) {
+        return taken;
     }
     gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))
 }
@@ -395,6 +426,10 @@ pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
     let len = bits.len();
     if !(1..u32::MAX as usize).contains(&len) || len / WORD > rows.len() {
         return test(rows, |row| (row as usize) < len && bits.value(row as usize));
+    }
+    if len <= u32::BITS as usize {
+        let word = bits.set_indices().fold(0_u64, |word, place| word | 1 << place);
+        return test(rows, move |row| (row < u32::BITS) & (word as u32 >> (row % u32::BITS) & 1 != 0));
     }
     // Vector instructions can gather words if they are aligned, but not in the same loop as they pack bits.
     let (bytes, mut words) = (bits.sliced(), Vec::with_capacity(len / 32 + 1));

@@ -16,7 +16,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 pub(crate) use self::digits::Digits;
 pub(crate) use self::divide::{FLOAT_EXACT, float, whole};
 pub(crate) use self::number::Number;
-pub(crate) use self::runs::{fold_interleaved, fold_runs};
+pub(crate) use self::runs::{fold_interleaved, fold_runs, sum_groups};
 use self::text::Texts;
 use crate::calendar::{DAY, MINUTE, Unit};
 use crate::numeric::Rounding;

@@ -78,3 +78,12 @@ pub(crate) fn fold_interleaved(fold: Fold, values: &Vector, width: usize, ends: 
     };
     Some(Vector::narrow(folded.into(), ty, None))
 }
+
+/// The sum of each of so many groups, all of which have a value, if none is NULL and 64 bits will do.
+pub(crate) fn sum_groups(values: &Vector, groups: &[u32], count: usize) -> Option<Vector> {
+    let (Data::Narrow { values: digits, min, max }, None) = (&values.data, &values.nulls) else { return None };
+    i64::try_from(min.unsigned_abs().max(max.unsigned_abs())).ok()?.checked_mul(values.len as i64)?;
+    let mut sums = vec![0; count];
+    digits.iter().zip(groups).for_each(|(value, group)| sums[*group as usize] += value);
+    Some(Vector::narrow(sums.into(), Type::decimal(None, values.ty.scale()), None))
+}

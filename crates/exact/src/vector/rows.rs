@@ -33,6 +33,11 @@ impl Vector {
     }
 
     pub fn take(&self, rows: &[u32]) -> Vector {
+        if let (&Data::Narrow { ref values, min, max }, None) = (&self.data, &self.nulls)
+            && let Some(values) = lanes::take_all(values, rows)
+        {
+            return Vector { ty: self.ty, len: rows.len(), data: Data::Narrow { values, min, max }, nulls: None };
+        }
         assert!(rows.is_empty() || (lanes::extremes(rows).1 as usize) < self.len, "a row is past the end");
         self.take_or_any(rows)
     }

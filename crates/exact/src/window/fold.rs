@@ -86,15 +86,12 @@ pub(super) fn running(fold: Fold, frame: &WindowFrame, rows: &SortedRows, values
     };
     // For each row, the total just before one of the boundaries of its range.
     let spread = |before: &[u32], ends: &[u32]| {
-        let mut by_row = vec![0; values.len];
-        let own = lanes::take(&totals, &lanes::map(before, |row| row.wrapping_sub(1)), 0);
-        lanes::repeat(&own, ends, 0, &mut by_row);
-        by_row
+        lanes::repeated(&lanes::take(&totals, &lanes::map(&before[..ends.len()], |row| row.wrapping_sub(1)), 0), ends)
     };
     let at_start = spread(&rows.partitions, &rows.partitions[1..]);
     let at_end = last_rows.map(|boundaries| spread(&boundaries[1..], &boundaries[1..]));
     Some(Vector::narrow(
-        lanes::map_pairs(at_end.as_ref().unwrap_or(&totals), &at_start, |end, start| end - start),
+        lanes::map_pairs(at_end.as_deref().unwrap_or(&totals), &at_start, |end, start| end - start),
         ty,
         None,
     ))

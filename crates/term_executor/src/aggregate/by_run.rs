@@ -145,7 +145,7 @@ vectorised! {
         if let [no, yes] = *by_code {
             return mask.iter_mut().zip(codes).for_each(|(mask, code)| *mask &= if *code == 0 { no } else { yes });
         }
-        let Some(last) = by_code.len().checked_sub(1) else { return };
-        mask.iter_mut().zip(codes).for_each(|(mask, code)| *mask &= by_code[last.min(*code as usize)]);
+        let Some(passes) = lanes::clamped(by_code) else { return };
+        mask.iter_mut().zip(codes).for_each(|(mask, code)| *mask &= passes(*code));
     }
 }

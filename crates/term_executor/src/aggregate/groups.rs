@@ -17,6 +17,8 @@ const SLOTS_PER_ROW_MAX: usize = 2;
 const SLOTS_ALWAYS_ALLOWED: usize = 1 << 10;
 /// Rows take turns with these, since each addition to one slot must wait for the last.
 const DRAIN_SLOTS: u32 = 16;
+/// A dimension's values are counted only if it has this many times fewer rows than the frame.
+const COUNTING_SAVING: usize = 8;
 /// Shorter runs are added up a row at a time.
 const RUN_ROWS_MIN: usize = 4;
 
@@ -57,7 +59,8 @@ impl Groups {
     /// At most how many slots a frame's groups need. None if some key lies in no dimension.
     pub fn slots_max(frame: &Frame, keys: &Columns) -> Option<usize> {
         let has_digit = |key: &Column| frame.dimension_of(*key).is_some() || frame.constant(*key).is_some();
-        let classes = frame.dimensions.iter().map(|(_, table)| table.combinations_max(keys));
+        let classes =
+            frame.dimensions.iter().map(|(_, table)| table.combinations_max(keys, frame.live_rows() / COUNTING_SAVING));
         keys.iter().all(has_digit).then(|| classes.fold(1, usize::saturating_mul))
     }
 
@@ -171,9 +174,9 @@ fn digits(slots: &[u32], radix: u32, classes: u32) -> ScalarBuffer<u32> {
 
 vectorised! {
     fn add_offsets(slots: &mut [u32], codes: &[u32], offsets: &[u32], drain: u32) {
-        let Some(last) = offsets.len().checked_sub(1) else { return };
+        let Some(offset) = lanes::clamped(offsets) else { return };
         for ((slot, &code), row) in slots.iter_mut().zip(codes).zip(0..u32::MAX) {
-            *slot = (drain + row % DRAIN_SLOTS).min(*slot + offsets[last.min(code as usize)]);
+            *slot = (drain + row % DRAIN_SLOTS).min(*slot + offset(code));
         }
     }
 }

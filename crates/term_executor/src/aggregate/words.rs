@@ -1,8 +1,9 @@
 //! Linear sums, several to a machine word.
 //!
-//! Each sum gets a *lane* of as many bits as its bound needs, and lanes are packed into words. Packing is itself linear,
-//! so it is done once, to the factors: a count in bits 0–21 and a sum of `1 - discount` from bit 22 become the single
-//! factor `1 + ((1 - discount) << 22)`. A negative lane borrows from the next, and gives it back when they are unpacked.
+//! Each sum gets a *lane* of as many bits as its bound needs, and lanes are packed into words. Packing is itself
+//! linear, so it is done once, to the factors: a count in bits 0–21 and a sum of `1 - discount` from bit 22 become the
+//! single factor `1 + ((1 - discount) << 22)`. A negative lane borrows from the next, and gives it back when they are
+//! unpacked.
 
 use arrow::buffer::BooleanBuffer;
 use exact::Column;
@@ -42,8 +43,8 @@ pub struct Product {
 
 impl Words {
     /// With a `count` of the rows there is a presence lane, which is that count unless one of the sums will do. `bound`
-    /// tells how large a lane may grow. Words with one coefficient each are the quickest to compute, and `may_part` tells
-    /// whether so many of those are better than so many mixed ones.
+    /// tells how large a lane may grow. Words with one coefficient each are the quickest to compute, and `may_part`
+    /// tells whether so many of those are better than so many mixed ones.
     pub fn new(
         sums: &[(Column, Linear)],
         count: Option<Linear>,
@@ -178,9 +179,8 @@ vectorised! {
                 None => add_each(sums, is_first, std::iter::repeat(constant)),
             };
         };
-        // Clamping, unlike checking, lets the loop be vectorised.
-        let Some(last) = factors.len().checked_sub(1) else { return };
-        let factors = codes.iter().map(|code| factors[last.min(*code as usize)].wrapping_add(constant));
+        let Some(factor) = exact::lanes::clamped(factors) else { return };
+        let factors = codes.iter().map(|code| factor(*code).wrapping_add(constant));
         match coefficients {
             Some(values) => add_each(sums, is_first, factors.zip(values).map(|(a, b)| a.wrapping_mul(*b))),
             None => add_each(sums, is_first, factors),

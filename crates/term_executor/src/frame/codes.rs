@@ -174,8 +174,7 @@ vectorised! {
 
 vectorised! {
     fn recode(codes: &mut [u32], new: &[u32]) {
-        // Clamping, unlike checking, lets the loop be vectorised.
-        let Some(last) = new.len().checked_sub(1) else { return };
-        codes.iter_mut().for_each(|code| *code = new[last.min(*code as usize)]);
+        let Some(new) = lanes::clamped(new) else { return };
+        codes.iter_mut().for_each(|code| *code = new(*code));
     }
 }

@@ -177,9 +177,13 @@ impl Frame {
         context: &mut Context,
     ) -> Option<BTreeMap<Column, Column>> {
         let tables = &self.dimensions;
+        // Counting values must cost much less than crossing could save.
+        let rows_max = self.live_rows() / context.thresholds().shrink(CROSS_SAVING);
         let size = |dimension: usize| tables[dimension].1.rows;
-        let projected_sizes: BTreeMap<usize, LazyCell<usize, _>> =
-            dimensions.iter().map(|&own| (own, LazyCell::new(move || tables[own].1.combinations_max(read)))).collect();
+        let projected_sizes: BTreeMap<usize, LazyCell<usize, _>> = dimensions
+            .iter()
+            .map(|&own| (own, LazyCell::new(move || tables[own].1.combinations_max(read, rows_max))))
+            .collect();
         let projected_size = |dimension: usize| *projected_sizes[&dimension];
         let mut to_project: Vec<usize> = dimensions.iter().copied().filter(|own| self.runs(*own).is_some()).collect();
         loop {

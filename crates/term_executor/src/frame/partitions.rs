@@ -20,7 +20,7 @@ use std::sync::Arc;
 use algebra::{SortKey, Window};
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
-use exact::{Accumulator, Aggregate, Column, Result, SortedRows, Type, Vector, lanes};
+use exact::{Aggregate, Column, Result, SortedRows, Type, Vector, lanes};
 
 use super::{Chunk, Digit, Frame, Step};
 use crate::context::Context;
@@ -196,6 +196,9 @@ impl<'a> Ties<'a> {
 
     /// The first row of each, and lastly the number of rows.
     fn boundaries(&self) -> Vec<u32> {
+        if self.with_next.count_set_bits() == 0 {
+            return (0..self.chunk.rows() as u32 + 1).collect();
+        }
         [&[0], &lanes::map(&set_rows(&self.lasts()), |last| last + 1)[..]].concat()
     }
 }
@@ -218,18 +221,18 @@ impl Grouping {
             folds.map(|(aggregate, values)| aggregate.of_runs(values, &ends)).collect()
         } else {
             let mut keys = Keys::new(chunk.rows());
-            self.key_range.iter().chain(&self.keys).for_each(|key| chunk.push_key(*key, &mut keys));
+            if let Some(Runs { codes, ends }) = self.key_range.and_then(|key_range| chunk.runs_of(key_range)) {
+                let (least, most) = lanes::extremes(codes);
+                let numbers = lanes::repeated(&lanes::map(codes, move |code| code - least), ends);
+                keys.push_ids(numbers.iter().copied(), (most - least) as usize + 1);
+            }
+            self.keys.iter().for_each(|key| chunk.push_key(*key, &mut keys));
             let Numbered { ids, firsts } = keys.number();
             let mut is_first = BooleanBufferBuilder::new(chunk.rows());
             is_first.append_n(chunk.rows(), false);
             firsts.iter().for_each(|row| is_first.set_bit(*row as usize, true));
             chunk.keep(&is_first.finish());
-            let fold = |(aggregate, values)| {
-                let mut accumulator = Accumulator::new(aggregate);
-                accumulator.update(values, &ids, firsts.len())?;
-                accumulator.take(firsts.len())
-            };
-            folds.map(fold).collect()
+            folds.map(|(aggregate, values)| aggregate.of_groups(values, &ids, firsts.len())).collect()
         };
         self.aggregates.iter().zip(results?).for_each(|((column, _), values)| chunk.define(*column, values));
         Ok(())

@@ -17,6 +17,8 @@ use crate::sort::Ordinals;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
+/// A window or an aggregate holds many more columns at once.
+const PARTITIONED_CHUNK_ROWS: usize = CHUNK_ROWS / 2;
 /// A product's columns take no room in a chunk, so it can have more rows.
 const PRODUCT_CHUNK_ROWS: usize = 3 * CHUNK_ROWS;
 /// A condition is tested on all of a chunk's rows until earlier ones leave no more than one in this many.
@@ -170,7 +172,11 @@ fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<
 impl Frame {
     fn chunk_rows(&self) -> usize {
         let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))));
-        if is_product { PRODUCT_CHUNK_ROWS } else { CHUNK_ROWS }
+        match is_product {
+            true => PRODUCT_CHUNK_ROWS,
+            false if self.steps.iter().any(Step::reads_neighbours) => PARTITIONED_CHUNK_ROWS,
+            false => CHUNK_ROWS,
+        }
     }
 
     /// A plain column's values in some ranges of rows, one after another.
