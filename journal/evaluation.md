@@ -131,6 +131,8 @@ segment and keeps any column apart. It found no difference.
 
 ### Combs
 
+Combs and their loop were removed in b954bfa, for [terms in sorted runs](runs.md). This section tells of the code before that.
+
 **The problem.** Forty `touch_every_term` at once took 200 machines 2.97 s of their 2, and `everything` missed its 50× in about
 every second check. Half of either was the loop `sums[slot] += table[code]`, and another fifth the unpacking for it.
 

@@ -20,3 +20,39 @@ All times are the least CPU time of the node, in ms, on one core of a 2.3 GHz Xe
 
 **Runs are slower here than combs were.** The comb's loop unpacked, tested, looked up and added in one pass; runs take four, in portable Rust.
 The scalar total was never committed.
+
+## What it gains the tariffs
+
+Runs are kept because of what they allow (b954bfa, 83aa773, a4f1158):
+
+- A filter or a join on the sorted dimension skips whole runs, and that dimension's values are computed once a run.
+- An aggregate or a window whose keys include it is computed a chunk at a time, with no table of all groups (`frame/partitions.rs`).
+- A cross join with a small table lists no pairs, and a range join is a few lookups in turn (`join.rs`).
+
+The right column is 03af229, under load averages of 60 to 200, when the same scenario's time varied by up to 2×. It also has
+[floats](floats.md) and the plans of [provenance.md](provenance.md), and we did not measure their shares apart.
+
+| | 7c01512 | 03af229 |
+|---|--:|--:|
+| `itemised.cut_prices` | 381 | 56 |
+| `itemised.touch_every_term` | 607 | 60 |
+| `dearest_days.raise_a_family` | 1,234 | 264 |
+| `dearest_days.one_very_long_call` | 4,404 | 25 |
+| `time_of_day.every_parameter` | 101 | 56 |
+| `who_calls_whom.lose_listed_customers` | 415 | 60 |
+| `best_plan.launch_a_plan` | 4,380 | 190 |
+
+**Most of these still miss their targets.** A rounded charge takes 4 ns a term here, where the trial's loop takes under 1 on a quicker processor.
+
+## What was left out
+
+- **Sorting within a run by a computed key,** such as the day. A window sorts each chunk that it finds unsorted instead.
+- **Stored bounds on runs.** A top-k drops the rows that cannot enter it as they come (`sort.rs`), but still computes them.
+- **Tuning.** The sizes of chunks and slices, and the least run that is worth repeating a value for, were set by profile and not swept.
+- **Other machines.** Nothing here was timed without AVX-512, or on more than one core.
+
+## Declining an operator
+
+The term executor used to give up a whole stage on any error, and the table executor ran it again. So an error of the data cost two runs, and one
+large join lost the gain of everything below it. Now its errors stand, and it declines only the operators that do not fit memory (9c99126, `decline.rs`).
+What it computed below them is not counted against any budget while it waits for the table executor's permit.
