@@ -7,9 +7,9 @@ use std::cmp::Ordering;
 use std::ops::{BitOr, Shl};
 
 use algebra::SortKey;
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::{SortOptions, sort_to_indices};
-use exact::{Column, Error, Expr, Function, Result, Vector, lanes};
+use exact::{Column, Data, Error, Expr, Function, Result, Vector, lanes};
 
 use crate::frame::Chunk;
 use crate::integers::{Integers, fixed};
@@ -51,6 +51,11 @@ pub fn ordinals(vector: &Vector, key: &SortKey) -> Result<Ordinals> {
     if let (None, Some(Integers { values, .. })) = (vector.validity(), Integers::of(fixed(vector))) {
         return Ok(if key.descending { lanes::map(&values, |value| !value) } else { values });
     }
+    match &fixed(vector).data {
+        Data::Narrow { values, .. } => return Ok(ranks_of_digits(values, vector.validity(), key)),
+        Data::Wide(values) => return Ok(ranks_of_digits(values, vector.validity(), key)),
+        _ => (),
+    }
     let mut vector = vector.clone();
     if vector.ty.has_synonyms() {
         let argument = Expr::Column(Column { id: 0, ty: vector.ty });
@@ -66,6 +71,19 @@ pub fn ordinals(vector: &Vector, key: &SortKey) -> Result<Ordinals> {
     let mut by_id = vec![0; firsts.len()];
     (0..).zip(order.values()).for_each(|(rank, id)| by_id[*id as usize] = rank);
     Ok(lanes::take(&by_id, &ids, 0))
+}
+
+/// For numbers that are too wide to be their own ordinals, or have NULLs among them.
+fn ranks_of_digits<D: Copy + Ord>(digits: &[D], nulls: Option<NullBuffer>, key: &SortKey) -> Ordinals {
+    let is_present = |(_, row): &(D, u32)| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row as usize));
+    let mut sorted: Vec<_> = digits.iter().copied().zip(0..).filter(is_present).collect();
+    sorted.sort_unstable_by_key(|(digits, _)| *digits);
+    let count = sorted.len() as i64;
+    let mut ranks = vec![if key.nulls_first { -1 } else { count + 1 }; digits.len()];
+    for (rank, equal) in (0..).zip(sorted.chunk_by(|a, b| a.0 == b.0)) {
+        equal.iter().for_each(|(_, row)| ranks[*row as usize] = if key.descending { count - rank } else { rank });
+    }
+    ranks.into()
 }
 
 /// A key's ordinals, the least of them, and how many bits their distances from that have.

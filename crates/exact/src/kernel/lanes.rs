@@ -50,10 +50,10 @@ const PLACES_IN_BYTE: [[u8; 8]; 256] = {
 };
 
 /// A look-up in a table that a loop can do in vectors, with 32-bit indices. A place past the end gives the last value,
-/// and so needs no branch. None if the table is empty, or so long that places have a sign.
+/// and so needs no branch. None if the table is empty.
 #[inline(always)]
 pub fn clamped<T: Copy>(table: &[T]) -> Option<impl Fn(u32) -> T + Copy> {
-    let last = u32::try_from(i32::try_from(table.len()).ok()? - 1).ok()?;
+    let last = i32::try_from(table.len().checked_sub(1)?).expect("places have no sign") as u32;
     // SAFETY: the place is no more than the last.
     Some(move |place: u32| unsafe { *table.get_unchecked((place.min(last) & i32::MAX as u32) as usize) })
 }
@@ -179,7 +179,8 @@ vectorised! {
     /// Fills `out` with each value up to its end, going on from the row `start`. Returns how many values are used up.
     ///
     /// Short runs would each cost a branch that cannot be foreseen. So a fixed number of copies is written, and the
-    /// next run overwrites those that were too many.
+    /// next run overwrites those that were too many. [`repeated`] is sound only because no row before the last end is
+    /// missed.
     pub fn repeat<T: Copy>(values: &[T], ends: &[u32], start: usize, out: &mut [T]) -> usize {
         let mut at = 0;
         for (used, (&value, &end)) in values.iter().zip(ends).enumerate() {
@@ -415,7 +416,9 @@ pub fn repeated<T: ArrowNativeType>(values: &[T], ends: &[u32]) -> ScalarBuffer<
 
 /// The values at these rows, and `absent` for a row past the end.
 pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
-    if let Some(taken) = take_all(values, rows) {
+    if (extremes(rows).1 as usize) < values.len()
+        && let Some(taken) = take_all(values, rows)
+    {
         return taken;
     }
     gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))

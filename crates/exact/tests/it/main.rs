@@ -2,6 +2,7 @@
 
 mod foreign;
 mod generate;
+mod lanes;
 mod postgresql;
 mod running;
 mod stopping;

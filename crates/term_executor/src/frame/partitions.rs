@@ -221,7 +221,8 @@ impl Grouping {
             folds.map(|(aggregate, values)| aggregate.of_runs(values, &ends)).collect()
         } else {
             let mut keys = Keys::new(chunk.rows());
-            if let Some(Runs { codes, ends }) = self.key_range.and_then(|key_range| chunk.runs_of(key_range)) {
+            if let Some(key_range) = self.key_range {
+                let Runs { codes, ends } = chunk.runs_of(key_range).expect("key ranges are runs");
                 let (least, most) = lanes::extremes(codes);
                 let numbers = lanes::repeated(&lanes::map(codes, move |code| code - least), ends);
                 keys.push_ids(numbers.iter().copied(), (most - least) as usize + 1);
