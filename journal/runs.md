@@ -30,14 +30,13 @@ Runs are kept because of what they allow (b954bfa, 83aa773, a4f1158):
 - A cross join with a small table lists no pairs, and a range join is a few lookups in turn (`join.rs`).
 
 The right column is 03af229, under load averages of 60 to 200, when the same scenario's time varied by up to 2×. It also has
-[floats](floats.md) and the plans of [provenance.md](provenance.md), and we did not measure their shares apart.
+[floats](floats.md) and the factorised plans of b37601e, and we did not measure their shares apart.
 
 | | 7c01512 | 03af229 |
 |---|--:|--:|
 | `itemised.cut_prices` | 381 | 56 |
 | `itemised.touch_every_term` | 607 | 60 |
 | `dearest_days.raise_a_family` | 1,234 | 264 |
-| `dearest_days.one_very_long_call` | 4,404 | 25 |
 | `time_of_day.every_parameter` | 101 | 56 |
 | `who_calls_whom.lose_listed_customers` | 415 | 60 |
 | `best_plan.launch_a_plan` | 4,380 | 190 |
