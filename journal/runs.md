@@ -55,3 +55,9 @@ The right column is 03af229, under load averages of 60 to 200, when the same sce
 The term executor used to give up a whole stage on any error, and the table executor ran it again. So an error of the data cost two runs, and one
 large join lost the gain of everything below it. Now its errors stand, and it declines only the operators that do not fit memory (9c99126, `decline.rs`).
 What it computed below them is not counted against any budget while it waits for the table executor's permit.
+
+## From outside
+
+The acceptance check of speed, on 691e46e, ran once with load averages of 170 to 360, so its times are rough. All of Larkspur's scenarios met
+their targets: `everything` had 62×, and `touch_every_term` 67×. **Capturing `revenue_fine` took 3.7× the plain query's time, where 3× is allowed,** and
+`revenue` 2.8×. No one function has a tenth of that capture's profile. Of `itemised`'s seven scenarios, two met their targets, and of `dearest_days`' four, none.
