@@ -45,7 +45,8 @@ def break_a_cluster(options):
     for log in options.record.glob("*.log"):
         log.unlink()
     cluster = Cluster(options.binary.resolve(), options.nodes, scratch, options.record)
-    clients = Clients([node.address for node in cluster.nodes], recorder, options.seed)
+    addresses = [node.address for node in cluster.nodes]
+    clients = Clients(addresses, recorder, options.seed, cluster.import_folder)
     deck = [episodes.BY_NAME[name] for name in options.episodes or []]
     Stage(cluster, clients, recorder).play(options.seed, options.seconds, deck, options.ruin)
     for node in cluster.nodes:

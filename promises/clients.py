@@ -7,9 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from . import workload
+from . import hostile, workload
+from .imports import Importer
 from .record import UNSENT, now
 from .session import DEFAULT_TIMEOUT_S, Session
+from .stock import Warehouse
 
 LOADERS, CAPTURERS = 2, 3
 KEPT_TABLES, KEPT_CAPTURES = 4, 6
@@ -27,7 +29,7 @@ WRITE_TIMEOUTS_S = [2, DEFAULT_TIMEOUT_S]
 
 
 class Clients:
-    def __init__(self, addresses, recorder, seed):
+    def __init__(self, addresses, recorder, seed, import_folder=None):
         self._addresses, self._recorder, self._seed = addresses, recorder, seed
         self._nodes = range(len(addresses))
         self._lock, self._stop = threading.Lock(), threading.Event()
@@ -41,13 +43,19 @@ class Clients:
         # What the last rush wrote to: tables, and captures with their table.
         self._rushed_tables, self._rushed_captures = [], {}
         self._loaded, self._last_load_start = threading.Condition(), 0
+        # Clients with tables of their own.
+        self._guests = [Warehouse(seed, self._nodes)]
+        if import_folder:
+            self._guests.append(Importer(import_folder, seed, self._nodes))
 
     def start(self):
         self._stop.clear()
         roles = [(self._analyse, node) for node in self._nodes]
         roles += [(self._load, n) for n in range(LOADERS)]
         roles += [(self._capture, n) for n in range(CAPTURERS)]
-        for role, index in [*roles, (self._use_large_table, 0), (self._watch, 0)]:
+        roles += [(self._use_large_table, 0), (self._rerun, 0), (self._watch, 0)]
+        roles += [role for guest in self._guests for role in guest.roles()]
+        for role, index in roles:
             self._sessions.append(Session(self._addresses, self._recorder))
             rng = random.Random(f"{self._seed}/{role.__name__}/{index}")
             arguments = (role, self._sessions[-1], index, rng)
@@ -62,15 +70,30 @@ class Clients:
             raise SystemExit(f"A client crashed, so the record is not whole: {self._crashes[0]!r}")
 
     def coordinators(self):
-        """The nodes that are making a capture or taking a load at this instant."""
+        """The nodes that coordinate a write at this instant."""
         calls = [session.current for session in self._sessions]
-        return [call.node for call in calls if call and call.kind in ("create capture", "load")]
+        writes = ("create capture", "load", "transaction", "refresh")
+        return [call.node for call in calls if call and call.kind in writes]
 
     def await_load(self, timeout_s):
         """Returns the instant that a load which is sent from now on has been acknowledged."""
         since = now()
         with self._loaded:
             return self._loaded.wait_for(lambda: self._last_load_start > since, timeout_s)
+
+    def attack(self, rng):
+        """Sends every hostile statement, two at a time. Returns when all have ended."""
+        statements = list(hostile.statements(self._large, LARGE_ROWS).items())
+        rng.shuffle(statements)
+
+        def send(item, seed):
+            name, (sql, answer) = item
+            sessions = [Session(self._addresses, self._recorder) for _ in range(2)]
+            tag = f"hostile {seed}"
+            hostile.attack(name, sql, answer, tag, sessions, self._nodes, random.Random(seed))
+
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(send, statements, [rng.getrandbits(32) for _ in statements]))
 
     @contextmanager
     def rush(self, nodes, timeout_s=DEFAULT_TIMEOUT_S):
@@ -153,6 +176,7 @@ class Clients:
             calls = [workload.scan(table) for table in [*self._tables, self._large]]
             calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
             calls += [workload.what_if("large", self._large, self._rng), workload.list_captures()]
+            calls += [call for guest in self._guests for call in guest.audit(self._rng)]
             for call in calls + self._rush_reads():
                 call.facts["final"] = final
                 if self._own.send(call, node).outcome in ("WI002", UNSENT):
@@ -197,6 +221,9 @@ class Clients:
         for name in [*CONTESTED, self._name("kept"), self._name("kept")]:
             insist(workload.create_capture(name, next(self._serial), table, True, self._rng))
             self._captures[name] = table
+        for guest in self._guests:
+            for call in guest.opening():
+                insist(call)
 
     def _name(self, stem):
         """Names carry the seed, so that a run with another seed can follow on the same cluster."""
@@ -293,6 +320,11 @@ class Clients:
         else:
             session.send(workload.what_if("large", self._large, rng), rng.choice(self._nodes))
         return 2.5
+
+    def _rerun(self, session, _index, rng):
+        name, table = rng.choice(list(self._captures.items()))
+        session.send(workload.rerun(name, table, rng), rng.choice(self._nodes))
+        return 0.7
 
     def _watch(self, session, _index, rng):
         session.send(workload.list_captures(), rng.choice(self._nodes), WRITE_TIMEOUTS_S[0])

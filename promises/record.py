@@ -19,8 +19,9 @@ SILENT = "no reply"
 SAFE = "safe"  # It may refuse, but is never wrong.
 ANSWERING = "answering"  # It refuses no read.
 PROMPT = "prompt"  # Nor does a scenario wait more than 2 s longer than with all nodes up.
-CALM = "calm"  # Nothing is broken, so it refuses no write either.
-DUTIES = [SAFE, ANSWERING, PROMPT, CALM]
+BESET = "beset"  # Only hostile statements trouble it, so it refuses no write either.
+CALM = "calm"  # The same, with nothing amiss. Its waits are the measure of the others.
+DUTIES = [SAFE, ANSWERING, PROMPT, BESET, CALM]
 
 _EPOCH = time.time() - time.monotonic()
 

@@ -3,6 +3,7 @@
 import os
 import socket
 import threading
+import time
 from contextlib import contextmanager, suppress
 
 import psycopg
@@ -94,10 +95,17 @@ class Session:
         call.node, call.timeout_s, call.start = node, timeout_s, now()
         call.outcome, call.message = self._outcome(call)
         call.end, self.current = now(), None
-        if call.outcome in (UNSENT, LOST, SILENT) and node in self._connections:
+        # A script that failed has left its transaction open.
+        is_spent = call.outcome in (UNSENT, LOST, SILENT) or ("steps" in call.facts and not call.ok)
+        if is_spent and node in self._connections:
             self._connections.pop(node).close()
         self._recorder.call(call)
         return call
+
+    def cancel(self, node):
+        """Sends the protocol's cancel request for the statement that another thread waits for."""
+        with suppress(KeyError, psycopg.Error):
+            self._connections[node].cancel_safe(timeout=PATIENCE_S)
 
     def _outcome(self, call):
         try:
@@ -131,7 +139,12 @@ class Session:
 
     def _execute(self, connection, call):
         call.start, self.current = now(), call
-        if call.sql.startswith("COPY"):
+        if "steps" in call.facts:
+            for step in call.facts["steps"]:
+                time.sleep(step.get("pause_s", 0))
+                cursor = connection.execute(step["sql"])
+                step.update(result=as_sent(cursor), tag=cursor.statusmessage)
+        elif "FROM STDIN" in call.sql:
             with connection.cursor().copy(call.sql) as copy:
                 copy.write(call.facts["csv"])
         else:

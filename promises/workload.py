@@ -174,6 +174,14 @@ def what_if(name, table, rng):
     return Call("what if", name, f"{prefix}SELECT * FROM {name}", facts)
 
 
+def rerun(name, table, rng):
+    """No class admits its statement, so it is answered from the versions that are pinned."""
+    facts, _ = scenario(table, 0, rng)
+    changes = [f"UPDATE {table} SET quantity = quantity + 1 WHERE shop_id = {rng.randrange(SHOPS)}"]
+    facts.update(changes=changes, table=table)
+    return Call("rerun", name, f"WHAT IF ({changes[0]}) SELECT * FROM {name}", facts)
+
+
 def explain(name, table, rng):
     """Tells on how many nodes such a scenario is read, and so whether the gather is being tested."""
     facts, prefix = scenario(table, rng.choice([1, 2]), rng)

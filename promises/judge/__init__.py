@@ -4,7 +4,7 @@ import re
 from collections import Counter
 
 from .. import record
-from . import answers, listings, service
+from . import answers, hostile, listings, service, stock
 from .history import History
 from .verdict import Verdict
 
@@ -19,6 +19,8 @@ def judge(folder, oracle_dsn):
             nodes = re.search(r"rows, from (\d+) node", str(call.rows))[1]
             verdict.figures["explained scenarios, by the nodes that they read"][int(nodes)] += 1
     answers.check(history, oracle_dsn, verdict)
+    stock.check(history, oracle_dsn, verdict)
+    hostile.check(calls, verdict)
     listings.check(history, verdict)
     service.check(history, events, verdict)
     return verdict

@@ -13,7 +13,8 @@ from .oracle import Oracle, bag
 from .verdict import ATOMIC, DURABLE, EXACT, EXPLAINED, HONEST_ERRORS
 
 CONNECTIONS = 3
-QUESTIONS = {"what if", "why not", "explain"}
+QUESTIONS = {"what if", "rerun", "why not", "explain"}
+NEVER_DROPPED = {"transaction", "snapshot", "pinned", "refresh", "stop"}
 
 
 def check(history, oracle_dsn, verdict):
@@ -21,18 +22,21 @@ def check(history, oracle_dsn, verdict):
     for capture, numbers in history.snapshots.items():
         _check_loads(history, capture.facts["table"], numbers, capture, verdict)
     for call in history.calls:
-        if call.outcome == "42P01":
+        if call.outcome == "42P01" and call.kind in NEVER_DROPPED:
+            verdict.hold(DURABLE, False, call, "what was acknowledged is unknown")
+        elif call.outcome == "42P01":
             table = call.facts["table"] if call.kind == "create capture" else call.name
             kept = history.may_be_absent(table, call) or _may_name_a_dropped_table(history, call)
             verdict.hold(DURABLE, kept, call, f"{table} was acknowledged, and is unknown")
         elif call.outcome == "WI001":
-            verdict.hold(HONEST_ERRORS, False, call, "a declared scenario was called undeclared")
+            kept = call.facts.get("to_be_refused") or _may_have_lost_its_pin(history, call)
+            verdict.hold(HONEST_ERRORS, kept, call, "it is declared, or could have been rerun")
         elif call.ok and call.kind == "scan":
             kept = bool(history.present(call.name, call))
             verdict.hold(DURABLE, kept, call, "a dropped table answered")
             if _check_loads(history, call.name, loads_in(call), call, verdict):
                 reruns[call.name, loads_in(call)].append((call, [], call.sql))
-        elif call.ok and call.kind == "what if":
+        elif call.ok and call.kind in ("what if", "rerun"):
             _place_scenario(history, call, reruns, verdict)
         elif call.ok and call.kind == "why not":
             questions.append(call)
@@ -62,8 +66,17 @@ def _may_name_a_dropped_table(history, call):
     )
 
 
+def _may_have_lost_its_pin(history, call):
+    return (
+        call.kind == "rerun"
+        and not all(workload.is_aside(call, c) for c in history.present(call.name, call))
+        and history.may_be_absent(call.facts["table"], call)
+    )
+
+
 def _finds_its_tables(history, call, capture):
-    return not workload.is_aside(call, capture) or bool(history.present(call.facts["table"], call))
+    needs_table = call.kind == "rerun" or workload.is_aside(call, capture)
+    return not needs_table or bool(history.present(call.facts["table"], call))
 
 
 def _check_loads(history, table, numbers, read, verdict):
@@ -108,7 +121,8 @@ def _compare(oracle, call, changes, sql, verdict):
 def _check_question(history, oracle, call, verdict):
     """A why-not answer does not tell its version, so it has to be right for one that is allowed."""
     complaints = []
-    for capture in reversed(history.present(call.name, call)):
+    latest_first = reversed(history.present(call.name, call))
+    for capture in sorted(latest_first, key=lambda capture: capture not in history.snapshots):
         if not _finds_its_tables(history, call, capture):
             continue
         changes = workload.changes_felt(call, capture)
@@ -128,8 +142,20 @@ def _check_question(history, oracle, call, verdict):
 def _possible_snapshots(history, capture):
     if capture in history.snapshots:
         return [history.snapshots[capture] & history.loads[capture.facts["table"]].keys()]
-    needed, allowed = history.bounds(capture.facts["table"], capture)
-    return (needed | set(extra) for extra in _subsets(sorted(allowed - needed)))
+    return _versions_during(history, capture)
+
+
+def _versions_during(history, capture):
+    """A version that has a load also has all that were acknowledged before that one was sent."""
+    table = capture.facts["table"]
+    needed, allowed = history.bounds(table, capture)
+    loads = history.loads[table]
+    yield needed
+    racing = sorted(allowed - needed, key=lambda number: loads[number].start)
+    for place, last in enumerate(racing):
+        certain = needed | history.bounds(table, loads[last])[0] | {last}
+        for extra in _subsets([number for number in racing[:place] if number not in certain]):
+            yield certain | set(extra)
 
 
 def _subsets(items):

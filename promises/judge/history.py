@@ -31,7 +31,7 @@ class History:
         for call in calls:
             if call.kind == "load":
                 self.loads[call.name][call.facts["number"]] = call
-            elif call.kind.startswith(("create", "drop")):
+            elif call.kind.startswith(("create", "drop", "refresh")):
                 self.writes[call.name].append(call)
             if call.kind == "create capture":
                 self.versions[call.facts["version"]] = call
@@ -46,7 +46,7 @@ class History:
         seen = []
         if read.kind == "scan":
             seen = [self.loads[read.name].get(number) for number in loads_in(read)]
-        elif read.kind == "what if" and (capture := self.version_in(read)):
+        elif read.kind in ("what if", "rerun") and (capture := self.version_in(read)):
             self.snapshots.setdefault(capture, loads_in(read))
             seen = [capture, *map(self.loads[capture.facts["table"]].get, loads_in(read))]
         elif read.kind == "list":
@@ -55,7 +55,11 @@ class History:
                     self._reported.setdefault(capture, read.end)
                     seen.append(capture)
         for write in seen:
-            self._first_seen.setdefault(write, read.end)
+            self.saw(write, read)
+
+    def saw(self, write, read):
+        """To be told of reads in the order in which they ended."""
+        self._first_seen.setdefault(write, read.end)
 
     def version_in(self, answer):
         return self.versions.get(int(answer.column("version")[0])) if answer.rows else None

@@ -3,11 +3,11 @@
 import bisect
 
 from .. import workload
-from ..record import ANSWERING, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
+from ..record import ANSWERING, BESET, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
 from .verdict import AVAILABLE, DURABLE, HONEST_ERRORS, RECOVERS, TIMELY
 
-READS = {"what if", "why not", "explain", "scan"}
-VIEWS = {"list", "health"}
+READS = {"what if", "why not", "explain", "scan", "rerun", "snapshot", "pinned"}
+VIEWS = {"list", "health", "stop"}
 EXTRA_WAIT_S = 2
 
 # These are answers of a kind, and the history says whether they are the right ones.
@@ -17,7 +17,8 @@ CONFLICT, SENT_AWAY = "40001", "57P01"
 
 
 def check(history, events, verdict):
-    calls = history.calls
+    calls = [call for call in history.calls if call.kind != "hostile"]
+    writes = [call for call in calls if call.kind not in READS]
     phases = [event for event in events if event.kind == "phase"]
     starts = [phase.time for phase in phases]
     waits = {duty: [] for duty in DUTIES}
@@ -27,7 +28,7 @@ def check(history, events, verdict):
         spared = bool(during) and all(call.node not in phase.nodes for phase in during)
         duty = min((phase.duty for phase in during), key=DUTIES.index) if spared else SAFE
         _check_error(call, spared, verdict)
-        _check_refusal(call, duty, calls, verdict)
+        _check_refusal(call, duty, writes, verdict)
         if call.kind == "what if" and call.ok:
             waits[duty].append(call)
     _check_waits(history, waits, verdict)
@@ -50,31 +51,31 @@ def _check_error(call, spared, verdict):
         verdict.hold(HONEST_ERRORS, False, call, "neither answered nor refused")
 
 
-def _check_refusal(call, duty, calls, verdict):
+def _check_refusal(call, duty, writes, verdict):
     answered = call.outcome in ANSWERS
     if call.facts.get("final"):
         verdict.hold(DURABLE, answered, call, "refused after all faults had ended")
     elif call.kind in READS and duty != SAFE:
         verdict.hold(AVAILABLE, answered, call, "a read was refused")
-    elif duty == CALM:
-        kept = answered or (call.outcome == CONFLICT and _had_a_rival(call, calls))
+    elif duty in (BESET, CALM):
+        kept = answered or (call.outcome == CONFLICT and _had_a_rival(call, writes))
         verdict.hold(AVAILABLE, kept, call, "refused while nothing was broken")
 
 
-def _had_a_rival(write, calls):
+def _had_a_rival(write, writes):
     return any(
         other is not write
         and other.name == write.name
-        and other.kind not in READS
         and other.start < write.end
         and write.start < other.end
-        for other in calls
+        for other in writes
     )
 
 
 def _check_waits(history, waits, verdict):
     titles = {
         CALM: "all up",
+        BESET: "beside hostile statements",
         PROMPT: "one or two down",
         ANSWERING: "one or two ailing",
         SAFE: "any other time",
@@ -91,7 +92,7 @@ def _check_waits(history, waits, verdict):
     # A statement on another table may scan it. That is held to the bound, but must not loosen it.
     usual = [call for call in waits[CALM] if not _is_aside(history, call)]
     bound_s = max((call.wait_s for call in usual), default=0) + EXTRA_WAIT_S
-    for call in waits[PROMPT]:
+    for call in waits[PROMPT] + waits[BESET]:
         verdict.hold(TIMELY, call.wait_s <= bound_s, call, f"waited more than {bound_s:.2f} s")
 
 

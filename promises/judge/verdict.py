@@ -8,9 +8,12 @@ EXACT = "2, 3: an answer equals PostgreSQL's rerun, and is never partial"
 ATOMIC = "4: a write is whole or absent, and one that was refused never takes effect"
 REPORTED = "4: an interrupted capture ends, and whatif.captures tells how"
 EXPLAINED = "5: the explanations are exactly the smallest sets that bring the row back"
+ISOLATED = "a transaction reads one snapshot and its own writes, and commits whole or not at all"
+REFRESHED = "a capture is of one snapshot of its tables, which only a refresh moves, and at once"
+GOVERNED = "a hostile statement is refused for its size, or stops when it is told to"
 HONEST_ERRORS = "an error has a documented code, and WI002 comes only after the timeout"
 AVAILABLE = "with at most two nodes in trouble no read is refused, and with none no write"
-TIMELY = "with two nodes down no scenario waits more than 2 s longer"
+TIMELY = "with two nodes down, or beside hostile statements, no scenario waits more than 2 s longer"
 RECOVERS = "the cluster becomes whole by itself, and whatif.health is truthful"
 PROMISES = [
     DURABLE,
@@ -18,6 +21,9 @@ PROMISES = [
     ATOMIC,
     REPORTED,
     EXPLAINED,
+    ISOLATED,
+    REFRESHED,
+    GOVERNED,
     HONEST_ERRORS,
     AVAILABLE,
     TIMELY,

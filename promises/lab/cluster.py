@@ -4,6 +4,7 @@ import glob
 import itertools
 import json
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -29,7 +30,8 @@ class Node:
         self._clock = disk.folder.with_suffix(".clock")
         self.set_clock(0)
 
-    def start(self, failpoints=""):
+    def start(self, failpoints="", cores=(), flags=()):
+        confinement = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         environment = {
             **os.environ,
             "FAILPOINTS": failpoints,
@@ -41,7 +43,7 @@ class Node:
         }
         with self._log.open("ab") as log:
             self._process = subprocess.Popen(
-                self._command,
+                [*confinement, *self._command, *flags],
                 env=environment,
                 stdout=log,
                 stderr=log,
@@ -76,6 +78,22 @@ class Node:
                 os.killpg(self._process.pid, signal.SIGKILL)
                 time.sleep(0.01)
 
+    def resident_mib(self):
+        """Without the program's own pages."""
+        with suppress(OSError, TypeError):
+            status = Path(f"/proc/{self._process.pid}/status").read_text()
+            return int(re.search(r"RssAnon:\s+(\d+)", status)[1]) // 1024
+        return 0
+
+    def runnable_threads(self):
+        threads = set()
+        for stat in Path(f"/proc/{self._process.pid}/task").glob("*/stat"):
+            with suppress(OSError):
+                thread, state = stat.read_text().rsplit(") ", 1)
+                if state.startswith("R"):
+                    threads.add(thread + ")")
+        return threads
+
     def set_clock(self, offset_s):
         draft = self._clock.with_suffix(".draft")
         draft.write_text(f"{offset_s:+d}\n")
@@ -101,7 +119,10 @@ class Cluster:
         data = scratch / "cluster"
         self._binary, self._credentials = binary, data / "credentials"
         disks = [Disk(data / f"node-{n}", scratch / f"disk-{n}.image") for n in range(size)]
-        run(binary, "cluster", "up", "--nodes", size, "--data", data, "--port", PORT)
+        self.import_folder = scratch / "imports"
+        self.import_folder.mkdir()
+        flags = ["--port", PORT, "--", "--import-folder", self.import_folder]
+        run(binary, "cluster", "up", "--nodes", size, "--data", data, *flags)
         listings = json.loads((data / "cluster.json").read_text())["nodes"]
         # Nodes have to be our own children, to be given their groups and clocks.
         run(binary, "cluster", "down", "--data", data)

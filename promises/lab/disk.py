@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import struct
 import subprocess
@@ -9,12 +10,15 @@ from contextlib import suppress
 
 SIZE_BYTES = 2 << 30
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+FIBMAP = 1
 
 # Turn off the courtesies with which ext4 saves programs that forget to sync.
 MOUNT_OPTIONS = "loop,discard,data=writeback,noauto_da_alloc,commit=600"
 
 # A log is mostly reserved space, so damage goes where a large file has content.
 DAMAGED_PREFIX_BYTES = 1 << 20
+# More than any segment here, and less than the ballast.
+LARGEST_ROTTING_BYTES = 64 << 20
 
 
 def run(*command):
@@ -66,8 +70,9 @@ class Disk:
         self._mount()
 
     def fill(self):
-        with self._filler.open("wb") as filler:
-            size, step = 0, SIZE_BYTES
+        """Takes every free block, also if it has been called before."""
+        with self._filler.open("ab") as filler:
+            size, step = filler.tell(), SIZE_BYTES
             while step >= 1024:
                 try:
                     os.posix_fallocate(filler.fileno(), size, step)
@@ -106,11 +111,43 @@ class Disk:
                     spoiled[path] = content, os.pread(file.fileno(), len(content), 0)
         return spoiled
 
+    def rot(self, spoiled, rng):
+        """Flips a bit in each stored file that is not yet in `spoiled`, and adds it for `mend`.
+
+        It is a store through a mapping of the device, beneath the file system. So none of a file's
+        times change, not even its `ctime`, and only its content can give the damage away.
+        """
+        with self._image.open("r+b") as image, mmap.mmap(image.fileno(), 0) as device:
+            for path in self.files():
+                if "/store/" in path and path not in spoiled and "/quarantine/" not in path:
+                    with suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
+                        if flipped := _flip_beneath(file, device, rng):
+                            spoiled[path] = flipped
+
     @staticmethod
     def mend(spoiled):
         """Undoes the damage that nothing has come across, lest it add to later faults' losses."""
         for path, (content, damaged) in spoiled.items():
             with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 if file.read() == damaged:
                     os.pwrite(file.fileno(), content, 0)
                     os.fsync(file.fileno())
+
+
+def _flip_beneath(file, device, rng):
+    """Returns the content before and after, unless the file is empty, huge or not yet written out."""
+    status = os.fstat(file.fileno())
+    if not 0 < status.st_size <= LARGEST_ROTTING_BYTES:
+        return None
+    content = file.read()
+    at = rng.randrange(len(content))
+    number, offset = divmod(at, status.st_blksize)
+    (block,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", number)))
+    start = block * status.st_blksize
+    if not block or device[start : start + offset + 1] != content[at - offset : at + 1]:
+        return None
+    bit = 1 << rng.randrange(8)
+    device[start + offset] ^= bit
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return content, content[:at] + bytes([content[at] ^ bit]) + content[at + 1 :]

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 from ..record import ANSWERING, PROMPT, SAFE
-from . import faults
+from . import faults, strain
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -78,7 +78,7 @@ def one_of_two_returns(stage, rng):
     with stage.inflict(rng.choice(OUTAGES), away, rng):
         with stage.inflict(rng.choice(OUTAGES), returning, rng):
             hold(rng)
-        stage.expect_commit()
+        stage.expect_commit("with only one node down")
 
 
 def loss_while_a_node_retires(stage, rng):
@@ -446,8 +446,12 @@ LATER_DECK = [
     two_voters_lost_in_commits_then_a_restart,
     two_voters_lost_in_commits_then_a_blackout,
 ]
-BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK + LATER_DECK}
+STRAIN_DECK_FROM_SEED = 800
+STRAIN_DECK = [strain.hostile_statements, strain.rot, strain.every_disk_full, strain.limping]
+BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK + LATER_DECK + STRAIN_DECK}
 
 
 def deck_for(seed, cells):
-    return DECK + CELLS_DECK * (cells > 1) + LATER_DECK * (seed >= LATER_DECK_FROM_SEED)
+    later = LATER_DECK * (seed >= LATER_DECK_FROM_SEED)
+    strains = STRAIN_DECK * (seed >= STRAIN_DECK_FROM_SEED)
+    return DECK + CELLS_DECK * (cells > 1) + later + strains

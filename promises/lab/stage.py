@@ -112,9 +112,12 @@ class Stage:
     def await_commit(self):
         self._clients.await_load(timeout_s=30)
 
-    def expect_commit(self):
+    def expect_commit(self, circumstance):
         if not self._clients.await_load(RECOVERY_S):
-            self.breach(f"no load was acknowledged in {RECOVERY_S} s, with only one node down")
+            self.breach(f"no load was acknowledged in {RECOVERY_S} s, {circumstance}")
+
+    def attack(self, rng):
+        self._clients.attack(rng)
 
     def rush(self, nodes, **patience):
         return self._clients.rush([node.index for node in nodes], **patience)
