@@ -69,11 +69,10 @@ class Clients:
         if self._crashes:
             raise SystemExit(f"A client crashed, so the record is not whole: {self._crashes[0]!r}")
 
-    def coordinators(self):
-        """The nodes that coordinate a write at this instant."""
+    def coordinators(self, kinds):
+        """The nodes that coordinate such a write at this instant."""
         calls = [session.current for session in self._sessions]
-        writes = ("create capture", "load", "transaction", "refresh")
-        return [call.node for call in calls if call and call.kind in writes]
+        return [call.node for call in calls if call and call.kind in kinds]
 
     def await_load(self, timeout_s):
         """Returns the instant that a load which is sent from now on has been acknowledged."""

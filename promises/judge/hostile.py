@@ -7,6 +7,7 @@ from .verdict import EXACT, GOVERNED
 
 STOPPING_S = 5
 CANCELLED, TERMINATED = "57014", "57P01"
+MAY_BE_TOO_LARGE = {"long values", "long values in the catalog", "large definition"}
 
 
 def check(calls, verdict):
@@ -34,5 +35,6 @@ def _check_statement(call, verdict):
             verdict.hold(EXACT, call.rows == [[facts["answer"]]], call, f"gave {call.rows}")
         return
     expected = TERMINATED if facts["stop"] == "pg_terminate_backend" else CANCELLED
-    kept = call.outcome.startswith(("53", "54")) or (was_stopped and call.outcome == expected)
+    too_large = call.name in MAY_BE_TOO_LARGE and call.outcome.startswith(("53", "54"))
+    kept = too_large or (was_stopped and call.outcome == expected)
     verdict.hold(GOVERNED, kept, call, "no such error is documented for this")

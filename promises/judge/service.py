@@ -63,9 +63,11 @@ def _check_refusal(call, duty, writes, verdict):
 
 
 def _had_a_rival(write, writes):
+    """Appends never conflict with each other."""
     return any(
         other is not write
         and other.name == write.name
+        and not other.kind == write.kind == "load"
         and other.start < write.end
         and write.start < other.end
         for other in writes

@@ -44,6 +44,18 @@ def two_damaged_disks(stage, rng):
     _strike(stage, rng, rng.choices([faults.flipped_bits, faults.cut_off_files], k=2))
 
 
+def change_interrupted(stage, rng):
+    """The coordinator of a transaction or a refresh is lost at some step of it, and another node."""
+    first = stage.await_coordinator(rng.choice(["transaction", "transaction", "refresh"]))
+    victims = first + rng.sample(stage.cluster.others(*first), 2 - len(first))
+    stage.phase(PROMPT, victims)
+    time.sleep(rng.uniform(0, 0.1))
+    with ExitStack() as stack:
+        for victim in victims:
+            stack.enter_context(stage.inflict(rng.choice(OUTAGES), victim, rng))
+        hold(rng)
+
+
 def loss_during_repair(stage, rng):
     """A second copy of a shard goes while the first is being made again."""
     first, second, _ = stage.cluster.holders_of_one_shard(rng)
@@ -435,7 +447,7 @@ DECK = [
 ]
 # These are added where there are several cells.
 CELLS_DECK = [cell_cut_off, cell_down, two_down_in_every_cell]
-# A card more changes every shuffle. Lower seeds go without these, so that they play what they did.
+# A card more changes every shuffle. Lower seeds go without these, so that they meet the same faults.
 LATER_DECK_FROM_SEED = 400
 LATER_DECK = [
     one_of_two_returns,
@@ -447,7 +459,14 @@ LATER_DECK = [
     two_voters_lost_in_commits_then_a_blackout,
 ]
 STRAIN_DECK_FROM_SEED = 800
-STRAIN_DECK = [strain.hostile_statements, strain.rot, strain.every_disk_full, strain.limping]
+STRAIN_DECK = [
+    *[change_interrupted] * 3,
+    strain.hostile_statements,
+    strain.rot,
+    strain.every_disk_filled_once,
+    strain.every_disk_full,
+    strain.limping,
+]
 BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK + LATER_DECK + STRAIN_DECK}
 
 

@@ -101,13 +101,18 @@ class Stage:
             start = rng.randrange(len(cell))
             first = cell[start:] + cell[:start]
         elif target == "coordinator":
-            deadline = now() + 3
-            while not first and now() < deadline:
-                time.sleep(0.005)
-                first = [self.cluster.nodes[n] for n in self._clients.coordinators()[:1]]
+            first = self.await_coordinator("create capture", "load")
         self._episode += f", aimed at {target}"
         rest = self.cluster.others(*first)
         return (first + rng.sample(rest, len(rest)))[:count]
+
+    def await_coordinator(self, *kinds):
+        """A list of one node that is in the midst of such a write, or none if none comes soon."""
+        first, deadline = [], now() + 3
+        while not first and now() < deadline:
+            time.sleep(0.005)
+            first = [self.cluster.nodes[n] for n in self._clients.coordinators(kinds)[:1]]
+        return first
 
     def await_commit(self):
         self._clients.await_load(timeout_s=30)

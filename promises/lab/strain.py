@@ -76,6 +76,19 @@ def rot(stage, rng):
         node.disk.mend(spoiled[node])
 
 
+def every_disk_filled_once(stage, rng):
+    """Each node gives up its ballast, so the catalog lives and reads go on."""
+    nodes = stage.cluster.nodes
+    stage.phase(ANSWERING, [])
+    stage.note("every disk filled once", nodes)
+    for node in nodes:
+        node.disk.fill()
+    time.sleep(FULL_S / 3)
+    for node in nodes:
+        node.disk.free()
+    stage.expect_commit("with room on every disk again")
+
+
 def every_disk_full(stage, rng):
     """Whatever a node frees is taken too. No node is restarted, and writes have to come back."""
     nodes = stage.cluster.nodes
