@@ -92,7 +92,8 @@ for is computed all the same, where PostgreSQL waits for the first row. The READ
 
 A probe stops at its first error, so with exact codes it hid a second one on a later row (seeds 701120, 701487). It now also runs on the
 other orders of the rows. One false alarm is left, in 49,401 fresh scenarios: a `GROUP BY` of equal numbers over a window, whose sort fixes
-the order in which PostgreSQL meets them (seed 701764).
+the order in which PostgreSQL meets them (seed 701764). In 29,761 more there was another: two groups that fail in two ways, which
+PostgreSQL's hash table gives in one order however the rows lie (seed 711420, at 76250e2).
 
 ## Planted bugs
 

@@ -3,7 +3,19 @@
 An outside review found the median TPC-DS query 3.9 times slower than DuckDB, a lookup as slow as a scan, and a join or a
 `DISTINCT` that did not fit in memory an error. The aim was 1.5 times DuckDB reading the same Parquet, on one core and on 32.
 
-Unless it says otherwise, a figure here is CPU time on one core of a machine at load 30 to 110, the least of two or three runs.
+## The result
+
+`python -m speed plain --cores N [--tpcds FOLDER]` at 76250e2, on an idle virtual machine of 32 cores (AMD EPYC), against DuckDB 2.0.1.
+Scale 1; each query's least wall time of three; three runs of it all. Every answer was DuckDB's. Times as multiples of DuckDB's:
+
+| | Median | Geometric mean | Worst query |
+|---|---|---|---|
+| TPC-H, one core | 1.07, 1.07, 1.03 | 1.03 to 1.05 | 1.7 (15) |
+| TPC-H, 32 cores | 0.77, 0.75, 0.73 | 0.75 to 0.78 | 1.6 (17) |
+| TPC-DS, all 99, one core | 1.23, 1.23, 1.22 | 1.27 to 1.28 | 4.4 (75) |
+| TPC-DS, all 99, 32 cores | 0.68, 0.69, 0.67 | 0.78 | 3.8 (22) |
+
+7c01512 was not run on that machine. Any other figure here is CPU time on one core of a machine at load 30 to 110, the least of two or three runs.
 Differences under 20% are noise.
 
 ## What was slow
@@ -71,6 +83,7 @@ columns, and an inequality whose right operand can fail still try all pairs of d
 ## What existed twice
 
 The two executors now share one join index (`keys`), and a merged level comes to its coordinator as any other stage's rows do, only encoded.
+(What that does to a relay's memory on a large cluster was not measured.)
 Groups are still numbered in two ways. The term executor's numbering sees all rows at once and makes a mixed radix. The table executor's
 sees a stream, and widens its layout as it goes. Neither was tried in the other's place.
 
