@@ -155,6 +155,7 @@ pub fn value(rng: &mut StdRng, ty: Type, size: u32) -> Value {
             let scale = rng.random_range(0..=size.min(30)) as u16;
             Value::Numeric(Numeric { digits: digits(rng, size).parse().unwrap(), scale })
         }
+        _ if ty.is_float() => Value::Float((number(rng, 6) as f64 / 4.0).to_bits()),
         Type::Date => Value::Date(20_510 + number(rng, 6) as i32),
         Type::Timestamp | Type::Timestamptz => {
             Value::Timestamp((20_510 + number(rng, 6)) * 86_400_000_000 + number(rng, 11))
