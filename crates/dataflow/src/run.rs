@@ -17,12 +17,12 @@ use crate::step::{Executor, Step, scans};
 pub struct Flow {
     /// With the columns of the plan. It keeps its inputs readable.
     pub batches: Batches,
-    pub route: Route,
+    pub report: RunReport,
 }
 
 /// How a plan was run.
 #[derive(Debug, Default)]
-pub struct Route {
+pub struct RunReport {
     /// The most nodes that any stage ran on.
     pub nodes: usize,
     /// For each stage: what the term executor did (on one of the shards), unless the table executor had to run.
@@ -36,21 +36,21 @@ impl Dataflow {
         self.run_stages(stages, inputs, executor).await
     }
 
-    /// The same for a plan that must not depend on a shuffle if its rows are few enough to be gathered.
+    /// As `run`, but if a shuffle is overdue or fails, the plan is also run without one (see `stand_in`).
     pub async fn run_or_gather(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let spare = stand_in::reads_shards(&inputs).then(|| plan.clone());
+        let unstaged = stand_in::reads_shards(&inputs).then(|| plan.clone());
         let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
-        match spare.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
+        match unstaged.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
             Some(plan) => self.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
             None => self.run_stages(stages, inputs, executor).await,
         }
     }
 
     pub(crate) async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let (last, mut route) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
+        let (last, mut report) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
         let (batches, trace) = last.on_all_cores().stream().await?;
-        route.traces.push(trace);
-        Ok(Flow { batches, route })
+        report.traces.push(trace);
+        Ok(Flow { batches, report })
     }
 
     /// Lines that tell how an optimised plan would run.
@@ -88,24 +88,24 @@ impl Dataflow {
         mut inputs: Inputs,
         executor: Executor,
         goal: Goal,
-    ) -> Result<(Step, Route)> {
-        let mut route = Route { nodes: 1, traces: vec![] };
+    ) -> Result<(Step, RunReport)> {
+        let mut report = RunReport { nodes: 1, traces: vec![] };
         stages.reverse();
         loop {
             let Stage { plan, runs } = stages.pop().expect("a plan has a last stage");
             let step = Step::new(self.clone(), plan, &inputs, executor);
             let step = if goal == Goal::Answer { step } else { step.in_background() };
             if stages.is_empty() {
-                return Ok((step, route));
+                return Ok((step, report));
             }
-            let source = Source::Stage(route.traces.len() as u32);
+            let source = Source::Stage(report.traces.len() as u32);
             let (result, trace) = match runs {
                 Runs::Once => {
                     step.on_all_cores().collect(&[]).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?
                 }
                 Runs::Shuffled { key } => {
                     let (result, nodes) = self.shuffle(step, key).await?;
-                    route.nodes = route.nodes.max(nodes);
+                    report.nodes = report.nodes.max(nodes);
                     (result, None)
                 }
                 Runs::PerShard { combine } => {
@@ -117,16 +117,16 @@ impl Dataflow {
                         && is_read_in_one_pass(&source, &stages)
                         && task.is_large()
                     {
-                        route.nodes = self.cluster.node_count();
+                        report.nodes = self.cluster.node_count();
                         (Input::Waves(task), None)
                     } else {
                         let (output, nodes) = task.clone().gather(&task.shards()).await?;
-                        route.nodes = route.nodes.max(nodes);
+                        report.nodes = report.nodes.max(nodes);
                         (Input::Rows(Arc::new(output.rows)), output.trace)
                     }
                 }
             };
-            route.traces.push(trace);
+            report.traces.push(trace);
             inputs.retain(|source, _| stages.iter().any(|later| scans(&later.plan, source) > 0));
             inputs.insert(source, result);
         }
@@ -135,6 +135,7 @@ impl Dataflow {
 
 /// Whether a result has a single reader on this node, and so need never be in memory all at once.
 fn is_read_in_one_pass(source: &Source, later: &[Stage]) -> bool {
+    // A stage that runs for each shard counts as several readers.
     let passes = |stage: &Stage| scans(&stage.plan, source) * if stage.runs == Runs::Once { 1 } else { 2 };
     later.iter().map(passes).sum::<usize>() == 1
 }

@@ -50,7 +50,7 @@ pub struct Staging {
 
 impl Staging {
     pub fn new(dataflow: Dataflow, write: WriteId) -> Staging {
-        // Only the task that took the order knows its statement's timeout, and the copying is left to others.
+        // Only the task that received the request knows its statement's timeout, and the copying is left to others.
         let dataflow = Dataflow { cluster: dataflow.cluster.with_timeout(dataflow.cluster.timeout()), ..dataflow };
         Staging { dataflow, write, in_flight: FuturesOrdered::new(), done: vec![] }
     }

@@ -87,10 +87,10 @@ impl Dataflow {
 
     /// A last stage may do nothing until it is read, and may then gather in waves.
     async fn run_to_first_row(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let Flow { batches, route } = self.run_stages(stages, inputs, executor).await?;
+        let Flow { batches, report } = self.run_stages(stages, inputs, executor).await?;
         let mut batches = batches.fuse();
         let first = batches.try_next().await?;
-        Ok(Flow { batches: stream::iter(first.map(Ok)).chain(batches).boxed(), route })
+        Ok(Flow { batches: stream::iter(first.map(Ok)).chain(batches).boxed(), report })
     }
 }
 

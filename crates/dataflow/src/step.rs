@@ -1,4 +1,5 @@
-//! One run of one stage, on this node.
+//! One execution of one stage, on this node. A "run" in this file is such an execution, over some of the shards, and not
+//! a run of terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -88,8 +89,8 @@ impl Step {
         self.dataflow.node.pools.of(self.priority)
     }
 
-    /// The pool for the table executor, to which what was little for the term executor may be much.
-    fn general_pool(&self) -> &PriorityPool {
+    /// The pool for the table executor. It is slower than the term executor, so the same rows may get a lower priority.
+    fn table_pool(&self) -> &PriorityPool {
         let priority = priority(&self.plan, &self.inputs, Executor::Tables, &self.dataflow);
         self.dataflow.node.pools.of(self.priority.max(priority))
     }
@@ -120,7 +121,7 @@ impl Step {
             }
             Ok((held, trace))
         };
-        let pool = self.general_pool();
+        let pool = self.table_pool();
         let _permit = pool.permit(self.waits_for_others()).await?;
         pool.spawn(collecting).await
     }
@@ -136,7 +137,7 @@ impl Step {
             }
             started => {
                 let trace = if let Started::Remainder(_, trace) = &started { Some(trace.clone()) } else { None };
-                let pool = self.general_pool();
+                let pool = self.table_pool();
                 let open = pool.stream_permit().await?;
                 let batches = self.batches(started).inspect(move |_| _ = &open).boxed();
                 Ok((pool.stream(pool.permit(self.waits_for_others()).await?, batches), trace))
@@ -208,13 +209,13 @@ impl Step {
         Ok(outputs.into_iter().map(|(_, output)| output).collect())
     }
 
-    /// Whether running several shards together would make tables of all their rows, which a shard at a time stay in the
-    /// cache, and whether that outweighs preparing the other inputs anew for each.
+    /// Whether running several shards together would build hash tables of all their rows, where one shard's would stay in
+    /// the cache, and whether that outweighs preparing the other inputs anew for each shard.
     fn is_better_by_shard(&self, shards: usize) -> bool {
         let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
         let reads_shards =
             |plan: &Plan| plan.sources().iter().filter_map(|source| self.inputs.get(source)).any(is_sharded);
-        let gathers = |plan: &Plan| match plan {
+        let builds_hash_table = |plan: &Plan| match plan {
             Plan::Join { right, .. } => reads_shards(right),
             Plan::Aggregate { input, additive: false, .. } | Plan::Window { input, .. } => reads_shards(input),
             _ => false,
@@ -222,11 +223,11 @@ impl Step {
         let rows =
             |sharded| self.inputs.values().filter(|input| is_sharded(input) == sharded).map(Input::rows).sum::<u64>();
         let rows_here = rows(true) * shards as u64 / u64::from(self.dataflow.cluster.shard_count());
-        let makes_tables = match self.executor {
-            Executor::Tables => self.plan.contains(&gathers),
-            Executor::Terms => self.plan.inputs().into_iter().any(|input| input.contains(&gathers)),
+        let builds_hash_tables = match self.executor {
+            Executor::Tables => self.plan.contains(&builds_hash_table),
+            Executor::Terms => self.plan.inputs().into_iter().any(|input| input.contains(&builds_hash_table)),
         };
-        makes_tables && rows(false) * shards as u64 <= rows_here
+        builds_hash_tables && rows(false) * shards as u64 <= rows_here
     }
 
     pub fn waits_for_others(&self) -> bool {
@@ -261,22 +262,22 @@ impl Step {
                 }
             });
         }
-        Ok(self.start_general(shards, opened))
+        Ok(self.start_on_tables(shards, opened))
     }
 
     /// With the rows of one source from elsewhere.
     pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: table_executor::Scan) -> Result<Started> {
         let mut opened = self.open_all(shards).await?;
         opened.insert(source.clone(), Opened::Scan(rows));
-        Ok(self.start_general(shards, opened))
+        Ok(self.start_on_tables(shards, opened))
     }
 
-    fn start_general(&self, shards: &[Shard], opened: AllOpened) -> Started {
+    fn start_on_tables(&self, shards: &[Shard], opened: AllOpened) -> Started {
         Started::Tables(self.on_tables(self.plan.clone(), shards, opened))
     }
 
     fn on_tables(&self, plan: Arc<Plan>, shards: &[Shard], opened: AllOpened) -> table_executor::Batches {
-        let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_general())).collect();
+        let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_table_input())).collect();
         let batches = self.dataflow.node.table_executor.run(plan, inputs, self.options(shards));
         // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
         let step = self.clone();
@@ -411,7 +412,7 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflo
 }
 
 impl Opened {
-    fn into_general(self) -> table_executor::Input {
+    fn into_table_input(self) -> table_executor::Input {
         match self {
             Opened::Parquet(files) => table_executor::Input::Parquet(files),
             Opened::Scan(scan) => table_executor::Input::Scan(scan),

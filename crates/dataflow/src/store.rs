@@ -44,7 +44,8 @@ pub struct Storing {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sink {
     pub layout: Layout,
-    /// With this, the last column is a choice. The rows for which it is false get segments of their own, laid out so.
+    /// If set, the plan serves two outputs, and its last column is true in the rows of the narrower. The other rows get
+    /// segments of their own, in this layout.
     pub rest: Option<Layout>,
     /// Past this many rows it stops with `Code::DECLINED`.
     pub rows_max: u64,

@@ -113,7 +113,8 @@ impl<'a> Admission<'a> {
         })
     }
 
-    /// Whether a change can neither leave its class nor fail, as most show without a plan. It errs towards no.
+    /// Whether a change can neither leave its class nor fail, judged from its text and the columns' ranges alone. It
+    /// errs towards no.
     fn is_plainly_sound(&self, index: usize, variables: &Variables) -> bool {
         let (set, condition) = match &self.changes[index].edit {
             Edit::Update { set, condition } => (&set[..], condition),

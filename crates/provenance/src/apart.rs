@@ -9,11 +9,12 @@ use exact::{Aggregate, Column, Expr, Result};
 
 use crate::build::name;
 
-/// Whether it is an aggregate with both kinds, over rows that are the same each time that they are computed.
-pub fn is_mixed(plan: &Plan) -> bool {
+/// Whether it is an aggregation with both `DISTINCT` and plain aggregates, over rows that are the same each time
+/// that they are computed.
+pub fn has_distinct_and_plain(plan: &Plan) -> bool {
     let Plan::Aggregate { input, aggregates, additive: false, .. } = plan else { return false };
     [false, true].iter().all(|distinct| aggregates.iter().any(|(_, aggregate)| aggregate.distinct == *distinct))
-        && !input.contains(&|node| matches!(node, Plan::Limit { .. }) || is_mixed(node))
+        && !input.contains(&|node| matches!(node, Plan::Limit { .. }) || has_distinct_and_plain(node))
 }
 
 /// Gives each such aggregate two copies of its input, one for each kind, and merges what comes of them.
@@ -23,7 +24,7 @@ pub fn distinct_apart(plan: Plan) -> Result<Plan> {
 }
 
 fn apart(plan: Plan, fresh: &mut Fresh) -> Result<Plan> {
-    let (true, Plan::Aggregate { input, keys, aggregates, .. }) = (is_mixed(&plan), &plan) else {
+    let (true, Plan::Aggregate { input, keys, aggregates, .. }) = (has_distinct_and_plain(&plan), &plan) else {
         return plan.map_inputs(|input| apart(input, fresh));
     };
     let (mut with_values, mut value_keys, mut partials) = ((**input).clone(), keys.clone(), vec![]);

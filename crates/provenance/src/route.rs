@@ -14,9 +14,10 @@ use crate::registry::terms_in;
 use crate::sink::CostContext;
 use crate::valuation::Valuation;
 
-/// By how much a partition's terms must shrink for a detour through the next level to pay.
+/// By how much a shard's terms must shrink for a detour through the next level to pay.
 const DESCENT_GAIN: u64 = 2;
-/// How many times as many terms the detour may read. A level that is reduced to some keys computes those twice.
+/// How many times as many terms the detour may read. It is above 1 because a level with a semi-join reduction reads
+/// some terms twice: once for the keys that the semi-join keeps, and once for the join itself.
 const DESCENT_READS_MAX: f64 = 1.25;
 
 /// How a scenario is evaluated, the plainest first.
@@ -114,8 +115,8 @@ impl Polynomials {
         while self.terms(last) >= context.long_scan_terms
             && let Some(next) = self.next_in_chain(last, &touched)
             && !self.levels[next].is_baseline()
-            && self.terms_a_partition(last, context.partitions)
-                >= DESCENT_GAIN * self.terms_a_partition(next, context.partitions)
+            && self.terms_per_shard(last, context.partitions)
+                >= DESCENT_GAIN * self.terms_per_shard(next, context.partitions)
             && terms_expanded(next) <= terms_expanded(last) * DESCENT_READS_MAX
         {
             last = next;
@@ -135,11 +136,11 @@ impl Polynomials {
             .position(|next| next.in_chain && next.finer == Some(level) && next.bound.is_disjoint(touched))
     }
 
-    /// The terms that one partition has of a level. Of a replicated level, it may have every one.
-    fn terms_a_partition(&self, level: usize, partitions: u64) -> u64 {
+    /// The terms that one shard has of a level. Of a replicated level, it may have every one.
+    fn terms_per_shard(&self, level: usize, shards: u64) -> u64 {
         let share = |id| match self.registry.statistics(id) {
             statistics if statistics.distribution == Distribution::Replicated => statistics.rows,
-            statistics => statistics.rows / partitions,
+            statistics => statistics.rows / shards,
         };
         terms_in(&self.levels[level].residual).map(share).sum()
     }

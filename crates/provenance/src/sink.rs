@@ -35,7 +35,7 @@ pub struct CostContext {
     pub long_scan_terms: u64,
     /// The most terms that are worth replicating, so that one node can read them all.
     pub merge_limit_terms: u64,
-    /// In how many parts a table lies that is not replicated. Like terms in different parts stay apart.
+    /// How many shards a table has that is not replicated. Like terms in different shards stay apart.
     pub partitions: u64,
     /// Scales the constants that stand beside the code.
     pub thresholds: algebra::Thresholds,

@@ -1,7 +1,8 @@
 //! The tables of variables.
 //!
 //! Terms know only the rows that can reach the result. But a statement fails, or leaves its scope, by what it does to
-//! any row. So `admit` needs all of a table's variables, to try the statements on that the columns' ranges cannot clear.
+//! any row. So `admit` needs all of a table's variables, on which it tries those statements that the columns' ranges
+//! do not prove safe.
 //!
 //! Where they are few, they are stored like terms. Otherwise that would be a second copy of the table, which costs far
 //! more than a selective query does. The capture then *borrows* the table's own files, which are immutable.

@@ -94,7 +94,8 @@ fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, 
     plan.keep(wanted.iter().map(|(_, column)| *column).collect())
 }
 
-/// The `UPDATE` and `DELETE` classes that can show in the `used` columns, be it through each other.
+/// The `UPDATE` and `DELETE` classes that can change the `used` columns, directly or by changing what another such
+/// class reads.
 fn affecting<'a>(used: &BTreeSet<usize>, classes: Vec<(usize, &'a Class)>) -> Vec<(usize, &'a Class)> {
     let mut seen = used.clone();
     loop {
@@ -120,7 +121,9 @@ fn with_inserted(table: &Table, row: &Row, fresh: &mut Fresh) -> (Plan, Option<C
     (Plan::Union { inputs, columns: row.values().copied().chain([captured]).collect() }, Some(captured))
 }
 
-/// Takes out of each `Vary` what is not `live`, unless nothing there is, so that the table's variables grow coarser.
+/// Takes out of each `Vary` what is not `live`, so that the table's variables grow coarser. A `Vary` with nothing live is
+/// left whole: it goes into a term query, from which a scenario can still recompute the terms.
+///
 /// Also returns what was taken out: the plan is no longer right for a scenario that does any of that.
 pub fn bind_to_baseline(plan: Plan, live: &Footprint, declaration: &Declaration) -> Result<(Plan, Footprint)> {
     let mut bound = Footprint::default();

@@ -11,7 +11,7 @@ use exact::{Column, Expr, Function, Result, Type, Vector, lanes};
 use crate::context::Context;
 use crate::frame::{Frame, KeyRanges};
 use crate::run::Sink;
-use crate::table::{Classes, Columns, Table, set_rows};
+use crate::table::{Columns, KeyGroups, Table, set_rows};
 
 /// About how many rows a slice has, unless that would make more slices than this.
 const SLICE_ROWS: usize = 1 << 17;
@@ -97,7 +97,7 @@ impl Gathered {
         let dimensions =
             self.frames.iter_mut().map(|(frame, key_ranges)| &mut frame.dimensions[key_ranges.dimension].1);
         let tables: Vec<&mut Table> = dimensions.chain(&mut self.parts).collect();
-        let classes: Vec<Classes> = tables.iter().map(|table| table.classes(keys)).collect();
+        let classes: Vec<KeyGroups> = tables.iter().map(|table| table.classes(keys)).collect();
         let all = context.concat(classes.iter().map(|own| own.keys.clone()).collect(), keys)?.classes(keys);
         let all_ids = all.all_ids();
         let mut rest = &all_ids[..];

@@ -37,15 +37,16 @@ pub struct Dimension {
     pub table: Table,
 }
 
-/// The rows of a table, sorted into classes that agree on some keys.
-pub struct Classes {
+/// The rows of a table, sorted into groups that agree on some keys. This crate calls such a group a "class", as in
+/// equivalence class. It has nothing to do with the classes of `ALLOW`.
+pub struct KeyGroups {
     /// Each row's class. None if each row is a class of its own, with the same number.
     pub ids: Option<ScalarBuffer<u32>>,
     /// Each class's keys. A class may have no rows.
     pub keys: Table,
 }
 
-impl Classes {
+impl KeyGroups {
     pub fn ids_of(&self, rows: &ScalarBuffer<u32>) -> ScalarBuffer<u32> {
         self.ids.as_ref().map_or_else(|| rows.clone(), |ids| compose(ids, rows))
     }
@@ -279,14 +280,14 @@ impl Table {
     }
 
     /// Sorts the rows by those of `keys` that the table has.
-    pub fn classes(&self, keys: &Columns) -> Classes {
+    pub fn classes(&self, keys: &Columns) -> KeyGroups {
         let table = self.project(keys);
         if table.distinct {
-            return Classes { ids: None, keys: table };
+            return KeyGroups { ids: None, keys: table };
         }
         if let ([], [Dimension { codes, table }]) = (&table.columns[..], &table.dimensions[..]) {
             let classes = table.classes(keys);
-            return Classes { ids: Some(classes.ids_of(codes)), keys: classes.keys };
+            return KeyGroups { ids: Some(classes.ids_of(codes)), keys: classes.keys };
         }
         let mut digits = Keys::new(self.rows);
         table.columns.iter().for_each(|(_, vector)| digits.push_vector(vector));
@@ -295,8 +296,8 @@ impl Table {
             digits.push_ids(classes.ids_of(codes).iter().copied(), classes.keys.rows);
         }
         match digits.number() {
-            Numbered { firsts, .. } if firsts.len() == self.rows => Classes { ids: None, keys: table },
-            Numbered { ids, firsts } => Classes { ids: Some(ids.into()), keys: table.take(&firsts) },
+            Numbered { firsts, .. } if firsts.len() == self.rows => KeyGroups { ids: None, keys: table },
+            Numbered { ids, firsts } => KeyGroups { ids: Some(ids.into()), keys: table.take(&firsts) },
         }
     }
 }

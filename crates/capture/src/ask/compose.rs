@@ -9,7 +9,7 @@ use exact::Result;
 use super::push_down::push_down;
 
 /// An optimised plan for the rows of one capture.
-pub(super) struct Part<'a> {
+pub(super) struct CapturePlan<'a> {
     /// What the `SELECT` calls them.
     pub source: &'a Source,
     pub plan: Plan,
@@ -17,12 +17,12 @@ pub(super) struct Part<'a> {
 }
 
 /// The `SELECT`, optimised, with each part in the place of its name. `tables` are its other sources.
-pub(super) fn compose(select: &Plan, tables: &Inputs, mut parts: Vec<Part>) -> Result<(Plan, Inputs)> {
+pub(super) fn compose(select: &Plan, tables: &Inputs, mut parts: Vec<CapturePlan>) -> Result<(Plan, Inputs)> {
     if let ([part], Plan::Scan { source, columns }) = (&parts[..], select)
         && source == part.source
         && columns.iter().map(|(position, _)| *position).eq(0..part.plan.columns().len())
     {
-        let Part { plan, inputs, .. } = parts.remove(0);
+        let CapturePlan { plan, inputs, .. } = parts.remove(0);
         return Ok((plan, inputs));
     }
     let mut plan = select.clone();
@@ -49,7 +49,7 @@ fn is_projection(plan: &Plan) -> bool {
     !plan.contains(&|operator| !matches!(operator, Plan::Scan { .. } | Plan::Keep { .. } | Plan::Extend { .. }))
 }
 
-impl Part<'_> {
+impl CapturePlan<'_> {
     /// Enough for the optimiser to order the joins of the `SELECT`.
     fn statistics(&self) -> Statistics {
         let rows = algebra::estimate_rows(&self.plan, &statistics(&self.inputs)) as u64;

@@ -15,9 +15,9 @@ pub(super) async fn lines(call: &Call, asked: &[Asked<'_>], answered: Answered) 
     for (asked, method) in asked.iter().zip(methods) {
         lines.extend(method_lines(asked, method));
     }
-    let nodes = flow.route.nodes;
+    let nodes = flow.report.nodes;
     lines.push(format!("{rows} rows, from {nodes} {}", if nodes == 1 { "node" } else { "nodes" }));
-    for (stage, trace) in flow.route.traces.iter().enumerate() {
+    for (stage, trace) in flow.report.traces.iter().enumerate() {
         lines.push(match trace {
             Some(trace) => format!("Stage {stage} on the term executor: {trace}"),
             None => format!("Stage {stage} on the table executor"),

@@ -38,7 +38,8 @@ use self::question::Asker;
 pub(crate) use self::validate::validate;
 use crate::stored::Capture;
 
-/// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about.
+/// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*
+/// is a call of `what_if()` or `sources()` in `FROM`.
 pub async fn select(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
     match answer(call, scope, what_if, select, explain).await {
         Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),

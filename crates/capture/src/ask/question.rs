@@ -49,25 +49,25 @@ impl<'a> Asker<'a> {
 
     /// The captures among these names, and the database in which the tables among them are read.
     pub async fn prepare(&self, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<(Vec<Asked<'a>>, Database<'a>)> {
-        let (asked, taken_in) = self.prepare_captures(names, what_if).await?;
-        // A statement that bears on nothing still runs, for the sake of its errors.
-        let places = needed_statements(self.scope, what_if, |place, step| {
-            let is_idle = !step.is_from_named_scenario() && !taken_in.contains(&place);
-            step.table().is_some_and(|table| names.contains(&table.text) || is_idle)
+        let (asked, for_captures) = self.prepare_captures(names, what_if).await?;
+        // A statement that affects nothing that is asked still runs, for the sake of its errors.
+        let indexes = needed_statements(self.scope, what_if, |index, step| {
+            let no_capture_uses_it = !step.is_from_named_scenario() && !for_captures.contains(&index);
+            step.table().is_some_and(|table| names.contains(&table.text) || no_capture_uses_it)
         });
-        let bearing = needed_statements(self.scope, what_if, |_, step| {
+        let for_tables = needed_statements(self.scope, what_if, |_, step| {
             step.table().is_some_and(|table| names.contains(&table.text))
         });
-        for place in places.iter().filter(|place| !bearing.contains(place) && !taken_in.contains(place)) {
-            let table = &what_if.steps()[*place].target.text;
+        for index in indexes.iter().filter(|index| !for_tables.contains(index) && !for_captures.contains(index)) {
+            let table = &what_if.steps()[*index].target.text;
             self.call.notice(format!("nothing that is asked reads \"{table}\", so changing it has no effect"));
         }
         let mut database = Database::new(self.call, self.scope, None);
-        database.apply(what_if, &places, self).await?;
+        database.apply(what_if, &indexes, self).await?;
         Ok((asked, database))
     }
 
-    /// Also gives the places of the statements that some capture has taken in.
+    /// Also gives the indexes of the statements that apply to some capture.
     async fn prepare_captures(
         &self,
         names: &BTreeSet<String>,
@@ -81,7 +81,7 @@ impl<'a> Asker<'a> {
             } else if let Some(found) = self.scope.stored.get(name)
                 && let Some(capture) = Capture::of(&found.entry)?
             {
-                used.extend(bearing_on(self.scope, capture, what_if));
+                used.extend(statements_affecting(self.scope, capture, what_if));
                 asked.push(self.under(name, (found, capture), what_if).await?);
             }
         }
@@ -92,7 +92,7 @@ impl<'a> Asker<'a> {
     pub async fn under(&self, name: &str, captured: (&'a Found, &'a Capture), what_if: &WhatIf) -> Result<Asked<'a>> {
         let (found, capture) = captured;
         let mut database = Database::new(self.call, self.scope, Some(captured));
-        database.apply(what_if, &bearing_on(self.scope, capture, what_if), self).await?;
+        database.apply(what_if, &statements_affecting(self.scope, capture, what_if), self).await?;
         Ok(Asked { source: Source::Named(name.to_owned()), found, capture, database, traced: None })
     }
 
@@ -107,7 +107,7 @@ impl<'a> Asker<'a> {
         };
         let (found, own) = Capture::named(self.scope, capture)?;
         what_if.check_parameters(&[&own.declaration])?;
-        // For the errors of the statements that do not bear on the capture.
+        // Through `prepare`, so that statements which the capture ignores still raise their errors.
         let mut asked = self.prepare(&BTreeSet::from([capture.text.clone()]), what_if).await?.0.remove(0);
         asked.source = Source::Named(name.to_owned());
         if let Answer::Sources { table, condition, .. } = answer {
@@ -118,8 +118,8 @@ impl<'a> Asker<'a> {
     }
 }
 
-/// The places of the statements that can change the capture's answer.
-fn bearing_on(scope: &Scope, capture: &Capture, what_if: &WhatIf) -> BTreeSet<usize> {
+/// The indexes of the statements that can change the capture's answer.
+fn statements_affecting(scope: &Scope, capture: &Capture, what_if: &WhatIf) -> BTreeSet<usize> {
     needed_statements(scope, what_if, |_, step| step.is_known_to(&capture.declaration))
 }
 

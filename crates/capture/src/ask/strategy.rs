@@ -1,7 +1,7 @@
 //! Choosing how each capture is answered, and choosing again when a choice turns out wrong.
 //!
-//! All of that is in [`answer`]. A capture is answered from its terms if its scenario is declared, by the quickest
-//! [`Strategy`] that does not decline, and otherwise by a rerun. Two things show only once rows are read:
+//! All of that is in [`answer_keeping`]. A capture is answered from its terms if its scenario is declared, by the
+//! quickest [`Strategy`] that does not decline, and otherwise by a rerun. Two things show only once rows are read:
 //!
 //! * whether the statements stay within their classes' scopes and domains. They nearly always do, so the validation
 //!   queries run beside the answer, which is thrown away if they find otherwise;
@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use provenance::{Admission, Declined, Route, Strategy, Valuation};
 use statement::Call;
 
-use super::compose::{Part, compose};
+use super::compose::{CapturePlan, compose};
 use super::database::{Database, changed_rows};
 use super::question::Asked;
 use super::rerun;
@@ -29,7 +29,7 @@ const TABLE_ROWS_FEW: u64 = 1_000_000;
 pub(super) enum Method {
     /// From its terms, after these quicker strategies had declined.
     Terms { route: Box<Route>, declined: Vec<(Strategy, Declined)> },
-    /// From its tables. Absent for `sources()`, or else the reason that the scenario is not declared.
+    /// From its tables. With the reason why the scenario is not declared, or None for `sources()`.
     Rerun(Option<Error>),
 }
 
@@ -65,11 +65,11 @@ pub(super) async fn answer_keeping(
 ) -> Result<Answered> {
     let plan = database.edited(plan);
     let tables = database.inputs(&plan).await?;
-    let question = Question { call, plan: &plan, tables: &tables, asked, keeps_plan };
+    let select = BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut most_aggressive = Strategy::QUICKEST_FIRST[0];
     loop {
-        let attempt = question.attempt(&verdicts, most_aggressive);
+        let attempt = select.attempt(&verdicts, most_aggressive);
         let (outcome, strategy) = if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Presumed(_))) {
             let settling =
                 try_join_all(asked.iter().zip(&verdicts).map(|(asked, verdict)| settle(call, asked, verdict)));
@@ -92,7 +92,7 @@ pub(super) async fn answer_keeping(
     }
 }
 
-/// Raises the errors of the captures' statements, and of no query.
+/// Checks the scenario's statements without running the `SELECT`.
 pub(super) async fn check(call: &Call, asked: &[Asked<'_>]) -> Result<()> {
     for asked in asked {
         settle(call, asked, &presume(call, asked).await?).await?;
@@ -104,7 +104,7 @@ fn plainer(strategy: Strategy) -> Option<Strategy> {
     Strategy::QUICKEST_FIRST.into_iter().find(|plainer| *plainer < strategy)
 }
 
-/// The verdict that the scenario's text allows.
+/// What can be told from the scenario's text and the columns' ranges, before any validation query has run.
 async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
     if asked.traced.is_some() {
         return asked.database.run_changes().boxed().await.map(|()| Verdict::Rerun(None));
@@ -114,14 +114,14 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
             if call.settings.counts_changes() {
                 asked.database.run_changes().boxed().await?;
             } else {
-                let idle = asked
+                let changing_no_row = asked
                     .database
                     .scenario
                     .changes
                     .iter()
                     .zip(admission.changing_nothing(&asked.capture.variables.content))
-                    .filter(|(_, idle)| *idle);
-                idle.for_each(|(change, _)| call.notice(changed_rows(&change.table, &change.edit, 0)));
+                    .filter(|(_, changes_no_row)| *changes_no_row);
+                changing_no_row.for_each(|(change, _)| call.notice(changed_rows(&change.table, &change.edit, 0)));
             }
             let needs_validation = admission.validations().next().is_some();
             Ok(if needs_validation {
@@ -164,7 +164,8 @@ impl<'a> Verdict<'a> {
     }
 }
 
-struct Question<'a> {
+/// A `SELECT`'s plan and all that it reads, which stay the same from one attempt to the next.
+struct BoundSelect<'a> {
     call: &'a Call,
     plan: &'a Plan,
     /// The plan's other sources.
@@ -173,8 +174,9 @@ struct Question<'a> {
     keeps_plan: bool,
 }
 
-impl Question<'_> {
-    /// What came of running the plan, and the most aggressive strategy in it.
+impl BoundSelect<'_> {
+    /// What came of running the plan, and the most aggressive strategy in it. The outer error is of planning and is final;
+    /// the inner may be retried with a plainer strategy.
     async fn attempt(
         &self,
         verdicts: &[Verdict<'_>],
@@ -196,7 +198,7 @@ impl Question<'_> {
                 let inputs = asked.capture.polynomials.inputs(asked.found, plan.sources());
                 (plan, inputs)
             };
-            parts.push(Part { source: &asked.source, plan, inputs });
+            parts.push(CapturePlan { source: &asked.source, plan, inputs });
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
         let kept = self.keeps_plan.then(|| (plan.clone(), inputs.clone()));

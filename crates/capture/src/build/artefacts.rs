@@ -89,16 +89,19 @@ pub(super) async fn build(
             OptionFuture::from(relaxed.as_ref().map(|relaxed| Pending::new(relaxed.subject(subject), &builder))).await;
     }
 
-    let mut first = vec![
+    // The queries that read the tables. Those of coarser levels come later, and read terms.
+    let mut table_queries = vec![
         query.queries(false),
         FirstQueries { sink: &mut variables_sink, queries: variables.queries()?, may_subsume: false },
     ];
+    // The relaxed query for scenarios is likely to have the query's rows and more, so the two may be run as one.
+    // The one for the baseline is run apart.
     for (pending, may_subsume) in why_not.iter_mut().zip([true, false]) {
         if let Some(Ok(pending)) = pending {
-            first.push(pending.queries(may_subsume));
+            table_queries.push(pending.queries(may_subsume));
         }
     }
-    let mut outcomes = builder.read_tables(first).await?.into_iter();
+    let mut outcomes = builder.read_tables(table_queries).await?.into_iter();
     let mut next_outcome = || outcomes.next().expect("each artefact has an outcome");
 
     // The rest is done side by side, so that the nodes can work for one artefact while another waits for a merge.
@@ -112,7 +115,7 @@ pub(super) async fn build(
         let completing = pending.map(|pending| pending.map(|pending| pending.complete(next_outcome())));
         OptionFuture::from(completing.map(|completing| async { completing?.await }))
     });
-    // An error of the query itself comes first, whichever is met first.
+    // An error of the query itself is reported rather than any other part's, even if that came earlier.
     let (polynomials, (variables, scenarios, baseline)) =
         try_join(polynomials, join3(variables, scenarios, baseline).map(Ok)).await.map_err(blame(false))?;
 

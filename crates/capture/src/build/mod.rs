@@ -23,8 +23,8 @@ pub(crate) use refresh::cost_of_allowing;
 pub use refresh::{alter, refresh};
 pub(crate) use why_not::switches;
 
-/// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement before its views were
-/// written out.
+/// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement as the user gave it;
+/// in `create`, views are replaced by their definitions.
 pub async fn create(
     call: &Call,
     scope: &Scope,
@@ -64,7 +64,8 @@ fn bind(call: &Call, scope: &Scope, create: &CreateCapture, at: &Value) -> Resul
     call.binder(scope).at_time(at.digits().expect("it is a timestamp") as i64).capture(create)
 }
 
-/// Captures the tables of `scope`, and commits. `may_replace` is asked about the name's present holder before both.
+/// Captures the tables of `scope`, and commits. `may_replace` is asked about what the name stands for: once before the
+/// work, and again at the commit.
 async fn make(
     call: &Call,
     scope: &Scope,
@@ -76,6 +77,7 @@ async fn make(
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     may_replace(call.transaction.find(name).await?.as_ref())?;
+    // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
     call.transaction.narrow_to(name);
 
     let write = call.begin(Kind::Capture, name).await?;

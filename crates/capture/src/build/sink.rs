@@ -21,7 +21,7 @@ use crate::stored::Artefact;
 const NOTICE_STEP: f32 = 0.1;
 /// The share of the progress that the pass over the tables stands for.
 const TABLES_SHARE: f32 = 0.7;
-/// How many queries will follow it is not known, so each takes this share of what is left.
+/// Each later query advances the progress by this share of what is left, since their number is not known.
 const LATER_SHARE: f32 = 0.15;
 
 /// A capture that is being made.
@@ -106,7 +106,7 @@ impl<'a> Builder<'a> {
         }
     }
 
-    /// With these further relations. Those that are borrowed take no more room than they did.
+    /// The bytes of all finished artefacts and of the `open` relations. A borrowed table's files count for nothing.
     fn spent_bytes<'s>(&self, open: impl IntoIterator<Item = &'s Stored>) -> u64 {
         let mut all = self.closed.lock().clone();
         all.extend(open.into_iter().cloned());

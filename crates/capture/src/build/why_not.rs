@@ -1,8 +1,8 @@
 //! What a capture keeps for `WHY NOT`.
 //!
-//! Clues such as a held row's key take more bytes than the rest of a term. So the polynomials that serve scenarios,
-//! which may have millions of terms, have only the clues that cost nothing, and the relaxable query is captured a second
-//! time with all clues and no class.
+//! Evidence, such as the key of a row that a condition kept out, takes more bytes than the rest of a term. So the
+//! polynomials that serve scenarios, which may have millions of terms, have only the evidence that costs nothing, and the
+//! relaxable query is captured a second time with all the evidence and no class.
 
 use algebra::{Plan, Sources};
 use language::{Declaration, Definition};

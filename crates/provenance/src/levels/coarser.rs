@@ -18,7 +18,7 @@ use exact::{Code, Error, Result};
 use language::Action;
 
 use super::{Level, Polynomials, Subject, is_aggregate};
-use crate::apart::is_mixed;
+use crate::apart::has_distinct_and_plain;
 use crate::classes::{Classes, Line, parameters_in, readable, settable};
 use crate::correct::Ranking;
 use crate::estimate::Estimates;
@@ -85,7 +85,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
 
     async fn add_chain(&mut self, uncut: &Plan) -> Result<()> {
         let finest = &self.polynomials.levels[0];
-        if self.subject.always.is_empty() && finest.residual.contains(&is_mixed) {
+        if self.subject.always.is_empty() && finest.residual.contains(&has_distinct_and_plain) {
             self.add_to_chain(finest.live.clone()).await?;
         }
         let mut groups = self.classes_by_table(uncut);
@@ -135,7 +135,8 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         Ok(())
     }
 
-    /// Stores the best value of each run, if these terms are the first rows of a ranking.
+    /// If these terms are the rows of an `ORDER BY … LIMIT` (a *ranking*), stores each run's best sort key (the *bests*),
+    /// so that a scenario can skip runs.
     async fn add_ranking(&mut self, ranked: u32) -> Result<()> {
         let Subject { declaration, context, .. } = self.subject;
         let Polynomials { registry, rankings, .. } = &mut self.polynomials;

@@ -62,6 +62,7 @@ pub struct Draft<'a> {
 impl<'a> Subject<'a> {
     /// Cuts the query. The sink is asked only whether some keys are unique.
     pub async fn draft(self, sink: &mut impl TermSink) -> Result<Draft<'a>> {
+        // Planned twice: once to collect the questions, and once with their answers.
         let mut questions = vec![];
         self.uncut(&mut |plan| {
             questions.push(plan);
@@ -85,7 +86,7 @@ impl<'a> Subject<'a> {
         Draft::new(self, self.uncut(&mut |_| true)?, false, false)
     }
 
-    /// See [`lift`] for `is_empty`.
+    /// The plan with its `Vary` operators. `is_empty` answers whether a query for repeated keys has no rows.
     fn uncut(&self, is_empty: &mut dyn FnMut(Plan) -> bool) -> Result<Level> {
         // The optimiser drops tests for NULL that the data rules out, but a scenario may bring NULLs.
         let mut tables = self.tables.clone();
@@ -163,6 +164,7 @@ impl<'a> Draft<'a> {
     }
 
     /// A measure of the plain query's cost. A row that it drops at once counts for less, since it may never be read.
+    /// The true cost lies between the rows kept and all rows, so a scan counts as their geometric mean.
     fn rows_worked_on(&self) -> u64 {
         let rows = |table: &String| {
             let source = Source::Named(table.clone());

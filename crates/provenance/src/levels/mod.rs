@@ -24,7 +24,7 @@ use crate::vary::bind_to_baseline;
 pub(crate) struct Level {
     /// What the residual applies. Its terms are stored with all else at the baseline.
     pub live: Footprint,
-    /// What this level cannot answer for even by recomputing its terms.
+    /// What was fixed at the baseline when its terms were defined. Even recomputing them cannot answer for that.
     pub bound: Footprint,
     pub residual: Plan,
     /// The level that this one's terms are computed from.
@@ -45,9 +45,9 @@ impl Level {
     /// The coarser level in which only this much is `live`. Its term queries are added to the registry.
     fn cut(&self, live: &Footprint, cut: Cut, registry: &mut Registry) -> Result<Level> {
         let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration)?;
-        // With as much live as before, a level of terms can shrink in only this way.
-        let is_second = *live == self.live && terms_in(&plan).next().is_some();
-        let plan = if is_second { distinct_apart(plan)? } else { plan };
+        // If no class is dropped, only splitting off the DISTINCT aggregates can shrink a level that is made from terms.
+        let drops_nothing = *live == self.live && terms_in(&plan).next().is_some();
+        let plan = if drops_nothing { distinct_apart(plan)? } else { plan };
         let residual = cut.split(plan, registry)?;
         Ok(Level { live: live.clone(), bound: bound.union(&self.bound), residual, finer: None, in_chain: false })
     }

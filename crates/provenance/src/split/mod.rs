@@ -74,7 +74,8 @@ impl<'a> Cut<'a> {
 
 struct Splitter<'a> {
     cut: Cut<'a>,
-    /// Whether the plan still reads tables, so that pruning to the declaration has yet to be done.
+    /// Whether the plan still reads tables. If so, the rows that no declared scenario can bring into the result have yet
+    /// to be dropped.
     is_finest: bool,
     /// Whether joins whose whole condition is fixed are made even if they multiply rows, in the hope that those fold.
     multiplies: bool,
@@ -83,7 +84,7 @@ struct Splitter<'a> {
     /// A column of each aggregate that stays in the residual for the sake of corrections.
     kept_aggregates: Vec<Column>,
     fresh: Fresh,
-    /// The first table of terms that this cut adds. Those from here on are done with.
+    /// The first table of terms that this cut adds. It and the later ones are not cut again.
     first: u32,
     registry: &'a mut Registry,
 }
@@ -147,15 +148,15 @@ impl<'a> Splitter<'a> {
     }
 
     /// Registers the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so
-    /// a sort whose order `shows` stays.
-    fn store_fixed(&mut self, plan: Plan, needed: &BTreeSet<Column>, shows: bool) -> Result<Plan> {
+    /// a sort stays in the residual if `order_matters`.
+    fn store_fixed(&mut self, plan: Plan, needed: &BTreeSet<Column>, order_matters: bool) -> Result<Plan> {
         let is_fixed = self.is_fixed(&plan);
         let within = |plan: &Plan, needed: &BTreeSet<Column>| {
             plan.columns().into_iter().filter(|c| needed.contains(c)).collect()
         };
-        if is_fixed && !(shows && is_sorted(&plan)) {
+        if is_fixed && !(order_matters && is_sorted(&plan)) {
             let columns: Vec<Column> = within(&plan, needed);
-            return if is_at_hand(&plan) {
+            return if needs_no_storing(&plan) {
                 Ok(plan)
             } else {
                 Ok(self.store(plan.keep(columns.clone()))?.keep(columns))
@@ -169,9 +170,9 @@ impl<'a> Splitter<'a> {
             let (keys, columns) = (keys.clone(), within(&plan, &needed));
             return Ok(Plan::Sort { input: Box::new(self.store(plan.keep(columns))?), keys });
         }
-        let shows =
-            matches!(plan, Plan::Limit { .. }) || shows && matches!(plan, Plan::Keep { .. } | Plan::Extend { .. });
-        plan.map_inputs(|input| self.store_fixed(input, &needed, shows))
+        let order_matters = matches!(plan, Plan::Limit { .. })
+            || order_matters && matches!(plan, Plan::Keep { .. } | Plan::Extend { .. });
+        plan.map_inputs(|input| self.store_fixed(input, &needed, order_matters))
     }
 }
 
@@ -184,11 +185,11 @@ fn is_sorted(plan: &Plan) -> bool {
 }
 
 /// Whether storing the plan's rows would gain nothing.
-fn is_at_hand(plan: &Plan) -> bool {
+fn needs_no_storing(plan: &Plan) -> bool {
     match plan {
         Plan::Scan { source: Source::Terms(_), .. } => true,
         Plan::Keep { input, .. } | Plan::Extend { input, value: Expr::Column(_) | Expr::Literal(..), .. } => {
-            is_at_hand(input)
+            needs_no_storing(input)
         }
         _ => plan.sources().iter().all(|source| matches!(source, Source::Inserted(_))),
     }

@@ -10,7 +10,7 @@ use exact::{Column, Result, Vector, lanes};
 use crate::context::Context;
 use crate::frame::{Block, Frame};
 use crate::runs::Runs;
-use crate::table::{Classes, Columns, Table};
+use crate::table::{Columns, KeyGroups, Table};
 
 /// Slots that no row uses must still be cleared and searched, so there may be only so many.
 const SLOTS_PER_ROW_MAX: usize = 2;
@@ -71,7 +71,7 @@ impl Groups {
         }
         for (dimension, (_, table)) in frame.dimensions.iter().enumerate() {
             if keys.iter().any(|key| table.has(*key)) {
-                let (Classes { ids, keys }, radix) = (table.classes(keys), groups.count as u32);
+                let (KeyGroups { ids, keys }, radix) = (table.classes(keys), groups.count as u32);
                 groups.count *= keys.rows;
                 (groups.count <= SLOTS_ALWAYS_ALLOWED.max(frame.live_rows() * SLOTS_PER_ROW_MAX)).then_some(())?;
                 let offsets = ids.map(|ids| ids.iter().map(|id| id * radix).collect());

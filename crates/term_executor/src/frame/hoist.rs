@@ -24,7 +24,7 @@ use exact::{Column, Expr, Function, Type, Value, Vector};
 use super::ranges::RangeTest;
 use super::{Codes, Digit, Frame, Step};
 use crate::context::Context;
-use crate::table::{Classes, Columns, Dimension, Table};
+use crate::table::{Columns, Dimension, KeyGroups, Table};
 
 /// Dimensions are crossed only if the result has this many times fewer rows than the frame.
 const CROSS_SAVING: usize = 8;
@@ -202,7 +202,7 @@ impl Frame {
             let own = read.iter().filter(|column| table.has(**column));
             let names: BTreeMap<Column, Column> =
                 own.map(|column| (*column, context.fresh.column(column.ty))).collect();
-            let Classes { ids, keys } = table.classes(read);
+            let KeyGroups { ids, keys } = table.classes(read);
             let codes = ids.map_or_else(|| codes.clone(), |ids| codes.recoded(ids));
             *dimension = self.add_dimension(codes, keys.renamed(&|column| vec![names[&column]]));
             all_names.extend(names);
