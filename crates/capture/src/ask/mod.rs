@@ -39,7 +39,7 @@ pub(crate) use self::validate::validate;
 use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*
-/// is a call of `what_if()` or `sources()` in `FROM`.
+/// is a call such as `what_if()` or `sources()` in `FROM` (see [`language::Answer`]).
 pub async fn select(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
     match answer(call, scope, what_if, select, explain).await {
         Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),
