@@ -125,3 +125,10 @@ products over key joins, and statements that pick one row) it was 197 of 49,880.
 machine's 32 cores had a load of about 100, and each statement ran once, so the times are rough. The median scenario took
 10 ms, 55 times less than our own plain query. The worst (q18, q17, q4) gained almost nothing. The median capture took
 2.9 times the plain query, and the worst (q11) 17 times. The tests run scale 0.01, on one node and on five.
+
+## A floor for shrunk batches, tried and taken back
+
+Seed 3030182 at 691e46e took over a minute to sort 6,000 rows of texts. DataFusion's sort copies a text column's list of buffers
+for each batch that it gives, which is quadratic in the batches, and shrunk thresholds make batches of 16 rows. A floor of 256 rows
+(a969609) made it 0.3 s, but then the fuzzer's small tables no longer crossed any batch's boundary. The floor is 16 again, so such a
+case can still time out. What the same sort costs on millions of long texts has not been measured.
