@@ -110,7 +110,6 @@ fn schema() -> String {
 }
 
 #[test]
-#[ignore = "format 1 is not frozen yet"]
 fn the_schema_is_that_of_the_code() {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("schema.txt");
     if std::env::var_os("UPDATE_SCHEMA").is_some() {

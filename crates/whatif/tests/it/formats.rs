@@ -62,7 +62,6 @@ fn answer(client: &mut Connection, question: &str) -> Result<String> {
 
 /// `scripts/freeze-format` makes the folder of the current format. Those of earlier ones are never made again.
 #[test]
-#[ignore = "format 1 is not frozen yet"]
 fn a_data_folder_of_every_format_opens() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
     if std::env::var_os("UPDATE_SCHEMA").is_some() {
