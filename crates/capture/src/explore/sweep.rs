@@ -1,6 +1,6 @@
 //! `SWEEP`: the rows at each point of a grid, behind the point's coordinates. The last axis moves fastest.
 
-use dataflow::Batches;
+use dataflow::{Batches, Priority};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{Axis, Coordinate, Field, Ticks};
@@ -26,7 +26,12 @@ pub(super) async fn answer(subject: Subject, axes: &[Axis], fields: &[Field]) ->
         return Ok(stream::iter(batches).map(Ok).boxed());
     }
     let column_types: Vec<_> = fields.iter().map(|field| field.ty).collect();
-    let points = stream::iter(points).map(move |point| rows_at(subject.clone(), point, column_types.clone()));
+    // Each point is a job of its own. A mere future would stand still while an earlier point's rows are read, and might
+    // hold the permit that those rows wait for.
+    let points = stream::iter(points).map(move |point| {
+        let pool = subject.call.dataflow.node.pools.of(Priority::Interactive);
+        pool.spawn(rows_at(subject.clone(), point, column_types.clone()))
+    });
     Ok(points.buffered(QUESTIONS_AT_ONCE).try_flatten().boxed())
 }
 

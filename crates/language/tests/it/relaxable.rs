@@ -44,7 +44,7 @@ fn except_pins_operators_however_they_are_spaced() {
 
 #[test]
 fn too_many_operators_are_refused_at_capture() {
-    let conjuncts: Vec<_> = (0..20).map(|n| format!("k <> {n}")).collect();
+    let conjuncts: Vec<_> = (0..132).map(|n| format!("k <> {n}")).collect();
     let text = format!("CREATE CAPTURE q AS SELECT 1 FROM a WHERE {} ALLOW (WHY NOT)", conjuncts.join(" AND "));
     assert!(capture(&text).unwrap_err().hint.unwrap().starts_with("Pin 4 of them"));
 }
