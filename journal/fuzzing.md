@@ -132,3 +132,15 @@ Seed 3030182 at 691e46e took over a minute to sort 6,000 rows of texts. DataFusi
 for each batch that it gives, which is quadratic in the batches, and shrunk thresholds make batches of 16 rows. A floor of 256 rows
 (a969609) made it 0.3 s, but then the fuzzer's small tables no longer crossed any batch's boundary. The floor is 16 again, so such a
 case can still time out. What the same sort costs on millions of long texts has not been measured.
+
+## 205,863 scenarios at d818ea3
+
+Eight runs of `whatif-bench fuzz --seed 40N0000 --cases 1300`, for N from 0 to 7, reported six cases.
+
+| Seed | What it was |
+|---|---|
+| 4051095 | **A sweep that never ended.** Its points were futures in one buffered stream, which stand still while an earlier point's rows are read. Some held the permits that those rows needed. Each point is now a job of its own. We had taken such timeouts for slow joins; the node's idle processor showed otherwise. |
+| 4000596, 4060447, 4070357, 4071285 | `GROUP BY` kept another of two equal numbers, such as 0 and 0.000, which the README allows. The judge excuses that only if it can make PostgreSQL change too, and cannot reorder a `UNION ALL`. The last was not shrunk far enough to be sure. |
+| 4010758 | `ROLLUP` over two keys that a join makes equal. As shrunk, only the order of rows that tie differs. |
+
+With `--nodes 3` (3,980 scenarios) and `--with-changes` (13,405) there was no difference.

@@ -107,3 +107,100 @@ On paper, in the order in which we expect it:
 5. **The tree** holds: 28 branches of 28 placement groups, and about 120 warm links a node.
 
 Shuffles are at their limit already: on 200 machines one needed four attempts.
+
+## The runs of version 0.1 on 200 machines
+
+There were two runs, on different machines. **The later is the worse**, and its machines were slower: loading took 33 s where it had
+taken 20, and the four plain queries 11.5 s where they had taken 8.3. We cannot say how much of the difference is theirs, since the
+earlier commit was not run on them. On one quiet core the later commit is the quicker ([speed.md](../docs/speed.md)).
+
+| | Target | 7408678 | d70c072 | |
+|---|--:|--:|--:|---|
+| Everyday scenarios, p99 of 1,277 and 1,269 | 50 ms | 41 ms (median 5) | **59 ms** (8) | met, then **missed** |
+| The others, p99 of 264 and 224 | 500 ms | 406 ms (83) | 426 ms (107) | met |
+| `touch_every_term`, longest of 23 | 2 s | 0.51 s | 0.74 s | met |
+| Why not, longest of 30 and 36 | 2 s | 39 ms | 68 ms | met |
+| Longest wait after two nodes pause; after two are destroyed | 2 s | 1.07 s; 1.22 s | not run | met |
+| Flat out, two clients a node, everyday scenarios | 20,000 a second | 24,500, p99 22 ms | not run | met |
+| Forty `touch_every_term` at once, longest of 120 | 2 s | **2.97 s** (2.40) | **3.39 s** (2.99) | **missed** |
+| Capture against the plain query, time | 3× | 1.4× to **6.7×** | 2.5× to **4.4×** | **missed** |
+| The same, peak heap | 3× | not measured | 1.0× to 1.4× on warm nodes; **up to 4.4×** on fresh ones | **missed** |
+| Busiest node against the median, hot group: CPU in all | 1.5× | **1.6×** | 1.2× | missed, then met |
+| … over half a minute, from outside | 1.5× | **1.8×** | **1.6×**; holders of shards 1.5× | **missed** |
+| … memory; bytes stored | 1.5× | 1.2×; 1.25× | 1.2×; 1.01× | met |
+| The same with a hot key: CPU; memory; bytes | 1.5× | not run | 1.5×; 1.2×; 1.01× | at the limit |
+| Three copies again after two nodes are destroyed | 2 minutes | 51 s | not run | met |
+| A node's resident memory, at most | 3 GiB | 2.2 GiB | 2.2 GiB | met |
+
+### At 7408678
+
+Flat out ran last, on the 198 machines that were left, from two senders that were its limit: the nodes were a fifth busy.
+Two runs before it reached only 11,700 and 14,800 a second, the first with smaller senders and both with a fault in the
+driver. Its answers were not checked. No request was refused. 68 answers, the slowest of each kind among them, were compared with full reruns that use no
+provenance, and four more with DuckDB run over each shard's files. All were right.
+
+![Each request's wait while machines pause and die](../docs/scale-faults.png)
+
+Both pairs of victims shared a placement group, a capture was being made, and a burst came 6 s after each fault, not at the same
+instant. Eleven captures were committed during those 170 s. The everyday waits of a second are clients that had to find out that
+their own node was gone.
+
+| Seconds | Plain query | Capture, in three copies (five runs) | |
+|---|--:|--:|--:|
+| `revenue`, with `WHY NOT` | 1.8 | 10.4 to 12.0 | 5.8× to 6.7× |
+| `revenue_fine` | 2.2 | 10.8 to 12.2 | 4.9× to 5.6× |
+| `rated`, with `WHY NOT` | 1.4 | 8.1 to 8.8 | 5.6× to 6.1× |
+| `invoices` | 2.9 | 4.1 to 4.6 | 1.4× to 1.6× |
+
+`WHY NOT` is allowed a further 2×, so those two rows miss 5×. Generating and storing the calls took 20 s.
+
+**What stands in the way.** Forty full scans are 1.6 s of every core (1.8 s in the later run), gathering included, and then the slowest placement group is
+waited for; 12 and 50 machines did it in 1.72 and 1.76 s. A capture also waits for the slowest machine, and must send
+and sync two more copies of all that it writes, which the plain query need not. The busiest node is the slowest machine,
+as far as we can tell: work was then dealt evenly, and not by speed.
+
+**Seen from outside**, by the machines' host, in three half-minute readings: the median node's CPU was 47% to 50% and the
+busiest's 83% to 90%. Memory, with the page cache, was 76% and 82% during the day.
+
+**After a restart of every node**, which has been [made cheaper](restart.md) since, clients were let in after 7.5 to 14.5 s (three restarts), and the first everyday answer
+took 16 to 22 ms. The first scan of every term took 0.6 to 6.2 s, and scenarios that fan out stayed slow for up to a
+minute, the longest 6.7 s: each node checks its 3.4 GB again, and the first restart probably found little of it in the page cache.
+
+### At d70c072
+
+No request was refused. 29 answers, the slowest of each kind among them, were compared with full reruns, and were right.
+
+| Seconds | Plain query | Capture, in three copies (five runs) | | Heap of the median node, MiB: plain; first capture |
+|---|--:|--:|--:|--:|
+| `revenue`, with `WHY NOT` | 4.8 | 11.8 to 15.5 | 2.5× to 3.2× | 122; 149 |
+| `revenue_fine` | 3.3 | 12.4 to 14.1 | 3.8× to 4.3× | 203; 289 |
+| `rated`, with `WHY NOT` | 2.3 | 8.8 to 9.9 | 3.9× to 4.4× | 397; 440 |
+| `invoices` | 1.2 | 3.7 to 4.3 | 3.0× to 3.5× | 435; 438 |
+
+The ratios are better mostly because the plain queries, each run once, were slower. A heap includes what the captures made before
+it keep open, which flatters its ratio: a capture added up to 112 MiB, and a plain query up to 18. Heaps were read on 12 of the nodes.
+The fair figure is from eight freshly started nodes on one machine: 3.0× to 4.4× ([journal/capture.md](capture.md)).
+
+**Work now follows speed** ([how](placement.md#levelling-work)), and the busiest holder of shards used 1.2× the median's CPU
+time. From outside, in two readings during the day, the median machine was at 54% and 56%, the busiest holder at 79% and 75%, and the
+catalog's first voter, which holds no shards, at 87% and 88%.
+
+**With the hot key**, the tables were filled again, each capture was made once, and four analysts asked for 10 s. Captures took 13.7,
+15.2, 8.5 and 4.1 s, about as without it. The busiest node used 1.46× or 1.52× the median's CPU time, by where the two minutes are cut.
+
+**A shuffle** joined the 10 million customers to themselves off their key, rightly, in 10.8 s and at its fourth attempt.
+
+### Earlier versions
+
+**The baseline, b17ffdd, cannot capture at this size.** On the same 200 machines as d70c072 it loaded in 41 s, and ran the plain queries of
+`revenue` and `revenue_fine` in 6.7 and 4.7 s. Then the one capture ran out of memory and the other failed in a shuffle
+([raw](../scale/results/200-b17ffdd/report.txt)). [journal/baseline.md](baseline.md) compares on 12. Our first version that
+could, on other machines and with one copy of each capture ([raw](../scale/results/200-earlier)):
+
+| | Then | 7408678 |
+|---|--:|--:|
+| Capturing `revenue`; `revenue_fine` | 52 s; 27 s | 10 s; 12 s |
+| The plain query, whose gain may be partly the machines' | 5.0 s | 1.8 s |
+| The others in the day, median | 304 ms | 83 ms |
+| Longest wait while machines pause and die | 4.2 s | 1.2 s |
+| Forty `touch_every_term` at once, longest | 17.7 s | 3.0 s |
