@@ -67,6 +67,7 @@ struct Together<'a> {
 impl Together<'_> {
     async fn answer(&self, source: Source, fields: &[Field]) -> Result<Option<Vec<Batch>>> {
         let Together { subject: Subject { call, scope, what_if, select }, capture, .. } = self;
+        // If this fails, the points are asked one by one, which reports it.
         what_if.check_parameters(&[&capture.declaration])?;
         let (query, scenario) = {
             let mut binder = call.binder(&**scope);

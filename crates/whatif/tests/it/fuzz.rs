@@ -33,5 +33,5 @@ fn random_scenarios_on_a_cluster() {
 
 #[test]
 fn random_changes_and_refreshes_on_a_cluster() {
-    agrees_with_postgresql(3, 2, 2000..2060, true);
+    agrees_with_postgresql(3, 2, 2000..2070, true);
 }
