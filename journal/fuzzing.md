@@ -144,3 +144,6 @@ Eight runs of `whatif-bench fuzz --seed 40N0000 --cases 1300`, for N from 0 to 7
 | 4010758 | `ROLLUP` over two keys that a join makes equal. As shrunk, only the order of rows that tie differs. |
 
 With `--nodes 3` (3,980 scenarios) and `--with-changes` (13,405) there was no difference.
+
+The test with changes had seeds 2000 to 2059. Once the generator drew floats, none of those was answered by a rerun, and the test's check
+of its own coverage failed. It now has ten more.

@@ -52,3 +52,21 @@ would have sent a numeric as an integer; the reviewer saw that.
 
 `sources()` picks among the table's own rows with a semi join, because the rewritten query repeats a row once for each row that it fed,
 and two rows may be the same. The conditions that reach the scan inside are copied to the scan outside, so that both skip files.
+
+## What they cost
+
+CPU time on one core at d818ea3, with 15 million calls of 50,000 customers, the best of a few runs on a busy machine.
+
+| | ms | Target |
+|---|--:|---|
+| The histogram of every customer's change of bill | 3.6 | 25. It took 44 before `width_bucket` had a kernel and terms were streamed by runs |
+| `sources()` for one customer's month | 74 | a twentieth of a scan, which took 421 for six columns: **missed** |
+| That customer's calls, by a plain query | 36 | |
+
+So the miss is in finding the calls: a customer's lie all over their shard, and one shard of eight is read whole.
+
+## The lines that reruns lack
+
+`whatif.reruns` could have lived in the catalog, and so outlasted restarts. But then asking a question would be a write, which five nodes with
+two down refuse. So each node counts in memory, and the view asks all nodes, as `pg_stat_activity` does. A line is listed only while the capture's
+definition is the one that lacked it: comparing texts would have advised `SET a` for ever after `SET a, b` was allowed.

@@ -108,6 +108,14 @@ On paper, in the order in which we expect it:
 
 Shuffles are at their limit already: on 200 machines one needed four attempts.
 
+## Version 0.2 on 200 machines
+
+[docs/scale.md](../docs/scale.md) has the figures. The script ran first on twelve machines, and then unchanged. We had expected the cheaper captures
+of one core to bring the cluster's within 3× of their queries. They did fall, `revenue` from 10 to 15 s to about 8, but the plain query fell from 1.8
+and 4.8 s to 1.0, so the ratio got worse. On twelve machines the same capture takes 4.5 s with the same rows on each, and on one core 1.1 s. So three
+quarters of its time on a cluster is something that a lone node does not do: copies, syncs, the rounds of its levels, and waiting for the slowest
+machine. Which of them it is has not been profiled, and is the next thing to find.
+
 ## The runs of version 0.1 on 200 machines
 
 There were two runs, on different machines. **The later is the worse**, and its machines were slower: loading took 33 s where it had
