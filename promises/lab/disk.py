@@ -4,6 +4,7 @@ import errno
 import fcntl
 import mmap
 import os
+import shutil
 import struct
 import subprocess
 from contextlib import suppress
@@ -69,11 +70,20 @@ class Disk:
         run("cp", "--sparse=always", self._backup, self._image)
         self._mount()
 
-    def fill(self):
-        """Takes every free block, also if it has been called before."""
+    def free_bytes(self):
+        return shutil.disk_usage(self.folder).free
+
+    def has_ballast(self):
+        return (self.folder / "store/ballast").exists()
+
+    def fill(self, limit_bytes=SIZE_BYTES):
+        """Takes every free block up to a limit, also if it has been called before."""
         with self._filler.open("ab") as filler:
             size, step = filler.tell(), SIZE_BYTES
             while step >= 1024:
+                if size + step > limit_bytes:
+                    step //= 2
+                    continue
                 try:
                     os.posix_fallocate(filler.fileno(), size, step)
                     size += step

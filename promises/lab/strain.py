@@ -13,6 +13,7 @@ SMALL_CORES, SMALL_MEMORY_MIB = 2, 1024
 # The documents allow a quarter more than `--memory-mib`. Far past that, the lab saves the machine.
 RESIDENT_MIB, FATAL_MIB = SMALL_MEMORY_MIB * 4 // 3, SMALL_MEMORY_MIB * 3
 WINDING_DOWN_S = 15
+EXHAUSTED_BYTES = 1 << 20
 FULL_S, ROT_S, LIMP_S = 60, 15, 20
 
 
@@ -79,10 +80,18 @@ def rot(stage, rng):
 def every_disk_filled_once(stage, rng):
     """Each node gives up its ballast, so the catalog lives and reads go on."""
     nodes = stage.cluster.nodes
+    deadline = now() + FULL_S
+    while not all(node.disk.has_ballast() for node in nodes):
+        if now() > deadline:
+            return stage.breach(f"a node has room, and no ballast after {FULL_S} s")
+        time.sleep(0.3)
     stage.phase(ANSWERING, [])
     stage.note("every disk filled once", nodes)
     for node in nodes:
-        node.disk.fill()
+        # To the last block, but not the room of a ballast that is given up meanwhile.
+        node.disk.fill(node.disk.free_bytes() + EXHAUSTED_BYTES)
+        if node.disk.free_bytes() > EXHAUSTED_BYTES and node.disk.has_ballast():
+            raise RuntimeError(f"the disk of node {node.index} did not become full")
     time.sleep(FULL_S / 3)
     for node in nodes:
         node.disk.free()
