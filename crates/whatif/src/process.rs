@@ -29,8 +29,9 @@ pub fn run(log_filter: &str, main: impl Future<Output = Result<()>>) -> Result<(
     let runtime = start_runtime()?;
     let outcome = runtime.block_on(main);
     // Whatever still runs has had its time to finish, and was never acknowledged.
+    // The threads end with the process. Shutting down would detach them as they exit, on which glibc can crash.
     IS_EXITING.store(true, Ordering::SeqCst);
-    runtime.shutdown_background();
+    std::mem::forget(runtime);
     outcome
 }
 
@@ -68,7 +69,7 @@ fn start_log(default_filter: &str) {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        // A job that is still running finds the runtime's timers gone.
+        // A job that is still running has no say in how the process ends.
         if IS_EXITING.load(Ordering::SeqCst) {
             return;
         }
