@@ -320,3 +320,10 @@ Those passes do not clear seed 801, which was not run again.
 
 **Mistakes of the check.** To judge a why-not answer it tried every subset of the loads that raced with a capture, and 17 of them hung it. Now it tries only
 sets that could have been a version. It also looked for a statement in `pg_stat_activity` by a leading comment, which that view drops, though PostgreSQL's keeps it.
+
+## A crash on the way out
+
+A test failed because `whatif cluster up` printed its success and then died. The kernel's log showed a segmentation fault in glibc's
+`pthread_detach`: shutting Tokio down in the background detaches its threads just as they exit and free their stacks. Running
+`whatif cluster down` 4,000 times crashed twice. Nothing waited for that shutdown, so the runtime is now left to end with the process,
+and 12,000 runs did not crash.
