@@ -42,7 +42,7 @@ On real one-core machines with 15 million rows each and no TLS, datafusion-distr
 | Seconds | 7.3, 7.1 | 18.4, 14.9 | 12.9, 12.6 | 22.3, 22.7, 21.2 |
 | Median worker: MiB; sockets | 273; 28 | 332; 404 | 220; 18 | 81; 61 |
 
-One hop is still the quicker at 200, so the product has only that. At 1,000 nodes it would need 2,000 sockets on each; the grid is not built.
+At 1,000 nodes one hop would need 2,000 sockets on each. Version 0.2 had only that; [the grid](#the-grid) came with 0.3.
 
 ## Loads
 
@@ -71,13 +71,45 @@ paid that back.
 
 ## Scratch rows
 
-A shuffle used to register a write in the catalog, only so that the collector would spare its segments. That made a scenario wait for an
-election, and made every node reload the catalog twice for each shuffle. Now the write's number names its coordinator, and a node that has such
-segments asks it each second whether the write still runs. What that gains has not been measured.
+In 0.1 a shuffle registered a write in the catalog, and staged three synced copies of its rows. 0.2 dropped the write and kept the copies, so
+that the next stage could be hedged like any other. Beside it ran a *stand-in*, the same plan with gathers only, which was what took a
+scenario's wait behind a partial partition from 13.5 s to 0.49 s ([faults.md](faults.md)). Now there is one copy, in the receiver's memory,
+and the question was who makes it again when it is lost. These were weighed, and only the last was built:
 
-They still have three synced copies, which was not the aim. With one, in the receiver's memory, the stage that reads them could not be hedged,
-and a node lost after the shuffle would have every reader (gathers, waves that have already given rows, a capture's stores) run the plan again
-from its start. That was not built.
+| Who | For | Against |
+|---|---|---|
+| The statement, from its start | Simplest | A result that is read in waves has given rows already. Any loss costs everything. |
+| Whichever node wants the shard | No reader changes | Two lost nodes have eight shards, so eight nodes would each have the whole input read again. |
+| The coordinator, which keeps each exchange's state | A loss after the exchange costs what one during it does | Readers must be pinned to nodes, and so cannot be hedged. |
 
-Nor were the stand-ins deleted. One hop needs a link between every two nodes whatever its scratch is, and behind a partial partition they
-are what took a scenario's wait from 13.5 s to 0.49 s ([faults.md](faults.md)).
+So a gather can now be pinned, and fails as soon as one of its nodes is silent. A partial partition is found by the roll call, in which nodes
+tell whom they cannot reach, and one end of each cut is left out. With that the stand-ins could go, and so could the load's fallback to small files.
+
+## The grid
+
+The shape is the trial's. What the trial did not have to face is that **a second reading may differ from the first**: `row_number()` over ties, a sum
+of floats, a heavy key's rows dealt out by turns, a file that was replaced. If one column has rows of the first reading and another of the second, a
+row can be in both or neither, and every count still balances. Spark had this defect for years. Sorting would make only some of these repeatable.
+Instead a relay reports a hash of its rows that ignores their order, and a relay that is made again must report the same. Plans that cannot differ
+skip it. The load's router used to look for heavy keys whenever its share of memory was full, which depends on what else runs; it now looks at
+fixed windows.
+
+On 200 machines two hops cut a node's peers from 196 to about 80, and were no quicker than one ([the times](../docs/scale.md#the-exchange)). So the
+size at which the second hop begins is a judgement about connections: nothing between 12 and 200 machines was measured.
+
+## What only real machines showed
+
+All tests with killed and paused processes passed before each of these.
+
+1. **A load hung after two of 12 machines were destroyed.** Nothing moved until its timeout. A destroyed machine closes no connection, and
+   datafusion-distributed keeps a task until its query's coordinator hangs up, or for ten minutes. So the senders of an abandoned query kept the
+   one permit to read that a node of one core has. That is by reading the code; no stack was taken. The plan's lease now names the queries that were given up.
+2. **A busy node was taken for dead**, on 200 machines. After 35 s of shuffling 3 billion rows, the next stage read what looked like terms, and so
+   had a scenario's ping timeout of 300 ms. One late answer had a group read again in the same haste, which made more late answers. Now a plan is
+   as patient as its dearest exchange.
+3. **Then no retry could succeed.** Each failed at once with "tls handshake eof" or "connection closed". Our explanation: a lazy channel connects
+   only while a call waits, so each cancelled query left half-made connections for the next to trip over. That would also be why a small shuffle
+   once needed four attempts on 200. A new channel now finishes its handshake by itself. 2 and 3 were mended together, so which mattered is not known.
+4. **A scenario was shuffled by a boolean.** A column of `VALUES` had no estimate of its own, so after a join it had as many values as there were
+   rows. Below 4 million rows that does no harm, and a stand-in would have hidden it. We took this for the cause of forty scans' 22 s. It was not:
+   they then took 30 s ([scale.md](scale.md)).

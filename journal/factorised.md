@@ -98,7 +98,6 @@ Outputs that read one table share its scan, and one that is a filter of another 
 
 ## Not solved
 
-- A broad change under `ORDER BY … LIMIT` recomputes every run that it touches. Intervals on runs could rule most of them out.
-- An aggregate of aggregates stores no result for each inner run. Inserting one plan into `best_plan` evaluates all plans again.
-- Seeds 13 and 15 of the cost fuzzer take 11 times their queries. Seed 44 has a scenario slower than its rerun.
-- `REFRESH CAPTURE` does not use the corrections.
+- A broad change to the terms under `ORDER BY … LIMIT` recomputes every run that it touches. [A changed factor does not.](corrections.md#bests-under-a-new-factor)
+
+What became of the dear captures and slow scenarios is in [capture-cost.md](capture-cost.md).

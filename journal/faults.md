@@ -308,11 +308,11 @@ The check gained transactions, refreshes, reruns, loads from files, hostile stat
 | After all nodes restarted in the midst of a load, scenarios that named its table got `WI002` at once, and not after the timeout. | Seed 800, five nodes, before 691e46e | 3c6c529 |
 | With every disk full, captures got `WI003` and a hint to narrow a class, where `53100` is promised. | Seed 801, seven nodes, 691e46e | 57ec2f9 |
 | With every disk full, reruns and subqueries that shuffled were refused, on tables of 300 rows. | The same | 5746c6e |
-| With every disk filled at once, three voters exited, the catalog stopped for 20 s, and 14 reads got `WI002`. | Seed 801 unchanged, d818ea3 | **Open** |
+| With every disk filled at once, three voters exited, the catalog stopped for 20 s, and 14 reads got `WI002`. | Seed 801 unchanged, d818ea3 | [Version 0.3](#a-disk-that-fills-at-once) |
 
-For the third we first narrowed the documents and the judge, by calling reruns queries. A reviewer refused that, since the test was not wrong, and the system was mended.
+For the third we first narrowed the documents and the judge, by calling reruns queries. That was undone on review, since the test was not wrong, and the system was mended.
 
-**The open one.** etcd meets a full disk before its node, which looks a few times a second, gives up the ballast. The lab had a flaw too: it
+**The fourth.** etcd meets a full disk before its node, which looks a few times a second, gives up the ballast. The lab had a flaw too: it
 went on filling while it could, and so may have taken the ballast's room on one of the three nodes. But the other two voters exited with that room untouched, so the flaw does not
 explain the failure away. The lab now takes what was free when it began, and 1 MiB more. With that, and with a draft that left out the 1 MiB, eight runs
 (seeds 821 to 824, twice) filled every disk 24 times, and refused no read. In the draft's 16 fillings voters still exited in 15, and three or more in 10; the catalog was back before any read timed out.
@@ -320,6 +320,49 @@ Those passes do not clear seed 801, which was not run again.
 
 **Mistakes of the check.** To judge a why-not answer it tried every subset of the loads that raced with a capture, and 17 of them hung it. Now it tries only
 sets that could have been a version. It also looked for a statement in `pg_stat_activity` by a leading comment, which that view drops, though PostgreSQL's keeps it.
+
+## A disk that fills at once
+
+etcd allocates its log 64 MiB ahead, but its database is a sparse file, so the first new page after the disk filled made it exit. That took
+less than the half second in which a node looks at its disk. A stopped voter is then distrusted, and the one with the best log must resume first, which it
+would not with under 128 MiB free.
+
+| Option | |
+|---|---|
+| Look at the disk more often | Narrows the race, and does not end it. |
+| A file system of its own for etcd | Needs root. |
+| Allocate the database's blocks ahead, from outside (`fallocate`, keeping the length) | Built. What still needs a block is a snapshot's file, once in 10,000 transactions. |
+| Start a voter again in its place, if the disk was full or has under 1 GiB free, and its log reaches as far as it was seen to | Built, for that case. A resuming voter now needs 1 MiB. |
+
+The episode `every_disk_filled_once`, unchanged, with seed 801 on seven nodes for 200 s, one run each and side by side: at 014bd24 voters exited 30 times,
+and 3 drops and 9 listings got `WI002`. Afterwards none exited and no drop or listing was refused. Both runs passed the judge, as most did before.
+
+## What the check found in version 0.3
+
+It gained backups and restores, growth, recovery, incremental and automatic refreshes, shuffles in one hop and two, folders, a lake and rights. Twelve runs on programs that were still changing
+(seeds 801 and 900 to 907) had no wrong number and lost nothing. Four failed, for five defects.
+
+| Seen | Seed |
+|---|---|
+| A node that was cut off answered without the rows of a `COPY` that had been acknowledged ([below](#a-write-that-found-nothing-to-do)). | 900 |
+| Beside ordinary writers, the first two steps of a growth took 57 s, and it had not answered after 60. | 902 |
+| A capture that was dropped while a growth made it again was listed as `failed`. | 902 again |
+| A declared scenario that shuffled in two hops waited 7.0 s, with one node cut off and one dead. It met a connection's keepalive. | 902 again |
+| On a node that was cut off, a capture got `WI002` after 0.16 s, and not after the timeout. | 907 |
+
+[docs/promises.md](../docs/promises.md#the-runs-of-version-03) has the commands, and what became of each.
+
+**Seed 801 cannot be repeated exactly.** The run that failed at d818ea3 named its episodes, and that list was not kept. The command in the documents deals
+`every_disk_filled_once` as its 48th episode, which 600 s do not reach. So both that command and the episode alone were run. Write down the whole command of every run.
+
+**The new judges can fail.** A real record was falsified in six ways, and each was caught: a restored table without a load, half of a restore's names, a revoked user who was let in, a
+shuffle that counted a row twice, a batch of files that was loaded twice, and a capture that stopped following.
+
+## A write that found nothing to do
+
+**Found** by the promise check, seed 900. One node was cut off, so a `COPY` of a folder was committed but waited for that node's lease. The same `COPY`, sent again, found no new file and was
+acknowledged at once, and the node that was cut off then answered without the rows. Such a statement vouches for another's commit, and no commit of its own makes it wait. Now every writing statement
+that commits nothing waits until the commits that it could have seen are announced.
 
 ## A crash on the way out
 

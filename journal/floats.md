@@ -28,4 +28,4 @@ depends on floats. `exact/tests/it/ties.rs` aims at such rows. [runs.md](runs.md
 
 **There are no kernels for narrow integers.** In the table they are quicker than floats by 1.2× to 1.7×, but they need a set of kernels
 for each width, and floats are still needed for quotients. A float holds every integer below 2^51 exactly, so one set serves both.
-We did not build the other, and have not measured it in the product.
+We did not build the other. [kernels.md](kernels.md) shows that look-ups cost more than the arithmetic, at any width.

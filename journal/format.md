@@ -31,3 +31,12 @@ the profile more than the table, which would allow a quarter. An everyday scenar
 
 **Unknown fields are ignored,** which a rolling upgrade needs for heartbeats and manifests, and which would be wrong for a plan. The rule is
 therefore that new meaning is a new variant. Nothing enforces that but the schema's diff.
+
+## From 0.2 to 0.3
+
+The rules made an old node refuse what is new, but a refusal is no service, and an added field such as a grant is not even refused. So heartbeats tell a release, and the controller
+notes the one that all have reached. Until then nothing new is stored or chosen. That note lies among the writes, where 0.2 cannot decode it, and so cannot serve again and ignore rights.
+
+Five nodes went from 014bd24 to 0.3 with all captures of both workloads (20,000 rows, terms in their shards). 61 scenarios and queries were asked while nodes restarted, and
+through old and new nodes of a mixed cluster, of captures made by either and refreshed by the new. No answer differed from 0.2's. With `gather_limit_rows = 0`, a node of 0.2
+refused 11 of them: its shuffle is not served any more. The same answers came after growth to 27 and 33 shards, also from captures left without keys, and after a restore into a lone node.

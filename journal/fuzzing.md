@@ -147,3 +147,25 @@ With `--nodes 3` (3,980 scenarios) and `--with-changes` (13,405) there was no di
 
 The test with changes had seeds 2000 to 2059. Once the generator drew floats, none of those was answered by a rerun, and the test's check
 of its own coverage failed. It now has ten more.
+
+## Two more questions for PostgreSQL
+
+The five false alarms above, and two more of the same kinds (seeds 9200067 and 9200680), had two causes, and each is now put to PostgreSQL.
+A query with grouping sets is also run with its sort outside a subquery, where PostgreSQL 15 cannot wrongly drop a key from it. And where
+only trailing zeros differ, the outer query is also run on the capture's rows in reverse. Neither excuses a row or a value that PostgreSQL does not give.
+The second can excuse a spelling, and that excuse is by column: if PostgreSQL spells one cell of a column in two ways, all of ours there are free.
+Seed 9200067 is now excused. The generator has changed since the others were drawn, so they no longer give the same cases.
+
+## 205,990 scenarios at 18ac005
+
+`whatif-bench fuzz --seed 7NN0000 --cases 1300`, for NN from 05 to 12, reported five cases. They were read, and none is mended.
+
+| Seed | What it was |
+|---|---|
+| 7050574 | `DISTINCT ON` kept the first row in the order of its sorted subquery, where the judge breaks the tie by the other columns. |
+| 7051171 | A statement's conjuncts were tested in another order than PostgreSQL's, so we divided by zero and it did not. |
+| 7060955 | PostgreSQL failed on a value beside a series that has no row. |
+| 7091019, 7110135 | `53200`, with the thresholds shrunk a million times or more. |
+
+With `--with-changes`, 6,720 cases had 53,236 changes and 452,118 scenarios. In one (8240038) the connection was lost, which its script does not reproduce.
+Seeds 200468 and 420406 of an earlier run were real: a rerun checked `NOT NULL` before a row's other values, and a real `UPDATE` skipped files past a conjunct that fails. Both are mended.

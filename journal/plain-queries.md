@@ -77,15 +77,22 @@ would otherwise depend on its executor.
 
 `a WHERE plan IN (SELECT plan FROM b)` tried every pair with equal keys. `algebra::condense` now groups the right side by what the
 conditions read of it, with a `min` or `max` for one inequality, and both executors use it. Grouping every right side cost TPC-H's
-query 22 half as much again (181 ms against 125), so with keys alone it is done only where they should repeat. A band, `NOT IN` of several
-columns, and an inequality whose right operand can fail still try all pairs of distinct values.
+query 22 half as much again (181 ms against 125), so with keys alone it is done only where they should repeat. An inequality that computes with the right
+side's value is tried on both extremes, so that it fails only where PostgreSQL's could. `NOT IN` of two or three columns is a join for each
+choice of the columns that have a NULL. A band still tries all pairs of distinct values within a key, as PostgreSQL's plan does.
+
+## A full join with a replicated side
+
+TPC-DS query 97 joins a sharded aggregate fully with one that its capture had merged. The planner ran the sharded side twice, once to learn
+which replicated rows have a match, and a scenario took 699 ms of CPU against its rerun's 282. Each shard now keeps the replicated rows that hash to it,
+and the join is local.
 
 ## What existed twice
 
 The two executors now share one join index (`keys`), and a merged level comes to its coordinator as any other stage's rows do, only encoded.
 (What that does to a relay's memory on a large cluster was not measured.)
 Groups are still numbered in two ways. The term executor's numbering sees all rows at once and makes a mixed radix. The table executor's
-sees a stream, and widens its layout as it goes. Neither was tried in the other's place.
+sees a stream, and widens its layout as it goes. [kernels.md](kernels.md#numbering-groups) tries one in the other's place.
 
 ## Still slow
 

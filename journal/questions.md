@@ -32,7 +32,7 @@ A rerun must raise a statement's error also on rows that the query never reads. 
 that can fail. Counting changed rows is the same scan, so `count_changes` came free. On the fast path it is off by default,
 since it would cost a scan of the table for a scenario of a millisecond.
 
-## What the fuzzer and the reviewer found
+## What the fuzzer and a review found
 
 - **A scenario of 30,000 statements overflowed the stack and ended the node,** as it had all along. Scenarios now have a limit.
 - **A NULL in an `IN` list counts for PostgreSQL's cost of a conjunct,** and so decides which error is seen. We left it out.
@@ -46,7 +46,7 @@ since it would cost a scan of the table for a scenario of a millisecond.
 `IN (10, 15)` and `IN (10, 12.5)` gave different rows at 10, since a list had one type and `10 / 100` is 0. Making every input a
 numeric would give analysts the 135 that they expect, but breaks `date + $days` and differs from writing the literal. So each
 value keeps its own type, and a mixed list gets a notice. The first version took the result's types from the first point, and
-would have sent a numeric as an integer; the reviewer saw that.
+would have sent a numeric as an integer; a review caught that.
 
 ## Lineage
 
@@ -64,6 +64,23 @@ CPU time on one core at d818ea3, with 15 million calls of 50,000 customers, the 
 | That customer's calls, by a plain query | 36 | |
 
 So the miss is in finding the calls: a customer's lie all over their shard, and one shard of eight is read whole.
+
+Three more designs were then tried, on the same data, whose calls are in no order of time:
+
+| | ms |
+|---|--:|
+| One scan. Where the traced plan joins the table's rows only to test them, its joins become semi joins, and nothing need be picked afterwards. Kept | 38 |
+| A condition on a computed column, such as the month, is put to the scan in terms of the stored ones. Kept, since it skips row groups where calls do lie in order of time | (in the 38) |
+| Pages of 4,096 rows in place of 20,000, so that more can be passed over. One line, not kept: that customer's calls took 37 ms against 36 | |
+
+That is an eleventh of the scan (413 ms), and still **a miss**. Of the profile, 41% is copying and checking the shard's bytes, and the key's column alone
+takes 14 ms. Only files sorted by the distribution key would avoid that. They were not built: they would give up skipping by time and by id, on
+which expiry and lookups stand. On a cluster there are hundreds of shards, and the same lookup reads one of them.
+
+## A rerun's progress
+
+Counting finished shards would tell nothing on a lone node, where one run takes them all, and asking the other nodes would cost a message each.
+The coordinator reads about the same share of the tables as any node, so it reports the rows that its own scans have passed.
 
 ## The lines that reruns lack
 

@@ -21,6 +21,20 @@ All times are the least CPU time of the node, in ms, on one core of a 2.3 GHz Xe
 **Runs are slower here than combs were.** The comb's loop unpacked, tested, looked up and added in one pass; runs take four, in portable Rust.
 The scalar total was never committed.
 
+## Against the order of loading
+
+The example `chains` builds both layouts (`--loaded`). These are the least of 21 passes, in ms, in two runs each with version 0.3's kernels.
+
+| | In runs | As loaded |
+|---|--:|--:|
+| Every call's discount (`calls`) | 31, 28 | 52, 63 |
+| A folded level of 4.7 million terms (`folded`) | 14, 15 | 23, 22 |
+| 500 listed calls (`listed`) | 3.6, 1.7 | 1.4, 1.1 |
+| Customers' months (`customers`) | 3.0, 2.7 | 2.5, 2.4 |
+| Bytes a call | 5.3 | 4.7 |
+
+Runs win the long scans, and lose on listed ids and on terms that are one to a run. They take about twice as long to encode.
+
 ## What it gains the tariffs
 
 Runs are kept because of what they allow (b954bfa, 83aa773, a4f1158):
@@ -46,9 +60,9 @@ The right column is 03af229, under load averages of 60 to 200, when the same sce
 ## What was left out
 
 - **Sorting within a run by a computed key,** such as the day. A window sorts each chunk that it finds unsorted instead.
-- **Stored bounds on runs.** A top-k drops the rows that cannot enter it as they come (`sort.rs`), but still computes them.
-- **Tuning.** The sizes of chunks and slices, and the least run that is worth repeating a value for, were set by profile and not swept.
-- **Other machines.** Nothing here was timed without AVX-512, or on more than one core.
+- **Tuning.** The size of slices, and the least run that is worth repeating a value for, were set by profile and not swept.
+
+[kernels.md](kernels.md) goes on from here.
 
 ## Declining an operator
 

@@ -8,7 +8,7 @@ They are computed in big integers, so a batch computes each distinct argument on
 
 ## Floats
 
-The first round refused them, since a sum of floats depends on the order of its rows. Nothing else about them does, and
+Version 0.1 refused them, since a sum of floats depends on the order of its rows. Nothing else about them does, and
 refusing them also refused `power(2, n)`, `date_part`, `percent_rank() * 100` and a bound Python `float`.
 
 0 equals -0, and NaN equals NaN. The system already had values that are equal and not the same (1.0 and 1.00), and joins, groups,

@@ -116,6 +116,114 @@ and 4.8 s to 1.0, so the ratio got worse. On twelve machines the same capture ta
 quarters of its time on a cluster is something that a lone node does not do: copies, syncs, the rounds of its levels, and waiting for the slowest
 machine. Which of them it is has not been profiled, and is the next thing to find.
 
+### Its figures
+
+At 3c6c529 ([raw](../scale/results/200-3c6c529)), with a day of four minutes. The last column is version 0.1 **on other machines**, whose
+speed differs by up to twice, so it is no fair comparison. [The next section](#the-runs-of-version-01-on-200-machines) has those runs.
+
+| | Target | 3c6c529 | | 0.1, two runs |
+|---|--:|--:|---|--:|
+| Everyday scenarios, p99 of 1,029 | 50 ms | 36 ms (median 4) | met | 41; 59 ms |
+| The others, longest of 178 | p99 500 ms | **945 ms** (51) | **missed** | p99 406; 426 ms |
+| `touch_every_term`, longest of 11 | 2 s | 1.03 s | met | 0.51; 0.74 s |
+| Why not, longest of 24 | 2 s | 31 ms | met | 39; 68 ms |
+| Forty `touch_every_term` at once, longest of 120 | 2 s | **2.39 s** (1.91) | **missed** | 2.97; 3.39 s |
+| Longest wait while one node pauses and two are destroyed, of 2,389 | 2 s | 0.98 s | met | 1.22 s |
+| Three copies again after that | 2 minutes | 40 s | met | 51 s |
+| Capture against the plain query, time | 3×; 5× with `WHY NOT` | 2.1× to **9.4×** | **missed** | 1.4× to 6.7× |
+| Busiest node against the median: CPU in all; from outside, one reading | 1.5× | 1.15×; 1.3× | met | 1.2× to 1.8× |
+| A node's resident memory, at most | 3 GiB | 2.0 GiB | met | 2.2 GiB |
+
+No request was refused. 70 answers were compared with full reruns that use no provenance, and were right. None was held to another engine.
+The two victims shared a placement group, and bursts came every 2 s. The driver counted no failover, so no wait
+includes a client's finding out that its own node is gone. In 0.1's 1.22 s, it did.
+
+| Seconds | Plain query | Capture, in three copies (five runs) | |
+|---|--:|--:|--:|
+| `revenue`, with `WHY NOT` | 0.99 | 7.8 to 9.3 | 7.9× to 9.4× |
+| `revenue_fine` | 1.30 | 7.4 to 8.4 | 5.7× to 6.5× |
+| `rated`, with `WHY NOT` | 0.95 | 4.2 to 5.0 | 4.4× to 5.2× |
+| `invoices` | 0.93 | 1.9 to 2.3 | 2.1× to 2.5× |
+
+Captures take fewer seconds than they did, but the plain queries gained more. No node was profiled, so the cause of these misses is not known.
+
+**From files.** Each node had the same Parquet file of 15 million calls on its own disk, under as many names as there are nodes. Their
+totals were those of one file, times that number.
+
+| Nodes | Rows | Load | Segments |
+|--:|--:|--:|--:|
+| 12 ([raw](../scale/results/12-3c6c529)) | 180 million | 20 s | 280 |
+| 198 | 3 billion | 61 s | 4,915 |
+
+Not run on this version: a capture's memory on fresh nodes (0.1 missed its 3×, with 4.4×), an object store, a join off the key, the hot key, flat out, a refresh beside the day, and faults during a load.
+
+### Growth, in version 0.1
+
+All of this section is of version 0.1. **Nothing has been measured on 1,000 machines.** The one attempt ended before the machines had started. So every target
+at that size is open: the day's four p99s with 400 analysts, the wait through failures, flat out, and a capture's time
+against 200 machines'.
+
+What has run is a cluster of 1,000 *processes* on 11 machines, with 4 million calls in all and each voter of the catalog
+alone on one core. It formed in 85 s, captured `revenue` in 5.6 s, and answered scenarios on all 4,000 shards in 44 ms at
+the median. Two voters were destroyed during 2,059 requests: none was refused, and the longest took 84 ms. The median
+node had 115 files open. Those answers were not compared with reruns; the captures' baselines were.
+
+Up to 200 machines, at 7408678 and with the same rows on each, `revenue`'s capture took 9.6, 8.1 and 10.4 s:
+
+![Waits, capture time and CPU time against the number of machines](../docs/scale-sizes.png)
+
+The runs on 12 and 50 machines stored one copy of each capture and lasted 150 s. Where there are fewer than 200 requests,
+the longest wait stands for the p99. CPU time grows with the cluster because the data does: a sixth of the mix reads
+every shard, at about 8 ms a node.
+
+## Version 0.3 on 200 machines
+
+[docs/scale.md](../docs/scale.md) has the figures, and [exchange.md](exchange.md#what-only-real-machines-showed) what the exchange got wrong. It was the first run
+with all data from files, and with `tariffs`. The machines were held throughout, and the program was replaced three times.
+
+### Rows from many files
+
+Forty `touch_every_term` took 22 s, and 30 s after a mend that was beside the point. One node with one file answered it in 25 ms, and a node of the cluster
+in 258. A profile had 58% in `RangeTest::passing`. `call_id < c` is one stretch of a column that ascends, but 784 files that arrive at once make it several, and
+beyond three each row was searched for. With that mended (409247e) a node takes 48 ms, and the three bursts 7.8, 4.9 and 4.3 s. That is still far from
+7c01512's 20 ms and 1.4 s on generated rows. On 12 machines with fresh captures it was 31 ms. The rest was not profiled: the 200 had just restarted,
+and their captures had been made by the earlier program.
+
+### Terms that do not fit
+
+A node keeps 1.1 GiB of terms open. The five copies of Larkspur's captures have 0.7 GB for its own shards, as much again for those where it is second, and
+`tariffs`' add 1.1 GB. So scenarios read terms again: 3.7 GB a node in the 156 s of the faults' step. In the day with both workloads the queue grew, each
+scenario in it held its own copy, and within a minute **the kernel had killed 195 of 200 nodes** at 3.7 GB. The governor saw only statements of 25 to 97 MiB.
+Runs now wait for room before they read (2ae1da1). Then none died in one day, and **three of 194 in the next**; the one we looked at was killed for memory again.
+The day is more than the cores can do: the nodes read 1 TB of terms in 110 s.
+`retain_those_at_risk`, whose subquery gives 300,000 customers here, took up to 919 MiB on one node.
+
+### Where a capture's time goes
+
+`revenue`, by samples of all machines every 100 ms on 12, and of the coordinator on 200:
+
+| Seconds | 12 | 200 |
+|---|--:|--:|
+| A typical node computes its terms | 2.1 | 2 |
+| Then it waits: for the slowest machine, and for the relays' merging | 1 | 4.5 |
+| The coordinator alone merges, makes the coarser levels and stores them | 1.7 | 3.5 |
+
+Machines differ in speed by two times, and a capture is not hedged. No function stands out in the first row, and in the last the conversion of
+numerics between the two executors leads. Merging a level through the exchange might spare the relays' and the coordinator's part; it was not tried.
+
+### A load with two machines destroyed
+
+Two hops, on 198 machines that had just been restarted and held all captures; two were destroyed 29 s in. One query was run again, and 13% of the
+rows were read again, with the repair of 13 GB going on beside it. But the load was stopped at its limit of 200 s, where it takes 69 s on fresh nodes.
+The median node had used 91 CPU-seconds and not 19. The script's own scraping, below, is the likely cause, but the load was not run again.
+The same faults 14 s into `who_calls_whom` cost one retry and about 12% of the rows. It took 101 s and not 34, and its 30 rows were right.
+
+### The cost of watching
+
+The script scraped every node every 10 s, and every 3 or 6 s in the steps with faults. Each scrape asks for the cluster's health, and so has every node
+list its segments: 40,000 listings a round, and up to half of each core by a profile. We found this in the last minutes. It spoils the loads, joins,
+faults, refresh and all days but the last three. The script now scrapes only before and after a step. **The program is not mended**: a monitor that scrapes every node pays the same.
+
 ## The runs of version 0.1 on 200 machines
 
 There were two runs, on different machines. **The later is the worse**, and its machines were slower: loading took 33 s where it had

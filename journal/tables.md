@@ -63,6 +63,6 @@ The simulation has a second load, of commits to two of three names, rewrites and
 `crates/session/tests/it` runs scripts of changes beside PostgreSQL, and `whatif-bench fuzz --with-changes` really makes random changes between scenarios,
 asking before and after each refresh.
 
-## Not done
+## What came later
 
-`REFRESH` always captures afresh. `Entry::appended_since` already gives the rows that a cheaper one would read. There are no external tables.
+[refresh.md](refresh.md) tells how captures came to follow the changes, and [lakes.md](lakes.md) of external tables.

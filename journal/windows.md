@@ -29,3 +29,7 @@ carries the sort's columns up to the `LIMIT` and sorts there (`language/src/buil
 `python -m tpcds ADDRESS` loads the data into a node and into a private PostgreSQL, and compares each query as a plain query, as a
 capture and under scenarios. At scale 0.2 on one node (cc6af7f, and again ef059e7), all 99 agreed in all three ways. At that scale 84 of them have rows,
 and a scenario changes the rows of 79.
+
+The others had no rows for a scenario to change. The check now goes on to bolder scenarios, which make small tables meet the query's conditions.
+With `--scale 1` on one node (148ed12), all 99 agreed, 98 have rows, and a scenario changes each of the 99. With `--why-not` at scale 0.2 on a
+busy machine, 85 were answered (5 of them cut short, none contradicted), and for 11 the question and for 3 the capture took over 30 s.

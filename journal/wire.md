@@ -42,14 +42,7 @@ for as long as it lives, and prepared statements are kept as text, with only the
 
 ## pg_catalog
 
-`datafusion-pg-catalog` was expected to do it all. With psql 15, SQLAlchemy 2 and JDBC it did not:
-
-- It describes Arrow schemas, so every owner was `postgres` and no column had a precision or a length. `pg_class`,
-  `pg_attribute`, `pg_database` and `pg_roles` are corrected by a query over the library's own.
-- `\du`, `\d+` and SQLAlchemy's reflection use `ARRAY(SELECT …)`, correlated subqueries and functions that DataFusion
-  lacks. The library's answer to such things is a list of known queries with canned replies, which breaks with each new
-  version of a client. Nearly all of that SQL asks about things that do not exist here, so one rule replaces any
-  subquery that must draw a row from such a relation (`absent.rs`).
+At first this was `datafusion-pg-catalog`, with corrections. [clients.md](clients.md) tells why it no longer is.
 
 Captures are listed as tables, with the comment `capture`. "Materialized view" is nearer the truth, but `\dt` leaves
 those out, as do tools that ask for tables.

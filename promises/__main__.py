@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -16,6 +15,7 @@ from .clients import Clients
 from .judge import judge, oracle
 from .lab import episodes
 from .lab.cluster import Cluster
+from .lab.network import Network
 from .lab.stage import RECOVERY_S, Stage
 from .record import CALM, DUTIES, Recorder, add_event, now
 from .session import seems_whole_to
@@ -44,14 +44,17 @@ def break_a_cluster(options):
     recorder = Recorder(options.record)
     for log in options.record.glob("*.log"):
         log.unlink()
-    cluster = Cluster(options.binary.resolve(), options.nodes, scratch, options.record)
+    if options.hops:
+        os.environ["PGOPTIONS"] = f"-c exchange_hops={options.hops}"
+    cluster = Cluster(options.binary.resolve(), options.nodes, scratch, options.record, Network())
     addresses = [node.address for node in cluster.nodes]
-    clients = Clients(addresses, recorder, options.seed, cluster.import_folder)
+    folders = cluster.import_folder, cluster.backup_folder
+    clients = Clients(addresses, recorder, options.seed, *folders)
     deck = [episodes.BY_NAME[name] for name in options.episodes or []]
-    Stage(cluster, clients, recorder).play(options.seed, options.seconds, deck, options.ruin)
-    for node in cluster.nodes:
-        for log in node.disk.folder.glob("*/*.log"):
-            shutil.copy(log, options.record / f"node-{node.index}-{log.name}")
+    stage = Stage(cluster, clients, recorder)
+    stage.play(options.seed, options.seconds, deck, options.ruin)
+    for node in stage.cluster.nodes:
+        node.keep_logs()
     return 0
 
 
@@ -123,6 +126,7 @@ def parse_arguments():
     running.add_argument("--binary", type=Path, default="target/release/whatif")
     running.add_argument("--nodes", type=int, default=7, help="five or more")
     running.add_argument("--episodes", nargs="+", choices=episodes.BY_NAME, help="only these")
+    running.add_argument("--hops", type=int, choices=[1, 2], help="of every exchange")
     running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
     for flags in (recording, recovering):
         flags.add_argument("--addresses", type=lambda text: text.split(","), required=True)

@@ -8,8 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from . import hostile, workload
+from .depot import Depot
+from .folders import Inbox, Lake
 from .imports import Importer
-from .record import UNSENT, now
+from .record import UNSENT, Call, now
+from .rights import Doorkeeper
 from .session import DEFAULT_TIMEOUT_S, Session
 from .stock import Warehouse
 
@@ -27,9 +30,12 @@ CONTESTED = [f"contested_{n}" for n in range(3)]
 # A short timeout makes writes give up in the middle of faults that the default would outlast.
 WRITE_TIMEOUTS_S = [2, DEFAULT_TIMEOUT_S]
 
+# Lower seeds go without the clients that version 0.3 added, so that they meet the same load.
+UPKEEP_FROM_SEED = 900
+
 
 class Clients:
-    def __init__(self, addresses, recorder, seed, import_folder=None):
+    def __init__(self, addresses, recorder, seed, import_folder=None, backup_folder=None):
         self._addresses, self._recorder, self._seed = addresses, recorder, seed
         self._nodes = range(len(addresses))
         self._lock, self._stop = threading.Lock(), threading.Event()
@@ -47,6 +53,15 @@ class Clients:
         self._guests = [Warehouse(seed, self._nodes)]
         if import_folder:
             self._guests.append(Importer(import_folder, seed, self._nodes))
+        self._backup_folder, self._depots = backup_folder, []
+        # Each backup that was acknowledged, with the reads that will show what it holds.
+        self.backups = []
+        if seed >= UPKEEP_FROM_SEED:
+            self._depots = [Depot(f"{seed}_{n}", self._nodes, follows=n == 1) for n in range(2)]
+            self._guests += [*self._depots, Doorkeeper(seed, self._nodes)]
+        if seed >= UPKEEP_FROM_SEED and import_folder:
+            self._guests.append(Inbox(import_folder, seed, self._nodes))
+            self._guests.append(Lake(import_folder, seed, self._nodes, recorder))
 
     def start(self):
         self._stop.clear()
@@ -55,6 +70,8 @@ class Clients:
         roles += [(self._capture, n) for n in range(CAPTURERS)]
         roles += [(self._use_large_table, 0), (self._rerun, 0), (self._watch, 0)]
         roles += [role for guest in self._guests for role in guest.roles()]
+        if self._seed >= UPKEEP_FROM_SEED:
+            roles += [(self._shuffle, 0), *[(self._back_up, 0)] * bool(self._backup_folder)]
         for role, index in roles:
             self._sessions.append(Session(self._addresses, self._recorder))
             rng = random.Random(f"{self._seed}/{role.__name__}/{index}")
@@ -172,19 +189,23 @@ class Clients:
     def audit(self, nodes, final=False):
         """Reads back all that should be there, through each of the nodes."""
         for node in nodes:
-            calls = [workload.scan(table) for table in [*self._tables, self._large]]
-            calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
-            calls += [workload.what_if("large", self._large, self._rng), workload.list_captures()]
-            calls += [call for guest in self._guests for call in guest.audit(self._rng)]
-            for call in calls + self._rush_reads():
+            for call in self._reads_of_everything(self._rng) + self._rush_reads():
                 call.facts["final"] = final
                 if self._own.send(call, node).outcome in ("WI002", UNSENT):
                     break
+
+    def _reads_of_everything(self, rng):
+        calls = [workload.scan(table) for table in [*self._tables, self._large]]
+        calls += [workload.what_if(*item, rng) for item in list(self._captures.items())]
+        calls += [workload.what_if("large", self._large, rng), workload.list_captures()]
+        return calls + [call for guest in self._guests for call in guest.audit(rng)]
 
     def finish(self, nodes):
         """Ends the load, lets interrupted captures end, and reads everything back."""
         self.stop()
         self._await_captures(nodes)
+        for depot in self._depots:
+            depot.settle(self._own, nodes[0])
         self.audit(nodes, final=True)
 
     def reachable_nodes(self):
@@ -220,6 +241,8 @@ class Clients:
         for name in [*CONTESTED, self._name("kept"), self._name("kept")]:
             insist(workload.create_capture(name, next(self._serial), table, True, self._rng))
             self._captures[name] = table
+        if self._seed >= UPKEEP_FROM_SEED:
+            insist(Call("hops", "", "SHOW exchange_hops"))
         for guest in self._guests:
             for call in guest.opening():
                 insist(call)
@@ -324,6 +347,20 @@ class Clients:
         name, table = rng.choice(list(self._captures.items()))
         session.send(workload.rerun(name, table, rng), rng.choice(self._nodes))
         return 0.7
+
+    def _shuffle(self, session, _index, rng):
+        table = self._large if rng.random() < 0.4 else rng.choice(self._tables[-2:])
+        session.send(workload.shuffle(table, rng), rng.choice(self._nodes))
+        return 1
+
+    def _back_up(self, session, _index, rng):
+        """It holds only the definitions of lakes, and no capture that was still running."""
+        reads = self._reads_of_everything(rng)
+        call = Call("backup", "", f"BACKUP TO '{self._backup_folder}'")
+        if session.send(call, rng.choice(self._nodes)).ok:
+            held = [r for r in reads if r.kind != "list" and not r.name.startswith("lake")]
+            self.backups.append((call, held))
+        return 4
 
     def _watch(self, session, _index, rng):
         session.send(workload.list_captures(), rng.choice(self._nodes), WRITE_TIMEOUTS_S[0])

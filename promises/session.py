@@ -19,18 +19,19 @@ NUMBER_OIDS = {20, 21, 23, 1700}
 KEEPALIVE = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 8000}
 
 
-def connect(address):
+def connect(address, **sign_in):
     """The user, the password and TLS come from libpq's own variables, such as PGPASSWORD."""
     host, port = address.rsplit(":", 1)
+    sign_in.setdefault("user", os.environ.get("PGUSER", "whatif"))
     return psycopg.connect(
         host=host,
         port=port,
-        user=os.environ.get("PGUSER", "whatif"),
         dbname="whatif",
         autocommit=True,
         prepare_threshold=None,
         connect_timeout=5,
         **KEEPALIVE,
+        **sign_in,
     )
 
 
@@ -86,8 +87,8 @@ def seems_whole_to(address, size):
 class Session:
     """One client. It keeps a connection to each node that it has used."""
 
-    def __init__(self, addresses, recorder):
-        self._addresses, self._recorder = addresses, recorder
+    def __init__(self, addresses, recorder, **sign_in):
+        self._addresses, self._recorder, self._sign_in = addresses, recorder, sign_in
         self._connections = {}
         self.current = None
 
@@ -101,6 +102,13 @@ class Session:
             self._connections.pop(node).close()
         self._recorder.call(call)
         return call
+
+    @contextmanager
+    def of_user(self, user, password):
+        session = Session(self._addresses, self._recorder, user=user, password=password)
+        yield session
+        for connection in session._connections.values():
+            connection.close()
 
     def cancel(self, node):
         """Sends the protocol's cancel request for the statement that another thread waits for."""
@@ -133,7 +141,8 @@ class Session:
             with suppress(psycopg.OperationalError):
                 return configured(self._connections[call.node])
             self._connections.pop(call.node).close()
-        connection = self._connections[call.node] = connect(self._addresses[call.node])
+        address = self._addresses[call.node]
+        connection = self._connections[call.node] = connect(address, **self._sign_in)
         connection.add_notice_handler(self._count_notice)
         return configured(connection)
 
@@ -150,6 +159,8 @@ class Session:
         else:
             call.columns, call.numeric, call.rows = as_sent(connection.execute(call.sql))
 
-    def _count_notice(self, _notice):
-        if self.current:
-            self.current.notices += 1
+    def _count_notice(self, notice):
+        if call := self.current:
+            call.notices += 1
+            if call.kind == "refresh":
+                call.facts.setdefault("notices", []).append(notice.message_primary)

@@ -19,9 +19,9 @@ ISOLATION_LEVELS = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"]
 
 
 class Warehouse:
-    def __init__(self, seed, nodes):
+    def __init__(self, name, nodes):
         self._stock, self._moves, self._capture = (
-            f"{stem}_{seed}" for stem in ("stock", "moves", "worth")
+            f"{stem}_{name}" for stem in ("stock", "moves", "worth")
         )
         self._nodes, self._numbers = nodes, itertools.count(1)
         self._query = (
@@ -51,24 +51,27 @@ class Warehouse:
             "(item integer, bin integer, units integer, price numeric(9,2), trail text)",
             f"CREATE TABLE {self._moves} (move_id bigint, item integer, units integer)",
             f"INSERT INTO {self._stock} VALUES (0, -1, 0, 1, '0'), {', '.join(items)}",
-            f"INSERT INTO {self._moves} VALUES (0, 0, -1)",
+            *self._first_moves(),
         ]
         capture = (
             f"CREATE CAPTURE {self._capture} AS {self._query} "
             f"ALLOW (UPDATE {self._stock} SET price; DELETE FROM {self._moves} BY (units))"
         )
         return [
-            _script("opening", self._stock, tables, query=self._query),
+            script("opening", self._stock, tables, query=self._query, capture=self._capture),
             Call("refresh", self._capture, capture),
         ]
 
     def audit(self, rng):
         return [self._snapshot(0, rng), self._question(rng)]
 
+    def _first_moves(self):
+        return [f"INSERT INTO {self._moves} VALUES (0, 0, -1)"]
+
     def _keep_stock(self, session, _index, rng):
         call = session.send(self._transaction(rng), rng.choice(self._nodes), rng.choice([2, 10]))
         if call.ok or call.in_doubt:
-            session.send(_script("snapshot", self._stock, [self._query]), rng.choice(self._nodes))
+            session.send(script("snapshot", self._stock, [self._query]), rng.choice(self._nodes))
         return 1
 
     def _refresh(self, session, _index, rng):
@@ -87,9 +90,9 @@ class Warehouse:
         session.send(self._snapshot(pause_s, rng), rng.choice(self._nodes))
         return 0.5
 
-    def _transaction(self, rng):
-        """One statement, one message, or a block that reads its own writes and may roll back."""
-        number, stock, moves = next(self._numbers), self._stock, self._moves
+    def _changes(self, number, rng):
+        """The statement that adds to the trail, and a transaction's statements, that among them."""
+        stock, moves = self._stock, self._moves
         update = (
             f"UPDATE {stock} SET units = (units * 3 + {number}) % 1000, "
             f"trail = trail || ' {number}' WHERE item = 0 OR item % 7 = {rng.randrange(7)}"
@@ -101,7 +104,12 @@ class Warehouse:
             f"UPDATE {moves} m SET units = m.units + s.bin FROM {stock} s "
             f"WHERE s.item = m.item AND s.item % 11 = {rng.randrange(11)}",
         ]
-        changes = rng.sample([update, *rng.sample(others, 2)], 3)
+        return update, rng.sample([update, *rng.sample(others, 2)], 3)
+
+    def _transaction(self, rng):
+        """One statement, one message, or a block that reads its own writes and may roll back."""
+        number = next(self._numbers)
+        update, changes = self._changes(number, rng)
         draw = rng.random()
         if draw < 0.15:
             changes = steps = [update]
@@ -110,7 +118,7 @@ class Warehouse:
         else:
             ending = "ROLLBACK" if draw < 0.5 else "COMMIT"
             steps = [_begin(rng), self._trail, *changes, self._query, ending]
-        return _script("transaction", stock, steps, number=number, changes=changes)
+        return script("transaction", self._stock, steps, number=number, changes=changes)
 
     def _snapshot(self, pause_s, rng):
         """Others commit and refresh during the pause, and none of that may show."""
@@ -118,7 +126,7 @@ class Warehouse:
         rerun = self._under([self._undeclared(rng)])
         later = [{"sql": self._totals[0], "pause_s": pause_s}, self._totals[1], baseline, rerun]
         steps = [_begin(rng), self._trail, *[baseline] * rng.randrange(2), *later, "COMMIT"]
-        return _script("snapshot", self._stock, steps, capture=self._capture)
+        return script("snapshot", self._stock, steps, capture=self._capture)
 
     def _question(self, rng):
         declared, undeclared = [self._declared(rng)], [self._undeclared(rng)]
@@ -133,7 +141,7 @@ class Warehouse:
             ]
         )
         step = self._under(changes) if rng.random() < 0.5 else self._side_by_side(changes)
-        return _script(
+        return script(
             "pinned",
             self._stock,
             [step],
@@ -177,6 +185,6 @@ def _begin(rng):
     return f"BEGIN ISOLATION LEVEL {rng.choice(ISOLATION_LEVELS)}"
 
 
-def _script(kind, name, steps, **facts):
+def script(kind, name, steps, **facts):
     steps = [{"sql": step} if isinstance(step, str) else dict(step) for step in steps]
     return Call(kind, name, "; ".join(step["sql"] for step in steps), {"steps": steps, **facts})

@@ -1,6 +1,6 @@
-"""Draws the plots of docs/scale.md from scale/results: `python scale/plot.py COMMIT`. It needs matplotlib.
+"""Draws the plots of journal/scale.md from scale/results: `python scale/plot.py COMMIT`. It needs matplotlib.
 
-Each run is a folder NODES-COMMIT with what `scale/run` wrote, and for the faults an events.csv of `unix_s,what`.
+Each run is a folder NODES-COMMIT with what version 0.1's `scale/run` wrote, and for the faults an events.csv of `unix_s,what`.
 """
 
 import csv

@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import day, merging, plain, render, wide
+from . import day, lake, merging, plain, refresh, render, wide
 from .costs import run as costs
 from .measure import on_free_cores
 from .suites import all_suites
@@ -110,6 +110,12 @@ def main():
     command.add_argument("--padding-bytes", type=int, default=5000)
     command.set_defaults(action=wide.run)
 
+    command = commands.add_parser("refresh", parents=[program], help="one node, keeping Larkspur's captures current")
+    command.add_argument("--years", type=int, default=1, help="of calls, before the first capture")
+    command.add_argument("--days", type=int, default=365, help="that are added one by one")
+    command.add_argument("--size", type=float, default=1, help="a fraction of the full data, for a quick trial")
+    command.set_defaults(action=refresh.run)
+
     command = commands.add_parser("costs", parents=[program], help="fuzz for captures and scenarios that cost too much")
     command.add_argument("--seed", type=int, default=0, help="the first")
     command.add_argument("--cases", type=int, default=100)
@@ -124,6 +130,14 @@ def main():
     command.add_argument("--cores", type=int, default=1)
     command.add_argument("--tpcds", type=Path, metavar="FOLDER", help="TPC-DS instead: see python -m tpcds.benchmark")
     command.set_defaults(action=plain.run)
+
+    command = commands.add_parser("lake", parents=[program], help="from Iceberg to a first answer, against DuckDB")
+    command.add_argument("--cores", type=int, default=1)
+    command.add_argument("--runs", type=int, default=5)
+    command.add_argument("--capture", default="revenue")
+    command.add_argument("--size", type=float, default=1, help="a fraction of the full data, for a quick trial")
+    command.add_argument("--files", type=Path, metavar="FOLDER", help="Larkspur's tables as Parquet, if they are at hand")
+    command.set_defaults(action=lake.run)
 
     args = parser.parse_args()
     args.action(args)

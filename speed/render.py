@@ -8,6 +8,7 @@ from .workload import ROOT
 
 RESULTS = ROOT / "speed/results"
 OTHER_SUITES = {"tpch": "TPC-H, scale 1", "electricity": "An electricity tariff", "freight": "A freight tariff"}
+WORKLOADS = {"larkspur": "Larkspur", **OTHER_SUITES}
 OURS = "#2166ac"
 SERIES = [
     ("read_ms", "Only reading the terms", "|", "#555555"),
@@ -97,6 +98,31 @@ def capture_table(costs):
     return table(columns, costs)
 
 
+def overview(workloads):
+    """The gains and the captures' costs of each workload. DuckDB's query is its median rerun among a capture's scenarios."""
+
+    def spread(values, worst):
+        values = list(values)
+        return f"{figure(statistics.median(values))}×, {figure(worst(values))}×"
+
+    def duckdb_ms(name, cost):
+        return statistics.median(row["duckdb_ms"] for row in scenarios[name] if row["capture"] == cost["capture"])
+
+    def quick(rows):
+        return f"{sum(speedup(row) >= 10 or row['whatif_ms'] < 2 for row in rows)} of {len(rows)}"
+
+    scenarios = {name: read(RESULTS, name) for name in workloads}
+    costs = {name: read(RESULTS, f"{name}-captures") for name in workloads}
+    columns = {
+        "Median, worst": workloads.get,
+        "A scenario's gain over DuckDB": lambda name: spread(map(speedup, scenarios[name]), min),
+        "10×, or under 2 ms": lambda name: quick(scenarios[name]),
+        "A capture, in our queries": lambda name: spread((c["capture_ms"] / c["plain_ms"] for c in costs[name]), max),
+        "… in DuckDB's": lambda name: spread((c["capture_ms"] / duckdb_ms(name, c) for c in costs[name]), max),
+    }
+    return table(columns, workloads)
+
+
 def plot(rows, path):
     from matplotlib.figure import Figure  # Slow to import, and workers never need it.
 
@@ -140,15 +166,7 @@ def render():
     costs = [cost for name in OTHER_SUITES for cost in read(RESULTS, f"{name}-captures")]
     replace(ROOT / "docs/speed.md", "other captures", capture_table(costs))
 
-    others = {name: read(RESULTS, name) for name in OTHER_SUITES}
-    for name, rows in others.items():
+    for name in OTHER_SUITES:
+        rows = read(RESULTS, name)
         replace(ROOT / "docs/speed.md", name, f"{verdict(rows)}\n\n{scenario_table(rows, with_rivals=False)}")
-    others["all"] = [row for rows in others.values() for row in rows]
-    overview = {
-        "Workload": lambda name: OTHER_SUITES.get(name, "All three"),
-        "Scenarios": lambda name: str(len(others[name])),
-        "Median speed-up": lambda name: f"{figure(statistics.median(map(speedup, others[name])))}×",
-        "Worst": lambda name: f"{figure(min(map(speedup, others[name])))}×",
-        "Slower than the rerun": lambda name: str(sum(speedup(row) < 1 for row in others[name])),
-    }
-    replace(ROOT / "README.md", "others", table(overview, others))
+    replace(ROOT / "README.md", "others", overview(WORKLOADS))

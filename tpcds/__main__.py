@@ -22,6 +22,11 @@ def scenarios(changes):
     return [("baseline", []), *((change.name, [change]) for change in changes), *together]
 
 
+def is_changed(expected):
+    """Whether any scenario gives other rows than the baseline."""
+    return any("rows" in answer and answer != expected["baseline"] for answer in expected.values())
+
+
 def difference(ours, theirs):
     """What is wrong with an outcome, if anything."""
     if "error" in ours or "error" in theirs:
@@ -62,7 +67,7 @@ def check(connection, query, changes, expected):
         "are right": not problems,
         "are wrong": bool(problems),
         "have rows": bool(expected["baseline"].get("rows")),
-        "are changed by a scenario": any(answer != expected["baseline"] for answer in expected.values()),
+        "are changed by a scenario": is_changed(expected),
     }
     return [what for what, is_so in holds.items() if is_so]
 
@@ -90,13 +95,18 @@ def main():
     with Reference(tables, folder) as reference, ThreadPoolExecutor(RERUN_THREADS) as pool:
 
         def answers(query):
-            return {name: reference.answer(query, applied) for name, applied in scenarios(query.changes(tables))}
+            """The changes to ask of the query, and what PostgreSQL gives for each scenario."""
+            for changes in query.changes(tables), query.bolder_changes(tables) or query.changes(tables):
+                expected = {name: reference.answer(query, applied) for name, applied in scenarios(changes)}
+                if is_changed(expected):
+                    break
+            return changes, expected
 
-        for query, expected in zip(queries, pool.map(answers, queries)):
+        for query, (changes, expected) in zip(queries, pool.map(answers, queries)):
             if options.why_not:
                 counts.update(why_not.check(connection, reference, query, expected))
             else:
-                counts.update(check(connection, query, query.changes(tables), expected))
+                counts.update(check(connection, query, changes, expected))
     print(f"Of {len(queries)} queries, {', '.join(f'{count} {what}' for what, count in counts.items())}.")
     return counts["are wrong"] + counts["fail"] > 0
 

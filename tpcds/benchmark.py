@@ -66,6 +66,25 @@ class Query:
         statement = f"DELETE FROM {small.name} WHERE {key} % 2 = 0"
         return [*changes, Change("fewer", small, f"DELETE FROM {small.name} BY ({key})", statement)]
 
+    def bolder_changes(self, tables):
+        """For a result that `changes` leave as it is: small tables whose rows all meet the query's conditions."""
+        changes = []
+        for table in tables:
+            if table.name in FACTS or table.name == "date_dim" or not self.mentions(table.name):
+                continue
+            if wanted := {name: value for name in table.columns if (value := self.first_value_sought(name))}:
+                key = next(iter(table.columns))
+                assignments = ", ".join(f"{name} = {value}" for name, value in wanted.items())
+                allow = f"UPDATE {table.name} SET {', '.join(wanted)}"
+                statement = f"UPDATE {table.name} SET {assignments} WHERE {key} % 4 <> 0"
+                changes.append(Change(f"like_{table.name}", table, allow, statement))
+        return changes
+
+    def first_value_sought(self, column):
+        """The first constant that the column is asked to equal, or to lie at or above."""
+        found = re.search(rf"\b{column}\s*(?:=|>=|IN\s*\(|BETWEEN)\s*('[^']*'|-?[\d.]+)", self.text, re.IGNORECASE)
+        return found and found[1]
+
     def with_ties_broken(self, width):
         """As we promise to break them: by the other output columns."""
         order = self.text.upper().rfind("ORDER BY")

@@ -1,5 +1,6 @@
 """Every answer is about data that it was allowed to see, and equals PostgreSQL's on that data."""
 
+import functools
 import itertools
 import json
 from collections import defaultdict
@@ -10,11 +11,11 @@ from psycopg.sql import quote
 from .. import workload
 from .history import loads_in
 from .oracle import Oracle, bag
-from .verdict import ATOMIC, DURABLE, EXACT, EXPLAINED, HONEST_ERRORS
+from .verdict import ATOMIC, DURABLE, EXACT, EXPLAINED, GUARDED, HONEST_ERRORS
 
 CONNECTIONS = 3
 QUESTIONS = {"what if", "rerun", "why not", "explain"}
-NEVER_DROPPED = {"transaction", "snapshot", "pinned", "refresh", "stop"}
+NEVER_DROPPED = {"transaction", "snapshot", "pinned", "refresh", "stop", "visit"}
 
 
 def check(history, oracle_dsn, verdict):
@@ -31,13 +32,17 @@ def check(history, oracle_dsn, verdict):
         elif call.outcome == "WI001":
             kept = call.facts.get("to_be_refused") or _may_have_lost_its_pin(history, call)
             verdict.hold(HONEST_ERRORS, kept, call, "it is declared, or could have been rerun")
-        elif call.ok and call.kind == "scan":
+        elif call.ok and call.kind in ("scan", "shuffle"):
             kept = bool(history.present(call.name, call))
             verdict.hold(DURABLE, kept, call, "a dropped table answered")
             if _check_loads(history, call.name, loads_in(call), call, verdict):
                 reruns[call.name, loads_in(call)].append((call, [], call.sql))
         elif call.ok and call.kind in ("what if", "rerun"):
             _place_scenario(history, call, reruns, verdict)
+        elif call.kind == "visit" and call.ok:
+            verdict.hold(GUARDED, bool(history.present(call.name, call)), call, "it was let in")
+        elif call.kind == "visit" and call.outcome == "42501":
+            verdict.hold(GUARDED, history.may_be_absent(call.name, call), call, "it was kept out")
         elif call.ok and call.kind == "why not":
             questions.append(call)
 
@@ -46,8 +51,9 @@ def check(history, oracle_dsn, verdict):
         with oracle.connection:
             for (table, numbers), calls in list(reruns.items())[share::CONNECTIONS]:
                 with oracle.holding(table, numbers):
+                    rerun = functools.cache(functools.partial(_rerun, oracle))
                     for call, changes, sql in calls:
-                        _compare(oracle, call, changes, sql, verdict)
+                        _compare(call, *rerun(tuple(changes), sql), verdict)
             for call in questions[share::CONNECTIONS]:
                 _check_question(history, oracle, call, verdict)
 
@@ -109,9 +115,12 @@ def _place_scenario(history, call, reruns, verdict):
         reruns[table, numbers].append((call, workload.changes_felt(call, capture), sql))
 
 
-def _compare(oracle, call, changes, sql, verdict):
+def _rerun(oracle, changes, sql):
     with oracle.after(changes):
-        columns, right = oracle.rows(sql)
+        return oracle.rows(sql)
+
+
+def _compare(call, columns, right, verdict):
     _, given = bag(call.columns, call.numeric, call.rows)
     kept = columns == call.columns and right == given
     complaint = f"gave {list(given - right)[:2]} where PostgreSQL has {list(right - given)[:2]}"

@@ -8,6 +8,7 @@ While a write is under way nodes may disagree, since only its acknowledgement is
 
 import math
 from collections import defaultdict
+from dataclasses import replace
 
 from ..record import Call
 
@@ -23,13 +24,24 @@ def loads_in(answer):
     return frozenset(number for number in range(marks.bit_length()) if marks >> number & 1)
 
 
+def _as_one_load(earlier, attempt):
+    """Any `COPY` of a folder may take a file once it is there, and the first to succeed has."""
+    if earlier and earlier.ok and not (attempt.ok and attempt.end < earlier.end):
+        return earlier
+    outcome = attempt.outcome if attempt.ok else "40003"
+    return replace(attempt, start=attempt.facts["offered_at"], outcome=outcome)
+
+
 class History:
     def __init__(self, calls):
         self.calls = calls
         self.versions, self.loads = {}, defaultdict(dict)
         self.writes = defaultdict(lambda: [NOTHING])
         for call in calls:
-            if call.kind == "load":
+            if call.kind == "load" and "offered_at" in call.facts:
+                loads, number = self.loads[call.name], call.facts["number"]
+                loads[number] = _as_one_load(loads.get(number), call)
+            elif call.kind == "load":
                 self.loads[call.name][call.facts["number"]] = call
             elif call.kind.startswith(("create", "drop", "refresh")):
                 self.writes[call.name].append(call)
@@ -44,7 +56,7 @@ class History:
 
     def _learn_from(self, read):
         seen = []
-        if read.kind == "scan":
+        if read.kind in ("scan", "shuffle"):
             seen = [self.loads[read.name].get(number) for number in loads_in(read)]
         elif read.kind in ("what if", "rerun") and (capture := self.version_in(read)):
             self.snapshots.setdefault(capture, loads_in(read))

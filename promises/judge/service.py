@@ -1,32 +1,35 @@
 """Refusals and waits are held to what the service owed at the time."""
 
-import bisect
-
 from .. import workload
 from ..record import ANSWERING, BESET, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
+from .timeline import Timeline
 from .verdict import AVAILABLE, DURABLE, HONEST_ERRORS, RECOVERS, TIMELY
 
-READS = {"what if", "why not", "explain", "scan", "rerun", "snapshot", "pinned"}
-VIEWS = {"list", "health", "stop"}
+READS = {"what if", "why not", "explain", "scan", "rerun", "snapshot", "pinned", "shuffle", "visit"}
+VIEWS = {"list", "health", "stop", "staleness", "inventory"}
 EXTRA_WAIT_S = 2
+# How far apart nodes may learn of a change.
+LEASE_S = 10
 
 # These are answers of a kind, and the history says whether they are the right ones.
 ANSWERS = {OK, "42P01", "WI001"}
 REFUSALS = {"WI002", UNSENT, LOST, SILENT}
-CONFLICT, SENT_AWAY = "40001", "57P01"
+CONFLICT, SENT_AWAY, DENIED = "40001", "57P01", "42501"
 
 
 def check(history, events, verdict):
     calls = [call for call in history.calls if call.kind != "hostile"]
+    caught = _caught_by_growth(calls, verdict)
     writes = [call for call in calls if call.kind not in READS]
-    phases = [event for event in events if event.kind == "phase"]
-    starts = [phase.time for phase in phases]
+    timeline = Timeline(events)
     waits = {duty: [] for duty in DUTIES}
     for call in calls:
-        first, last = bisect.bisect(starts, call.start) - 1, bisect.bisect(starts, call.end)
-        during = phases[first:last] if first >= 0 else []
-        spared = bool(during) and all(call.node not in phase.nodes for phase in during)
-        duty = min((phase.duty for phase in during), key=DUTIES.index) if spared else SAFE
+        spared, duty = timeline.spares(call), timeline.duty(call)
+        if call in caught or (call.kind == "visit" and call.outcome == DENIED):
+            continue
+        if "restored" in call.facts:
+            _check_error(call, False, verdict)
+            continue
         _check_error(call, spared, verdict)
         _check_refusal(call, duty, writes, verdict)
         if call.kind == "what if" and call.ok:
@@ -35,6 +38,19 @@ def check(history, events, verdict):
     for event in events:
         if event.kind == "breach" or (event.kind == "phase" and event.duty == CALM):
             verdict.hold(RECOVERS, event.kind != "breach", None, event.what)
+
+
+def _caught_by_growth(calls, verdict):
+    """Any write may conflict with a growth, but only those reads that span one instant of it."""
+    caught = set()
+    conflicts = [call for call in calls if call.outcome == CONFLICT and call.kind != "grow"]
+    for growth in (call for call in calls if call.kind == "grow"):
+        beside = [call for call in conflicts if _overlap(call, growth)]
+        instant = min((call.end for call in beside if call.kind in READS), default=0)
+        caught |= {c for c in beside if c.kind not in READS or c.start <= instant + LEASE_S}
+    for call in caught:
+        verdict.figures["conflicts with growth"][call.kind] += 1
+    return caught
 
 
 def _check_error(call, spared, verdict):
@@ -57,6 +73,8 @@ def _check_refusal(call, duty, writes, verdict):
         verdict.hold(DURABLE, answered, call, "refused after all faults had ended")
     elif call.kind in READS and duty != SAFE:
         verdict.hold(AVAILABLE, answered, call, "a read was refused")
+    elif call.kind == "backup" and duty == PROMPT:
+        verdict.hold(AVAILABLE, answered, call, "a backup did not outlive the loss of other nodes")
     elif duty in (BESET, CALM):
         kept = answered or (call.outcome == CONFLICT and _had_a_rival(call, writes))
         verdict.hold(AVAILABLE, kept, call, "refused while nothing was broken")
@@ -68,10 +86,13 @@ def _had_a_rival(write, writes):
         other is not write
         and other.name == write.name
         and not other.kind == write.kind == "load"
-        and other.start < write.end
-        and write.start < other.end
+        and _overlap(write, other)
         for other in writes
     )
+
+
+def _overlap(one, other):
+    return other.start < one.end and one.start < other.end
 
 
 def _check_waits(history, waits, verdict):

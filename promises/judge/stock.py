@@ -10,17 +10,28 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from ..record import SILENT
+from ..record import CALM, PROMPT, SILENT
+from .history import GRACE_S
 from .oracle import Oracle, bag
-from .verdict import ATOMIC, DURABLE, EXACT, HONEST_ERRORS, ISOLATED, REFRESHED
+from .verdict import ATOMIC, DURABLE, EXACT, FOLLOWING, HONEST_ERRORS, ISOLATED, REFRESHED
 
 KINDS = {"transaction", "snapshot", "pinned"}
+# In calm, how long a capture that refreshes itself may be older than another node has shown it.
+CALM_GRACE_S = 3
+# How far it may be behind while nodes are merely down. Failures put its next try off, so this
+# holds only if nothing worse has happened for twice as long.
+LAG_S = 30
 
 
-def check(history, oracle_dsn, verdict):
-    calls = [call for call in history.calls if call.kind in KINDS]
-    if not calls:
-        return
+def check(history, timeline, oracle_dsn, verdict):
+    for opening in history.calls:
+        if opening.kind == "opening":
+            _check_warehouse(opening, history, timeline, oracle_dsn, verdict)
+
+
+def _check_warehouse(opening, history, timeline, oracle_dsn, verdict):
+    calls = [call for call in history.calls if call.kind in KINDS and call.name == opening.name]
+    follows = opening.facts.get("follows")
     chain = Chain(history, calls, verdict)
     scripts, questions = defaultdict(list), defaultdict(list)
     for call in calls:
@@ -32,10 +43,14 @@ def check(history, oracle_dsn, verdict):
             verdict.hold(DURABLE, earliest <= len(now), call, "a transaction is missing")
             verdict.hold(ATOMIC, len(now) <= latest, call, "it saw a transaction of the future")
             scripts[len(now)].append(call)
-        if (pinned := _check_capture(history, chain, call, now, verdict)) is not None:
+        if (pinned := _check_capture(history, chain, call, now, follows, verdict)) is not None:
             questions[pinned].append(call)
-    _check_each_refresh_switches_once(history, chain, questions, verdict)
-    _replay(Oracle(oracle_dsn, history), history, chain, scripts, questions, verdict)
+    if follows:
+        _check_following(chain, timeline, questions, verdict)
+    else:
+        refreshes = history.writes[opening.facts["capture"]]
+        _check_each_refresh_switches_once(refreshes, chain, questions, verdict)
+    _replay(Oracle(oracle_dsn, history), opening, chain, scripts, questions, verdict)
 
 
 class Chain:
@@ -114,7 +129,7 @@ def _may_have_committed(write):
     return was_sent and (write.ok or write.in_doubt)
 
 
-def _check_capture(history, chain, call, now, verdict):
+def _check_capture(history, chain, call, now, follows, verdict):
     """Returns the point of the capture that the call read, if it read one that exists."""
     steps = [step for step in _answered(call) if "scenarios" in step]
     if not steps:
@@ -130,14 +145,37 @@ def _check_capture(history, chain, call, now, verdict):
         for write in history.candidates(call.facts["capture"], call)
         if write.kind == "refresh"
     ]
+    if follows:
+        windows = [(0, chain.window(call.start, call.end)[1])]
     kept = any(earliest <= len(trail) <= latest for earliest, latest in windows)
     verdict.hold(REFRESHED, kept, call, f"it is of point {len(trail)}, and not in {windows}")
     return len(trail) if chain.has(trail, call) else None
 
 
-def _check_each_refresh_switches_once(history, chain, questions, verdict):
+def _check_following(chain, timeline, questions, verdict):
+    """Nobody is told of such a refresh, so it binds as a write in doubt does, once it was seen."""
+    seen_at = {point: min(call.end for call in calls) for point, calls in questions.items()}
+    verdict.figures["refreshes"]["automatic, that were seen"] += max(len(seen_at) - 1, 0)
+    for point, calls in questions.items():
+        passed_at = min(
+            (time for later, time in seen_at.items() if later > point), default=math.inf
+        )
+        for call in calls:
+            is_calm = timeline.least_duty(min(passed_at, call.start), call.end) == CALM
+            kept = call.start <= passed_at + (CALM_GRACE_S if is_calm else GRACE_S)
+            verdict.hold(FOLLOWING, kept, call, "it has gone back")
+            if timeline.least_duty(call.start - 2 * LAG_S, call.end) in (PROMPT, CALM):
+                earliest, _ = chain.window(call.start - LAG_S, call.end)
+                kept = point >= earliest or not timeline.spares(call)
+                verdict.hold(FOLLOWING, kept, call, f"it is over {LAG_S} s behind")
+            if call.facts.get("final"):
+                earliest, _ = chain.window(call.start, call.end)
+                verdict.hold(FOLLOWING, point >= earliest, call, f"at {point}, not at {earliest}")
+
+
+def _check_each_refresh_switches_once(writes, chain, questions, verdict):
     """Each point that the capture showed needs a refresh of its own."""
-    refreshes = [c for c in history.calls if c.kind == "refresh" and (c.ok or c.in_doubt)]
+    refreshes = [c for c in writes if c.kind == "refresh" and (c.ok or c.in_doubt)]
     unused = sorted(map(chain.window_of, refreshes), key=lambda window: window[1])
     for point, calls in sorted(questions.items()):
         window = next((w for w in unused if w[0] <= point <= w[1]), None)
@@ -145,8 +183,7 @@ def _check_each_refresh_switches_once(history, chain, questions, verdict):
             unused.remove(window)
 
 
-def _replay(oracle, history, chain, scripts, questions, verdict):
-    (opening,) = (call for call in history.calls if call.kind == "opening")
+def _replay(oracle, opening, chain, scripts, questions, verdict):
     with oracle.connection:
         oracle.connection.execute(opening.sql.replace("CREATE TABLE", "CREATE TEMPORARY TABLE"))
         for point, following in enumerate([*chain.writes, None]):

@@ -10,11 +10,15 @@ REPORTED = "4: an interrupted capture ends, and whatif.captures tells how"
 EXPLAINED = "5: the explanations are exactly the smallest sets that bring the row back"
 ISOLATED = "a transaction reads one snapshot and its own writes, and commits whole or not at all"
 REFRESHED = "a capture is of one snapshot of its tables, which only a refresh moves, and at once"
+FOLLOWING = "a capture that refreshes itself never goes back, and catches up"
+RESTORED = "a restore is whole or absent, and what it restored survives two losses"
+GUARDED = "a grant and a revocation hold from the next statement, on every node"
 GOVERNED = "a hostile statement is refused for its size, or stops when it is told to"
 HONEST_ERRORS = "an error has a documented code, and WI002 comes only after the timeout"
 AVAILABLE = "with at most two nodes in trouble no read is refused, and with none no write"
 TIMELY = "with two nodes down, or beside hostile statements, no scenario waits more than 2 s longer"
 RECOVERS = "the cluster becomes whole by itself, and whatif.health is truthful"
+COVERED = "the run put to the test what it was meant to"
 PROMISES = [
     DURABLE,
     EXACT,
@@ -23,11 +27,15 @@ PROMISES = [
     EXPLAINED,
     ISOLATED,
     REFRESHED,
+    FOLLOWING,
+    RESTORED,
+    GUARDED,
     GOVERNED,
     HONEST_ERRORS,
     AVAILABLE,
     TIMELY,
     RECOVERS,
+    COVERED,
 ]
 
 SHOWN_PER_PROMISE = 5

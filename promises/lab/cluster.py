@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -16,9 +17,9 @@ from pathlib import Path
 
 from ..session import ask
 from .disk import Disk, run
-from .network import FIRST_GROUP, Network
+from .network import FIRST_GROUP
 
-PORT = 24_000
+PORT, PORTS_PER_CLUSTER = 24_000, 1000
 
 
 class Node:
@@ -31,6 +32,8 @@ class Node:
         self.set_clock(0)
 
     def start(self, failpoints="", cores=(), flags=()):
+        if failpoints and b"gather::task" not in Path(self._command[0]).read_bytes():
+            raise RuntimeError("this program has no failpoints: build it with `make instrumented`")
         confinement = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         environment = {
             **os.environ,
@@ -78,6 +81,10 @@ class Node:
                 os.killpg(self._process.pid, signal.SIGKILL)
                 time.sleep(0.01)
 
+    def keep_logs(self):
+        for log in self.disk.folder.glob("*/*.log"):
+            shutil.copy(log, self._log.with_name(f"node-{self.index}-{log.name}"))
+
     def resident_mib(self):
         """Without the program's own pages."""
         with suppress(OSError, TypeError):
@@ -114,14 +121,21 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, size, scratch, logs):
-        self.network = Network()
-        data = scratch / "cluster"
+    def __init__(self, binary, size, scratch, logs, network, generation=0):
+        """A later generation shares only the network and the folders outside with those before."""
+        self.network, self._scratch, self._logs = network, scratch, logs
+        self._generation, data = generation, scratch / f"cluster-{generation}"
         self._binary, self._credentials = binary, data / "credentials"
-        disks = [Disk(data / f"node-{n}", scratch / f"disk-{n}.image") for n in range(size)]
-        self.import_folder = scratch / "imports"
-        self.import_folder.mkdir()
-        flags = ["--port", PORT, "--", "--import-folder", self.import_folder]
+        images = [scratch / f"disk-{generation}-{n}.image" for n in range(size)]
+        disks = [Disk(data / f"node-{n}", image) for n, image in enumerate(images)]
+        self.import_folder, self.backup_folder = scratch / "imports", scratch / "backups"
+        flags = ["--port", PORT + generation * PORTS_PER_CLUSTER, "--"]
+        for flag, folder in (("import", self.import_folder), ("backup", self.backup_folder)):
+            folder.mkdir(exist_ok=True)
+            flags += [f"--{flag}-folder", folder]
+        if generation:
+            logs = logs / f"restored-{generation}"
+            logs.mkdir(exist_ok=True)
         run(binary, "cluster", "up", "--nodes", size, "--data", data, *flags)
         listings = json.loads((data / "cluster.json").read_text())["nodes"]
         # Nodes have to be our own children, to be given their groups and clocks.
@@ -132,6 +146,15 @@ class Cluster:
             node.disk.back_up()
             node.start()
 
+    def succeeded_by(self, size):
+        """Ends this cluster, and starts an empty one at other addresses."""
+        for node in self.nodes:
+            node.kill()
+            node.keep_logs()
+            node.disk.discard()
+        place = self._scratch, self._logs, self.network
+        return Cluster(self._binary, size, *place, self._generation + 1)
+
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
 
@@ -139,20 +162,28 @@ class Cluster:
         address = f"127.0.0.1:{node.peer_port}"
         run(self._binary, "cluster", "retire", address, "--credentials", self._credentials)
 
+    def recover(self, via):
+        flags = ["--via", f"127.0.0.1:{via.peer_port}", "--credentials", self._credentials]
+        subprocess.run([self._binary, "cluster", "recover", *flags], check=True, timeout=180)
+
+    def shards(self):
+        answers = (ask(node.address, "SELECT shards FROM whatif.health") for node in self.nodes)
+        return next(filter(None, answers))[0][0]
+
     def voters(self):
         """The nodes that run a voter of the catalog, the leader first."""
         metrics = {node: node.voter_metrics() for node in self.nodes}
         voters = [node for node in self.nodes if "\netcd_server_is_learner 0" in metrics[node]]
         return sorted(voters, key=lambda node: "\netcd_server_is_leader 1" not in metrics[node])
 
-    def cells(self):
-        """The nodes of each cell, in the order in which they joined. Empty if no node will tell."""
+    def placement_groups(self):
+        """The nodes of each, in the order in which they joined. Empty if no node will tell."""
         sql = "SELECT placement_group, sql FROM whatif.nodes ORDER BY id"
         rows = next(filter(None, (ask(node.address, sql) for node in self.nodes)), [])
-        by_address, cells = {node.address: node for node in self.nodes}, defaultdict(list)
-        for cell, address in rows:
-            cells[cell].append(by_address[address])
-        return list(cells.values())
+        by_address, groups = {node.address: node for node in self.nodes}, defaultdict(list)
+        for group, address in rows:
+            groups[group].append(by_address[address])
+        return list(groups.values())
 
     def holders_of_one_shard(self, rng):
         """Three nodes whose disks, and no others, hold a file of the same name."""

@@ -59,6 +59,11 @@ class Disk:
         self._image.unlink()
         self._format()
 
+    def discard(self):
+        run("umount", self.folder)
+        self._image.unlink()
+        self._backup.unlink()
+
     def back_up(self):
         run("fsfreeze", "--freeze", self.folder)
         run("cp", "--sparse=always", self._image, self._backup)

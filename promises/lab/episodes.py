@@ -4,8 +4,9 @@ import signal
 import time
 from contextlib import ExitStack
 
+from ..clients import UPKEEP_FROM_SEED
 from ..record import ANSWERING, PROMPT, SAFE
-from . import faults, strain
+from . import disasters, faults, strain
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -38,6 +39,11 @@ def two_faults(stage, rng):
 
 def two_down(stage, rng):
     _strike(stage, rng, rng.choices(OUTAGES, k=2))
+
+
+def two_cut_off(stage, rng):
+    """They answer on until their leases end, so no write may be acknowledged before that."""
+    _strike(stage, rng, [faults.isolation] * 2)
 
 
 def two_damaged_disks(stage, rng):
@@ -137,10 +143,10 @@ def split(stage, rng):
         hold(rng)
 
 
-def cell_cut_off(stage, rng):
-    """A cell has all the copies of its shards, so no answer that needs them may come from others."""
+def group_cut_off(stage, rng):
+    """A group has all copies of its shards, so no answer that needs them may come from others."""
     cluster = stage.cluster
-    side = rng.choice(cluster.cells())
+    side = rng.choice(cluster.placement_groups())
     rest = cluster.others(*side)
     stage.phase(SAFE, [])
     stage.note("split", side)
@@ -148,9 +154,9 @@ def cell_cut_off(stage, rng):
         hold(rng)
 
 
-def cell_down(stage, rng):
-    """For long enough, at times, that its nodes are given up and the cells are shaped anew."""
-    victims = rng.choice(stage.cluster.cells())
+def group_down(stage, rng):
+    """For long enough, at times, that its nodes are given up and the groups are shaped anew."""
+    victims = rng.choice(stage.cluster.placement_groups())
     stage.phase(SAFE, victims)
     with ExitStack() as stack:
         for victim in victims:
@@ -158,8 +164,9 @@ def cell_down(stage, rng):
         time.sleep(rng.choice([5, 35]))
 
 
-def two_down_in_every_cell(stage, rng):
-    _down(stage, rng, [node for cell in stage.cluster.cells() for node in rng.sample(cell, 2)])
+def two_down_in_every_group(stage, rng):
+    groups = stage.cluster.placement_groups()
+    _down(stage, rng, [node for group in groups for node in rng.sample(group, 2)])
 
 
 def bad_network(stage, rng):
@@ -445,8 +452,8 @@ DECK = [
     two_damaged_disks,
     quorum_lost_beside_a_learner,
 ]
-# These are added where there are several cells.
-CELLS_DECK = [cell_cut_off, cell_down, two_down_in_every_cell]
+# These are added where there are several placement groups.
+GROUPS_DECK = [group_cut_off, group_down, two_down_in_every_group]
 # A card more changes every shuffle. Lower seeds go without these, so that they meet the same faults.
 LATER_DECK_FROM_SEED = 400
 LATER_DECK = [
@@ -467,10 +474,20 @@ STRAIN_DECK = [
     strain.every_disk_full,
     strain.limping,
 ]
-BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK + LATER_DECK + STRAIN_DECK}
+UPKEEP_DECK = [
+    *[disasters.exchange_interrupted] * 3,
+    *[disasters.backup_interrupted] * 2,
+    disasters.growth_interrupted,
+    disasters.three_voters_gone,
+]
+BY_NAME = {
+    episode.__name__: episode
+    for episode in DECK + GROUPS_DECK + LATER_DECK + STRAIN_DECK + UPKEEP_DECK + [two_cut_off]
+}
 
 
-def deck_for(seed, cells):
+def deck_for(seed, groups):
     later = LATER_DECK * (seed >= LATER_DECK_FROM_SEED)
     strains = STRAIN_DECK * (seed >= STRAIN_DECK_FROM_SEED)
-    return DECK + CELLS_DECK * (cells > 1) + later + strains
+    upkeep = UPKEEP_DECK * (seed >= UPKEEP_FROM_SEED)
+    return DECK + GROUPS_DECK * (groups > 1) + later + strains + upkeep

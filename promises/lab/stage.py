@@ -3,13 +3,15 @@
 import itertools
 import random
 import time
+from contextlib import contextmanager
 
 from ..record import CALM, SAFE, now
-from ..session import ask, seems_whole_to
-from . import episodes
+from ..session import Session, ask, seems_whole_to
+from . import disasters, episodes
 
 RECOVERY_S = 120
 FIRST_CALM_S, CALM_S = 5, 1
+RESTORED_SIZES = [5, 6, 8]
 
 
 class Stage:
@@ -22,8 +24,8 @@ class Stage:
         everyone = [node.index for node in self.cluster.nodes]
         if not self.await_whole(self.cluster.nodes):
             return
-        self._episode = f"start, with cells of {[len(cell) for cell in self.cluster.cells()]}"
-        deck = deck or episodes.deck_for(seed, len(self.cluster.cells()))
+        self._episode = f"start, with groups of {list(map(len, self.cluster.placement_groups()))}"
+        deck = deck or episodes.deck_for(seed, len(self.cluster.placement_groups()))
         self.phase(CALM, [])
         self._clients.set_up()
         self._clients.start()
@@ -43,6 +45,19 @@ class Stage:
             self._clients.start()
             episodes.ruin(self, shuffler)
             self._clients.stop()
+        self._restore_backups(random.Random(f"{seed}/restore"))
+
+    def _restore_backups(self, rng):
+        """The one that took longest, which is likeliest to have met a fault, and any other."""
+        backups = sorted(self._clients.backups, key=lambda pair: pair[0].wait_s, reverse=True)
+        sizes = [size for size in RESTORED_SIZES if size != len(self.cluster.nodes)]
+        chosen = backups[:1] + rng.sample(backups[1:], len(backups[1:2]))
+        for (backup, reads), size in zip(chosen, sizes):
+            self._episode = f"restore on {size} nodes"
+            self.phase(SAFE, self.cluster.nodes)
+            self.cluster = self.cluster.succeeded_by(size)
+            self.phase(SAFE, [])
+            disasters.restore(self, rng, backup, reads)
 
     def _recover(self, rng):
         if not self.await_whole(self.cluster.nodes):
@@ -88,7 +103,7 @@ class Stage:
     def aim(self, count, rng):
         """Victims: the leader, a write's coordinator, the holders of one shard, or just any.
 
-        Or neighbours in a cell, who are likely to be some node's first and second relay there.
+        Or neighbours in a group, who are likely to be some node's first and second relay there.
         """
         target = rng.choice(["leader", "coordinator", "shard", "neighbours", "any"])
         first = []
@@ -97,18 +112,18 @@ class Stage:
         elif target == "shard":
             first = self.cluster.holders_of_one_shard(rng)
         elif target == "neighbours":
-            cell = rng.choice(self.cluster.cells())
-            start = rng.randrange(len(cell))
-            first = cell[start:] + cell[:start]
+            group = rng.choice(self.cluster.placement_groups())
+            start = rng.randrange(len(group))
+            first = group[start:] + group[:start]
         elif target == "coordinator":
             first = self.await_coordinator("create capture", "load")
         self._episode += f", aimed at {target}"
         rest = self.cluster.others(*first)
         return (first + rng.sample(rest, len(rest)))[:count]
 
-    def await_coordinator(self, *kinds):
+    def await_coordinator(self, *kinds, patience_s=3):
         """A list of one node that is in the midst of such a write, or none if none comes soon."""
-        first, deadline = [], now() + 3
+        first, deadline = [], now() + patience_s
         while not first and now() < deadline:
             time.sleep(0.005)
             first = [self.cluster.nodes[n] for n in self._clients.coordinators(kinds)[:1]]
@@ -120,6 +135,17 @@ class Stage:
     def expect_commit(self, circumstance):
         if not self._clients.await_load(RECOVERY_S):
             self.breach(f"no load was acknowledged in {RECOVERY_S} s, {circumstance}")
+
+    def session(self):
+        return Session([node.address for node in self.cluster.nodes], self._recorder)
+
+    @contextmanager
+    def load_paused(self):
+        self._clients.stop()
+        try:
+            yield
+        finally:
+            self._clients.start()
 
     def attack(self, rng):
         self._clients.attack(rng)

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use exact::{Aggregate, Column, Expr};
 use itertools::Itertools;
 
-use crate::{JoinKind, Plan, Runs, SortKey, Source, Staged};
+use crate::{JoinKind, Plan, Runs, SortKey, Source, StagedPlan};
 
 impl Display for Source {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -26,7 +26,7 @@ impl Display for Plan {
     }
 }
 
-impl Display for Staged {
+impl Display for StagedPlan {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for (number, stage) in self.stages.iter().enumerate() {
             let runs = match stage.runs {

@@ -199,8 +199,8 @@ impl Plan {
     }
 }
 
-/// A supply of unused column numbers.
-#[derive(Clone, Debug, Default)]
+/// A supply of unused column numbers. The greater of two has none that the other has given out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fresh(u32);
 
 impl Fresh {

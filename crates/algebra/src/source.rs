@@ -30,6 +30,9 @@ pub enum Distribution {
     /// Each row is in one shard. With a `key`, rows that agree on the column at that position are in the shard that
     /// its value hashes to, in every source alike, except for the `split` values, which may be in any shard.
     Sharded { key: Option<usize>, split: Vec<Value> },
+    /// Each row is read by one shard, which may be any. What is stored of the rows belongs in the shard that the value in
+    /// the column at `home` hashes to.
+    Scattered { home: usize },
 }
 
 /// What the planners know of a source's rows.

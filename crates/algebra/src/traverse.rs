@@ -127,6 +127,16 @@ impl Plan {
         sources
     }
 
+    /// The positions of the columns that it scans of a source.
+    pub fn positions_read(&self, of: &Source) -> BTreeSet<usize> {
+        let mut positions = BTreeSet::new();
+        self.walk(&mut |plan| match plan {
+            Plan::Scan { source, columns } if source == of => positions.extend(columns.iter().map(|(at, _)| *at)),
+            _ => {}
+        });
+        positions
+    }
+
     /// The same plan with new numbers for all columns that it defines, so that it can stand beside the original.
     pub fn renumbered(&self, fresh: &mut Fresh) -> Plan {
         let mut renamed = HashMap::new();

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bench::load::{self, Pattern, Summary, Target};
 use bench::{Campaign, Login, Service, fuzz, hostile, tpch, why_not};
 use clap::{Args, Parser};
-use larkspur::Generator;
+use larkspur::{Generator, Workload};
 
 #[derive(Parser)]
 #[command(name = "whatif-bench", about = "Checks and measures whatif from outside")]
@@ -54,6 +54,9 @@ struct CampaignFlags {
     /// Where each finding is written, as a script that is named by its seed.
     #[arg(long, default_value = "target/findings")]
     findings: PathBuf,
+    /// Really change the tables, and refresh the captures.
+    #[arg(long)]
+    with_changes: bool,
 }
 
 impl CampaignFlags {
@@ -79,9 +82,6 @@ struct FuzzFlags {
     /// Also shrink refusals and outcomes that depend on the plan.
     #[arg(long)]
     picky: bool,
-    /// Really change the tables, and refresh the capture, between scenarios.
-    #[arg(long)]
-    with_changes: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -123,6 +123,9 @@ struct LarkspurFlags {
     /// How many copies of each capture are stored and asked.
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
     copies: u16,
+    /// A file of further captures and scenarios, over tables that are filled already. Their group is `added`.
+    #[arg(long)]
+    with: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -219,7 +222,8 @@ fn main() -> Result<()> {
     }
 }
 
-fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike, with_changes }: FuzzFlags) -> Result<()> {
+fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike }: FuzzFlags) -> Result<()> {
+    let with_changes = flags.with_changes;
     let report = fuzz::run(&fuzz::Options { campaign: flags.campaign(), picky, max_alike, with_changes }, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;
         Ok(std::fs::write(path.with_extension("slt"), &finding.sqllogictest_script)?)
@@ -231,7 +235,7 @@ fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike, with_changes }: Fuz
 
 fn run_why_not(flags: CampaignFlags) -> Result<()> {
     let keep = |seed, script: String| flags.keep(&format!("why-not-{seed}.sql"), &script).map(drop);
-    let tally = why_not::run(&flags.campaign(), keep)?;
+    let tally = why_not::run(&flags.campaign(), flags.with_changes, keep)?;
     println!("{:>8} {:>8}", "plain", "WHAT IF");
     tally.iter().for_each(|(verdict, [plain, what_if])| println!("{plain:>8} {what_if:>8}  {verdict:?}"));
     ensure!(!tally.contains_key(&why_not::Verdict::Difference), "whatif differs from brute force");
@@ -264,13 +268,14 @@ fn set_up(flags: SetupFlags) -> Result<()> {
         load::fill_tables(&target, &generator, |line| println!("{line}"))?;
     }
     let capture = if costs { load::time_captures } else { load::capture_all };
-    capture(&target, larkspur.copies.into(), &only, |line| println!("{line}"))
+    capture(&target, &larkspur.workload()?, larkspur.copies.into(), &only, |line| println!("{line}"))
 }
 
 fn run_load(flags: LoadFlags) -> Result<()> {
     let LoadFlags { larkspur, analysts, burst, flat_out, .. } = flags;
     let (mean_gap, burst_gap) = (Duration::from_millis(flags.gap_ms), Duration::from_secs(flags.burst_gap_s));
     let options = load::Options {
+        workload: larkspur.workload()?,
         generator: Generator::new(larkspur.calls, DATA_SEED),
         copies: larkspur.copies.into(),
         pattern: if flat_out {
@@ -302,6 +307,11 @@ fn run_load(flags: LoadFlags) -> Result<()> {
 }
 
 impl LarkspurFlags {
+    fn workload(&self) -> Result<Workload> {
+        let Some(path) = &self.with else { return Ok(Workload::larkspur()) };
+        Ok(Workload::larkspur().with(&std::fs::read_to_string(path)?)?)
+    }
+
     fn target(&self) -> Result<Target> {
         let mut login = Login::default();
         (login.user, login.password) = (self.user.clone(), self.password.clone());

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 const NUMERIC_OID: u32 = 1700;
 const TEXT_OID: u32 = 25;
+const BPCHAR_OID: u32 = 1042;
 const VARCHAR_OID: u32 = 1043;
 const MAX_ROWS_SHOWN: usize = 20;
 
@@ -31,7 +32,7 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Agreement {
     Identical,
-    /// The same but for trailing zeros, as in 1.5 and 1.50. The promise is about values.
+    /// The same but for trailing zeros, as in 1.5 and 1.50, or for the padding of a `char`. The promise is about values.
     EqualByValue,
     Different,
 }
@@ -92,8 +93,11 @@ impl Answer {
         let mut rows: Vec<Vec<_>> = Vec::with_capacity(self.rows.len());
         for row in &self.rows {
             let cells = row.iter().zip(&self.type_oids).map(|(cell, &oid)| {
-                cell.as_deref()
-                    .map(|text| if by_value && oid == NUMERIC_OID { without_trailing_zeros(text) } else { text })
+                cell.as_deref().map(|text| match oid {
+                    NUMERIC_OID if by_value => without_trailing_zeros(text),
+                    BPCHAR_OID if by_value => text.trim_end_matches(' '),
+                    _ => text,
+                })
             });
             rows.push(cells.collect());
         }

@@ -54,6 +54,11 @@ impl Service {
 
     /// The same, with its folder under this one.
     pub fn start_in(parent: &Path, binary: impl AsRef<Path>, nodes: usize) -> Result<Service> {
+        Service::start_with_flags(parent, binary, nodes, &[])
+    }
+
+    /// The same, with more flags for every node.
+    pub fn start_with_flags(parent: &Path, binary: impl AsRef<Path>, nodes: usize, flags: &[&str]) -> Result<Service> {
         let binary = std::path::absolute(binary)?;
         let (port, _ports) = reserve_ports(nodes * PORTS_A_NODE)?;
         let mut service = Service {
@@ -65,12 +70,15 @@ impl Service {
         if nodes == 1 {
             let sql = format!("127.0.0.1:{port}");
             let command = [&binary.to_string_lossy(), "node", "--data", &data.to_string_lossy(), "--sql", &sql];
-            let command = command.map(str::to_owned).to_vec();
+            // So that a seed replays, whatever cores the machine has.
+            let shards: &[&str] = if flags.contains(&"--shards") { &[] } else { &["--shards", "8"] };
+            let command = command.iter().chain(flags).chain(shards).map(|&word| word.to_owned()).collect();
             service.nodes.push(Node { sql, data, command, pid: None, child: None });
             service.restart(0)?;
         } else {
             let mut up = service.logged(Command::new(&binary))?;
             up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--port", &port.to_string(), "--data"]).arg(&data);
+            up.arg("--").args(flags);
             ensure!(up.status()?.success(), "`whatif cluster up` failed:\n{}", service.log_tail());
             let mut description: serde_json::Value = serde_json::from_slice(&fs::read(data.join("cluster.json"))?)?;
             service.nodes = serde_json::from_value(description["nodes"].take())?;
@@ -159,8 +167,13 @@ impl Service {
 
     /// [`Service::restart`] with more flags, which it keeps from then on.
     pub fn restart_with_flags(&mut self, node: usize, flags: &[&str]) -> Result<()> {
-        self.nodes[node].command.extend(flags.iter().map(|&flag| flag.to_owned()));
+        self.add_flags(node, flags);
         self.restart(node)
+    }
+
+    /// Gives the node more flags, from its next start on.
+    pub fn add_flags(&mut self, node: usize, flags: &[&str]) {
+        self.nodes[node].command.extend(flags.iter().map(|&flag| flag.to_owned()));
     }
 
     /// Stops the node cleanly, and starts it again as another program.
@@ -258,7 +271,7 @@ pub fn free_ports(count: usize) -> Result<u16> {
 }
 
 /// The same, kept from other tests even while no node listens on them: each holds the UDP ports of its numbers.
-fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
+pub fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
     let count = u16::try_from(count)?;
     let reserve =
         |port| UdpSocket::bind(("127.0.0.1", port)).ok().filter(|_| TcpListener::bind(("127.0.0.1", port)).is_ok());

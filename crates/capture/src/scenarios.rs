@@ -3,9 +3,11 @@
 //! A name is looked up each time it is used, so replacing a scenario changes those that are stacked on it. It is written
 //! out before a statement is bound; nothing after that knows of names.
 
+use std::sync::Arc;
+
 use exact::{Code, Error, Result};
 use language::{CreateScenario, WhatIf};
-use statement::Call;
+use statement::{Allowance, Call, User};
 use tables::{Body, Entry, Found, Kind, Transaction, unknown};
 
 use crate::stored::Capture;
@@ -18,6 +20,13 @@ const TEXT_BYTES_MAX: usize = 256 << 10;
 pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     let name = &create.name.text;
     call.transaction.check_no_schema(name).await?;
+    if !call.user.is_administrator && User::find(&call.dataflow.cluster, name).await?.is_some() {
+        let message = format!("the name \"{name}\" is kept for the schema of that role");
+        return Err(Error::new(Code::new(b"42939"), message).at(create.name.position));
+    }
+    if call.transaction.find(name).await?.is_none() {
+        Allowance::check_has_room(call, &call.user.name, 0).await?;
+    }
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
@@ -28,27 +37,28 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
             return Err(unknown(Kind::Table, table));
         }
     }
-    write_out(&call.transaction, create.what_if.clone(), Some(create)).await?;
+    write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
 
     let (owner, table) = (call.user.name.clone(), language::Table::of_fields(name, &[]));
-    let entry = Entry { owner, table, relations: vec![], body: Body::Scenario(create.text.clone()) };
+    let entry = Entry::new(owner, table, vec![], Body::Scenario(create.text.clone()));
     let may_replace = |current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
-        Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),
+        Some(found) => call.user.check_owns(&found.entry, Kind::Scenario),
         None => Ok(()),
     };
     call.publish(call.begin(Kind::Scenario, name).await?, &entry, vec![], &[], may_replace).await
 }
 
-/// The statements, with the named scenarios among them written out.
-pub async fn written_out(transaction: &Transaction, what_if: WhatIf) -> Result<WhatIf> {
-    write_out(transaction, what_if, None).await
+/// The statements, with the named scenarios among them written out. Those are added to `used`.
+pub async fn written_out(transaction: &Transaction, what_if: WhatIf, used: &mut Vec<Arc<Entry>>) -> Result<WhatIf> {
+    write_out(transaction, what_if, None, used).await
 }
 
 async fn write_out(
     transaction: &Transaction,
     mut what_if: WhatIf,
     creating: Option<&CreateScenario>,
+    used: &mut Vec<Arc<Entry>>,
 ) -> Result<WhatIf> {
     let (mut uses, mut bytes) = (0, creating.map_or(0, |create| create.text.len()));
     loop {
@@ -66,5 +76,6 @@ async fn write_out(
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());
         what_if = what_if.with_first_use_written_out(text)?;
+        used.push(found.entry);
     }
 }

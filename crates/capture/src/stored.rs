@@ -13,8 +13,10 @@ use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Kind};
 use whynot::Relaxations;
 
+use crate::build::PlannedFor;
+
 /// What a capture's manifest holds besides its relations.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Capture {
     pub query_text: String,
     /// The query, bound but not optimised, for reruns.
@@ -24,10 +26,12 @@ pub(crate) struct Capture {
     pub polynomials: Artefact<Polynomials>,
     pub variables: Artefact<Variables>,
     pub why_not: Option<WhyNot>,
+    /// Absent if version 0.2 made it.
+    pub planned_for: Option<PlannedFor>,
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Artefact<T> {
     pub content: T,
     /// The place of the relation that it calls `Source::Terms(0)`.
@@ -48,12 +52,12 @@ impl<T> Artefact<T> {
     /// Runs a plan over its tables of terms.
     pub async fn run(&self, call: &Call, found: &Found, plan: Plan, executor: Executor) -> Result<Batches> {
         let inputs = self.inputs(found, plan.sources());
-        Ok(call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
+        Ok(call.dataflow.run(plan, inputs, executor).await?.batches)
     }
 }
 
 /// What a capture keeps for `WHY NOT`. It has at least one of the two.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WhyNot {
     /// Absent if only some scenario lets the query run.
     pub baseline: Option<Kept>,
@@ -61,7 +65,7 @@ pub(crate) struct WhyNot {
     pub scenarios: Option<Kept>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Kept {
     pub relaxations: Relaxations,
     pub polynomials: Artefact<Polynomials>,

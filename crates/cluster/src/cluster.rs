@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use store::SegmentWriter;
 use tonic::service::Routes;
 use tonic::transport::Channel;
@@ -24,10 +24,10 @@ use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::losses_survived;
-use crate::transport::latency::{LatencyClass, PingTimeout};
+use crate::transport::latency::LatencyClass;
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
-use crate::{Names, Place, Result, Scratch, Segment, Shard, Staged, WriteId};
+use crate::{Backups, Error, Loss, Names, Place, Result, Segment, Shard, Staged, WriteId};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,25 +37,22 @@ pub struct Cluster {
     node: Arc<Node>,
     machine: Arc<Machine>,
     timeout: Option<Duration>,
-    ping_timeout: PingTimeout,
+    /// See [`Cluster::with_fixed_shards`].
+    fixed_shard_count: Option<u32>,
+    /// See [`Cluster::grow`].
+    passes_barrier: bool,
 }
 
 impl Cluster {
     /// Returns when the node is a member and knows the catalog, however long that takes.
     pub async fn open(config: Config) -> Result<Cluster> {
         let (node, machine) = Machine::start(config).await?;
-        Ok(Cluster { node, machine: Arc::new(machine), timeout: None, ping_timeout: PingTimeout::Long })
+        Ok(Cluster { node, machine: Arc::new(machine), timeout: None, fixed_shard_count: None, passes_barrier: false })
     }
 
     /// The same cluster, with another bound on the wait for a shard or the catalog.
     pub fn with_timeout(&self, timeout: Duration) -> Cluster {
         Cluster { timeout: Some(timeout), ..self.clone() }
-    }
-
-    /// The same cluster, with the ping timeout of a gather of this class in [`Cluster::silence`] and
-    /// [`Cluster::stage`].
-    pub fn with_latency_class(&self, latency: LatencyClass) -> Cluster {
-        Cluster { ping_timeout: latency.ping_timeout(), ..self.clone() }
     }
 
     /// How long a statement waits for what it cannot reach.
@@ -95,14 +92,31 @@ impl Cluster {
         self.machine.mounted.get_or_init(|| routes);
     }
 
+    /// Keeps a value of a higher crate's for all that have this node's handle. It must not hold the handle itself.
+    pub fn extend_with<T: Clone + Send + Sync + 'static>(&self, value: T) {
+        self.machine.extensions.lock().insert(value);
+    }
+
+    /// The value of this type that [`Cluster::extend_with`] was given.
+    pub fn extension<T: Clone + Send + Sync + 'static>(&self) -> Option<T> {
+        self.machine.extensions.lock().get().cloned()
+    }
+
     /// A connection to a peer, for calling what it has mounted. Bulk that waits on it holds up no ping.
     pub fn channel(&self, address: &str) -> Result<Channel> {
         self.machine.bulk_connections.channel(address)
     }
 
-    /// Returns when a peer has not answered for so many ping timeouts. It then comes last among the [`Cluster::holders`].
-    pub async fn silence(&self, address: &str, ping_timeouts: u32) {
-        self.node.peers.silence(address, self.ping_timeout.duration() * ping_timeouts).await;
+    /// The addresses of the other members that the map has as down.
+    pub fn peers_down(&self) -> Vec<String> {
+        let map = self.node.catalog.view().map;
+        let down = map.members.values().filter(|member| !member.is_up() && member.address != self.address());
+        down.map(|member| member.address.clone()).collect()
+    }
+
+    /// The peers that this node has found silent, after it has pinged these. It goes on trying them by itself.
+    pub async fn suspects(&self, pinged: &[String], latency: LatencyClass) -> Vec<String> {
+        self.node.peers.suspects(pinged, latency.ping_timeout()).await
     }
 
     /// Tells the others that this node is about to close, so that no write waits for it. It takes a few seconds at most.
@@ -128,9 +142,40 @@ impl Cluster {
         self.node.monitor.await_removal().await;
     }
 
-    /// How many shards every table has. It never changes.
+    /// How many shards every table has.
     pub fn shard_count(&self) -> u32 {
-        self.node.catalog.view().map.shard_count()
+        self.fixed_shard_count.unwrap_or_else(|| self.node.catalog.view().map.shard_count())
+    }
+
+    /// The same cluster, for work that counts on this number of shards. Once the cluster has another, its snapshots,
+    /// gathers and commits fail with [`crate::Error::Aborted`].
+    pub fn with_fixed_shards(&self, shard_count: u32) -> Cluster {
+        Cluster { fixed_shard_count: Some(shard_count), ..self.clone() }
+    }
+
+    /// The work's outcome, if the number of shards is still the same after it. That only grows, so it was the same throughout.
+    async fn with_same_shards<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let planned_for = self.shard_count();
+        let outcome = self.timed(work).await;
+        if matches!(outcome, Err(Error::Aborted(_))) {
+            // Another node may know more.
+            drop(self.timed(Box::pin(self.node.catalog.refresh())).await);
+        }
+        self.node.catalog.view().map.check_shard_count(planned_for).and(outcome)
+    }
+
+    /// Adds shards up to this number, and returns once every node knows. Before that, `prepare` must see to it that nothing
+    /// which the names stand for depends on the present one. Meanwhile only the handle that it is given can commit.
+    pub async fn grow(&self, shard_count: u32, prepare: impl AsyncFnOnce(Cluster, Names) -> Result<()>) -> Result<()> {
+        let preparing = Cluster { passes_barrier: true, ..self.clone() };
+        self.timed(self.node.committer.grow(shard_count, async move |names| prepare(preparing, names).await)).await
+    }
+
+    /// Whether every node, up or down, runs this version of the program or a later one. It does no I/O. Until then nothing
+    /// may be stored or sent that an earlier version would not understand. It can turn true during a statement, and not on all
+    /// nodes at once, so a coordinator asks once.
+    pub fn is_upgraded(&self) -> bool {
+        self.node.catalog.view().is_upgraded()
     }
 
     /// This node's peer address.
@@ -174,7 +219,15 @@ impl Cluster {
 
     /// How many more bytes fit, counted for one copy.
     pub async fn available_bytes(&self) -> Result<u64> {
-        self.node.monitor.available_bytes().await
+        let deadline = tokio::time::Instant::now() + self.timeout();
+        loop {
+            match self.node.monitor.available_bytes().await {
+                Err(Error::Unreachable(_)) if tokio::time::Instant::now() < deadline => {
+                    tokio::time::sleep(crate::context::RETRY_AFTER).await
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// What a name stands for. No I/O in the usual case.
@@ -187,36 +240,46 @@ impl Cluster {
     /// After an outage of the catalog, a name that was being changed cannot be read until that is settled. This waits
     /// for those that are wanted.
     pub async fn names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
-        self.timed(self.node.manifests.names(is_wanted)).await
+        self.with_same_shards(self.node.manifests.names(is_wanted)).await
     }
 
     /// The same from the catalog itself, so also with the changes whose writers died before telling this node.
     pub async fn fresh_names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
-        Ok(self.timed(self.node.manifests.fresh_names(is_wanted)).await?.1)
+        Ok(self.with_same_shards(self.node.manifests.fresh_names(is_wanted)).await?.1)
     }
 
-    /// Every name, in order.
+    /// Every name, in order, but for those whose manifests are lost.
     pub async fn list(&self) -> Result<Vec<(String, Snapshot)>> {
         let bindings = self.timed(self.node.catalog.bindings(record::NAMES)).await?.into_iter();
-        let (names, pins): (Vec<_>, Vec<_>) = bindings.filter_map(|(name, to)| Some((name, to.pin?))).unzip();
-        let snapshots = self.timed(try_join_all(pins.into_iter().map(|pin| self.node.manifests.load(pin)))).await?;
-        Ok(names.into_iter().zip(snapshots).collect())
+        let (names, holds): (Vec<_>, Vec<_>) = bindings.filter_map(|(name, to)| Some((name, to.hold?))).unzip();
+        let snapshots = self.timed(join_all(holds.into_iter().map(|hold| self.node.manifests.load(hold)))).await;
+        let listed = names.into_iter().zip(snapshots).filter(|(_, snapshot)| !matches!(snapshot, Err(Error::Lost(_))));
+        listed.map(|(name, snapshot)| Ok((name, snapshot?))).collect()
+    }
+
+    /// The names that have lost every copy of something, as far as the nodes that answer can tell.
+    pub async fn losses(&self) -> Result<Vec<Loss>> {
+        self.timed(self.node.manifests.losses()).await
     }
 
     /// The snapshot with this id, which the task's coordinator holds.
     pub async fn snapshot(&self, id: Segment) -> Result<Snapshot> {
-        self.timed(self.node.manifests.load(self.node.catalog.pins.pin(id))).await
+        self.timed(self.node.manifests.load(self.node.catalog.holds.hold(id))).await
     }
 
     /// Registers a write. `name` and `note` are kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
         self.timed(self.node.catalog.await_margin()).await?;
-        self.timed(self.node.committer.begin(name, note)).await
+        let mut write = self.timed(self.node.committer.begin(name, note)).await?;
+        write.shard_count = self.shard_count();
+        write.passes_barrier = self.passes_barrier;
+        Ok(write)
     }
 
-    /// Begins a write that will never be committed. Reads make those, so it does not touch the catalog.
-    pub fn begin_scratch(&self) -> Result<Scratch> {
-        self.node.scratch.begin()
+    /// For a write that finds its work done already. That may be by one which is not yet acknowledged, so this returns only
+    /// once every node knows all that is committed now. It takes a lease at most.
+    pub async fn await_announcements(&self) {
+        self.timed(self.node.committer.await_announcements()).await;
     }
 
     /// Running writes and the latest that failed, oldest first. It reads the catalog, so a [`Cluster::list`]
@@ -233,7 +296,7 @@ impl Cluster {
     /// Syncs a segment on three nodes. Any node may stage for any place.
     pub async fn stage(&self, write: WriteId, place: Place, writer: SegmentWriter) -> Result<Staged> {
         let segment = Segment(blocking(move || Ok(writer.finish(write.0, place.tag())?)).await?);
-        self.timed(self.node.replicator.stage(segment, self.ping_timeout)).await
+        self.timed(self.node.replicator.stage(segment)).await
     }
 
     /// The same for a segment that is in memory.
@@ -258,7 +321,24 @@ impl Cluster {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
-        self.timed(self.node.gatherer.gather(task, shards, latency)).await
+        self.with_same_shards(self.node.gatherer.gather(task, shards, latency)).await
+    }
+
+    /// For copying all names out of the cluster, or into it.
+    pub fn backups(&self) -> &Backups {
+        &self.node.backups
+    }
+
+    /// The same for work that only one node can do. `nodes` has its address for each of the shards, unless it is empty.
+    /// It fails as soon as one of those fails or is silent.
+    pub async fn gather_on<T: Task>(
+        &self,
+        task: Arc<T>,
+        shards: &[Shard],
+        nodes: &[&str],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
+        self.with_same_shards(self.node.gatherer.gather_on(task, shards, nodes, latency)).await
     }
 
     /// How each node is, found out afresh.

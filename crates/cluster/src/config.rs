@@ -14,6 +14,8 @@ pub struct Config {
     pub unreachable_timeout: Duration,
     /// Shown in the list of nodes: where clients reach this one.
     pub label: String,
+    /// What fails together with this node.
+    pub zone: Option<String>,
     /// Without it the node runs alone, on an embedded catalog, and opens no port.
     pub peering: Option<Peering>,
 }
@@ -22,7 +24,7 @@ impl Config {
     /// A node that runs alone in this folder, with the default settings.
     pub fn alone(data: impl Into<PathBuf>) -> Config {
         let unreachable_timeout = Duration::from_secs(10);
-        Config { data: data.into(), shards: None, unreachable_timeout, label: String::new(), peering: None }
+        Config { data: data.into(), shards: None, unreachable_timeout, label: String::new(), zone: None, peering: None }
     }
 }
 

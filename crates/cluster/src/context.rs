@@ -18,6 +18,7 @@ tokio::task_local! {
 pub(crate) struct Settings {
     pub address: String,
     pub label: String,
+    pub zone: Option<String>,
     /// Differs from one start to the next.
     pub incarnation: u64,
     /// With `shard_count`, what the cluster is founded with, if it does not exist yet.

@@ -25,6 +25,10 @@ pub enum Error {
     Io(String),
     /// The node's settings do not fit each other, its folder or its cluster, or a request makes no sense.
     Invalid(String),
+    /// No node has a copy of the manifest that a name stands for. The name can still be removed.
+    Lost(String),
+    /// The place where backups are kept cannot be used, or has damage.
+    Archive(String),
     /// The caller's own error, from a task or a commit's decision, carried back unread.
     Task { reason: String, detail: Bytes },
 }
@@ -38,6 +42,8 @@ impl fmt::Display for Error {
         | Error::DiskFull(reason)
         | Error::Io(reason)
         | Error::Invalid(reason)
+        | Error::Lost(reason)
+        | Error::Archive(reason)
         | Error::Task { reason, .. }) = self;
         f.write_str(reason)
     }

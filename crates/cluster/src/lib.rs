@@ -15,6 +15,7 @@
 //! | `transport` | nodes call each other, and tell the slow from the dead |
 //! | `replication` | a segment gets its copies, is read from another node, is repaired and is collected |
 //! | `commit` | a write becomes visible all at once |
+//! | `backup` | all names are copied out of the cluster, and into another |
 //! | `gather` | an answer is gathered from the shards, and known to be whole |
 //! | `control` | nodes come and go, and how healthy they are |
 //! | `etcd` | the catalog outlives its voters |
@@ -22,6 +23,7 @@
 //! `node` puts the parts together, `machine` gives them a real disk and network, `simulation` gives them false ones,
 //! and [`Cluster`] is the handle through which the engine uses it all.
 
+mod backup;
 mod catalog;
 mod cluster;
 mod commit;
@@ -45,6 +47,7 @@ mod simulation;
 mod statement;
 mod transport;
 
+pub use backup::{Archive, Backup, Backups, Move};
 pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
 pub use commit::change::{Change, Decision};
@@ -54,17 +57,20 @@ pub use config::{Config, Peering};
 pub use control::health::NodeStatus;
 pub use disk::folder::process_using;
 pub use error::{Error, Result};
+pub use etcd::recover::Recovered;
 pub use file::SegmentFile;
 pub use gather::receipt::Complete;
 pub use gather::task::{AnyTask, Handler, Task};
-pub use placement::losses_survived;
+pub use machine::SHARDS_MIN;
+pub use placement::{SHARDS_MAX, losses_survived};
 pub use remote::Remote;
+pub use replication::lost::Loss;
 pub use replication::names::Names;
-pub use replication::scratch::Scratch;
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;
 pub use store::SegmentWriter;
 pub use transport::address::{PEER_PORTS, listen};
-pub use transport::credentials::{has_credentials, make_credentials};
+
+pub use transport::credentials;
 pub use transport::latency::LatencyClass;
 pub use transport::message::Health;

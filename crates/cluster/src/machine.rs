@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use nix::time::ClockId;
 use parking_lot::Mutex;
 use store::Store;
@@ -18,8 +18,8 @@ use crate::catalog::embedded::Embedded;
 use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
-use crate::control::fitness::watch_for_limping;
-use crate::disk::folder::{check_format, claim_folder, lock_folder, was_claimed};
+use crate::control::fitness::{await_voter, watch_for_limping};
+use crate::disk::folder::{check_format, claim_folder, lock_folder, of_another_cluster};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
@@ -34,7 +34,8 @@ use crate::transport::message::{Network, Request};
 use crate::{Error, Result};
 
 const SHARDS_A_NODE: u32 = 4;
-const SHARDS_MIN: u32 = 8;
+/// The fewest shards that a cluster gets by default.
+pub const SHARDS_MIN: u32 = 8;
 const SEEDS_ASKED_EVERY: Duration = Duration::from_secs(2);
 const ADDRESS_ALONE: &str = "local";
 /// How long a node waits for its first look at its own disk. Until that is done, others take its work.
@@ -49,6 +50,7 @@ pub(crate) struct Machine {
     /// For calls to what is mounted.
     pub bulk_connections: Arc<Connections>,
     pub mounted: Arc<OnceLock<Routes>>,
+    pub extensions: Mutex<http::Extensions>,
     embedded: Option<Embedded>,
     voter: Option<Arc<Voter>>,
     stop: CancellationToken,
@@ -73,6 +75,7 @@ impl Machine {
         let bulk_connections = connections.for_bulk();
         let mut machine = Machine {
             store,
+            extensions: Mutex::default(),
             runtime: Handle::current(),
             connections,
             bulk_connections,
@@ -97,12 +100,16 @@ impl Machine {
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
             node.context.spawn(voter.clone().announce());
+            await_voter(&node.catalog, || voter.is_returning()).await;
         }
         let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
         let others = Vec::from_iter(seeds.filter(|seed| **seed != node.context.settings.address));
         tokio::select! {
             joined = node.join(|cluster| claim_folder(data, cluster)) => joined?,
             refusal = refusal_by_seeds(&machine.connections, &others) => return Err(refusal),
+            Some(()) = OptionFuture::from(machine.voter.as_deref().map(Voter::among_strangers)) => {
+                return Err(of_another_cluster(data));
+            }
         }
         if config.peering.is_some() {
             node.context.spawn(watch_for_limping(node.catalog.clone()));
@@ -121,11 +128,10 @@ impl Machine {
 
     fn open_catalog(&mut self, config: &Config, settings: &Settings) -> Result<Arc<dyn Catalog>> {
         Ok(match &config.peering {
-            None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
+            None => Arc::new(self.embedded.insert(Embedded::open(&config.data, self.store.clone())?).clone()),
             Some(peering) if peering.etcd.is_empty() => {
-                let has_history = was_claimed(&config.data);
-                let voter =
-                    self.voter.insert(Voter::open(&config.data, peering, self.connections.clone(), has_history)?);
+                let voter = Voter::open(&config.data, self.store.clone(), peering, self.connections.clone())?;
+                let voter = self.voter.insert(voter);
                 Arc::new(Etcd::new(Endpoints::Voters(voter.clone()), self.connections.tls.clone(), settings))
             }
             Some(peering) => {
@@ -183,6 +189,7 @@ fn settings(config: &Config) -> Result<Settings> {
     Ok(Settings {
         address: config.peering.as_ref().map_or(ADDRESS_ALONE.into(), |peering| peering.address.clone()),
         label: config.label.clone(),
+        zone: config.zone.clone(),
         incarnation: RandomState::new().hash_one(std::process::id()),
         unreachable_timeout: config.unreachable_timeout,
         busy_for: Arc::new(busy_for),

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::Result;
+use crate::backup::Backups;
 use crate::catalog::Catalog;
 use crate::catalog::lease::CatalogClient;
 use crate::commit::committer::Committer;
@@ -25,9 +25,9 @@ use crate::replication::copies::Replicator;
 use crate::replication::fetch::Fetcher;
 use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
-use crate::replication::scratch::ScratchWrites;
 use crate::transport::message::{Network, Reply, Request, Responder};
 use crate::transport::peers::Peers;
+use crate::{Error, Result};
 
 /// Each part knows only those that are listed before it.
 pub(crate) struct Node {
@@ -37,10 +37,10 @@ pub(crate) struct Node {
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub manifests: Arc<Manifests>,
-    pub scratch: Arc<ScratchWrites>,
     pub repair: Arc<Repair>,
     pub replicator: Arc<Replicator>,
     pub committer: Arc<Committer>,
+    pub backups: Backups,
     pub gatherer: Arc<Gatherer>,
     pub monitor: Monitor,
     pub answerers: RwLock<BTreeMap<&'static str, Box<Answerer>>>,
@@ -62,11 +62,11 @@ impl Node {
             let catalog = CatalogClient::new(&context, backend);
             let peers = Peers::new(&context, &catalog, network, node.clone());
             let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
-            let manifests = Manifests::new(&catalog, &fetcher);
-            let scratch = ScratchWrites::new(&context, &disk, &catalog, &peers);
-            let repair = Repair::new(&disk, &catalog, &peers, &fetcher, &manifests, &scratch);
-            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &repair, &scratch);
+            let manifests = Manifests::new(&catalog, &peers, &fetcher);
+            let repair = Repair::new(&disk, &catalog, &peers, &fetcher, &manifests);
+            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &repair);
             let committer = Committer::new(&context, &catalog, &peers, &manifests, &replicator);
+            let backups = Backups::new(&catalog, &fetcher, &manifests, &replicator, &committer);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&context, &disk, &catalog, &peers, &manifests, &repair);
             Node {
@@ -76,10 +76,10 @@ impl Node {
                 peers,
                 fetcher,
                 manifests,
-                scratch,
                 repair,
                 replicator,
                 committer,
+                backups,
                 gatherer,
                 monitor,
                 answerers: RwLock::default(),
@@ -100,18 +100,20 @@ impl Node {
         self.context.spawn(self.peers.clone().keep_connections_warm());
         self.context.spawn(self.repair.clone().keep_copies());
         self.context.spawn(self.repair.clone().keep_scrubbing());
-        self.context.spawn(self.scratch.clone().keep_collecting());
         Ok(())
     }
 
     async fn dispatch(&self, request: Request) -> Result<Reply> {
         Ok(match request {
             Request::Ping => Reply::Done,
+            Request::WithNews(..) => return Err(Error::Invalid("a request has news twice".into())),
             Request::Notice(notice) => self.catalog.take_notice(notice).map(|()| Reply::Done)?,
+            Request::Map(stamp) if self.catalog.view().map_stamp >= stamp => Reply::Done,
+            Request::Map(_) => self.catalog.refresh().await.map(|_| Reply::Done)?,
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
             Request::Holds { segments, map } => Reply::Held(self.repair.confirm(&segments, map).await?),
-            Request::ScratchWrites => Reply::ScratchWrites(self.scratch.running()),
+            Request::ScratchWrites => Reply::ScratchWrites(Default::default()),
             Request::Relay { requests, ping_timeout } => {
                 Reply::Relayed(self.peers.ask_each(requests, ping_timeout).await)
             }
@@ -138,6 +140,6 @@ impl Node {
 #[async_trait]
 impl Responder for Node {
     async fn answer(&self, request: Request) -> Reply {
-        self.dispatch(request).await.unwrap_or_else(Reply::Failed)
+        self.peers.answer(request, async |request| self.dispatch(request).await.unwrap_or_else(Reply::Failed)).await
     }
 }

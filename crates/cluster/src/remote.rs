@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::Result;
+use crate::etcd::recover::{RECOVER_METHOD, Recovered};
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
 use crate::transport::message::{Health, Network, Reply, Request};
@@ -27,6 +28,11 @@ impl Remote {
             Reply::Health(health) => Ok(health),
             other => Err(other.into_error(&self.address)),
         }
+    }
+
+    /// Founds the catalog anew from the best log that is left. It refuses unless most voters are silent.
+    pub async fn recover(&self) -> Result<Recovered> {
+        self.connections.invoke(&self.address, RECOVER_METHOD, ()).await?
     }
 
     /// Has the node at `address`, dead or alive, give up its shards and its vote. A live one then exits.

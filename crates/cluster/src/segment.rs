@@ -29,9 +29,16 @@ impl Place {
     }
 }
 
-/// Names a write in all of the cluster: the catalog's revision when it began, unless it is a [`crate::Scratch`].
+/// Names a write in all of the cluster: the catalog's revision when it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriteId(pub(crate) u64);
+
+impl WriteId {
+    /// Whether version 0.2 made it up for a shuffle's rows. What is left of those is garbage.
+    pub(crate) fn is_scratch(self) -> bool {
+        self.0 >> 63 == 1
+    }
+}
 
 /// Names immutable bytes. Any node can read them while their write runs or a snapshot that lists them is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,10 +59,10 @@ impl Segment {
         WriteId(self.0.owner)
     }
 
-    /// The shard whose holders keep the durable copies.
+    /// The shard whose holders keep the durable copies. A node whose map is yet to grow gets one that it knows.
     pub(crate) fn home(&self, shard_count: u32) -> Shard {
         match self.place() {
-            Place::Shard(shard) => shard,
+            Place::Shard(shard) => shard % shard_count,
             Place::Replicated => self.0.scatter() % shard_count,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use exact::{Code, Error, Result};
-use term_executor::{Batch, Part, Terms};
+use term_executor::{Batch, SourcePiece, Terms};
 
 /// Results up to this size may use the last part of the budget, so that large ones cannot crowd out a scenario's.
 const SMALL_BYTES: usize = 1 << 20;
@@ -17,6 +17,11 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// Whether more than half of it is taken.
+    pub fn is_short(&self) -> bool {
+        self.used_bytes.load(Ordering::Relaxed) > self.limit_bytes / 2
+    }
+
     pub fn new(limit_bytes: usize) -> Arc<Budget> {
         Arc::new(Budget { limit_bytes, used_bytes: AtomicUsize::new(0) })
     }
@@ -51,9 +56,9 @@ impl Held {
     }
 
     /// All its rows, for an executor.
-    pub(crate) fn parts(&self) -> Vec<Part> {
-        let encoded = self.segments.iter().map(|(_, terms)| Part::Terms(terms.clone()));
-        self.batches.iter().cloned().map(Part::Rows).chain(encoded).collect()
+    pub(crate) fn parts(&self) -> Vec<SourcePiece> {
+        let encoded = self.segments.iter().map(|(_, terms)| SourcePiece::Terms(terms.clone()));
+        self.batches.iter().cloned().map(SourcePiece::Rows).chain(encoded).collect()
     }
 
     /// Its rows, for one who pushed only batches.

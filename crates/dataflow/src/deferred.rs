@@ -11,19 +11,19 @@ use term_executor::{Batch, Dictionary};
 use crate::budget::Held;
 use crate::input::{Input, statistics};
 use crate::pools::Permit;
-use crate::step::{Executor, Step};
+use crate::stage_run::{Executor, StageRun};
 
 /// The most rows of a join's side that one run numbers in advance.
 const LOOKUP_ROWS_MAX: usize = 500_000;
 
-impl Step {
+impl StageRun {
     /// A step that gives numbers in place of some of these columns, and the dictionaries for those numbers.
     pub(crate) async fn deferred(
         &self,
         deferrable: &[Column],
         shards: &[Shard],
         permit: &Permit,
-    ) -> Result<(Step, Vec<Dictionary>)> {
+    ) -> Result<(StageRun, Vec<Dictionary>)> {
         // The term executor keeps a join's side factored by itself.
         if self.executor == Executor::Terms || self.waits_for_others() {
             return Ok((self.clone(), vec![]));
@@ -37,7 +37,7 @@ impl Step {
         };
         let (mut inputs, mut dictionaries) = ((*self.inputs).clone(), vec![]);
         for Lookup { plan, source, positions } in lookups {
-            let side = Step::new(self.dataflow.clone(), plan, &self.inputs, self.executor);
+            let side = StageRun::new(self.dataflow.clone(), plan, &self.inputs, self.executor);
             let (types, batches) = (side.types(), side.batches(side.start(shards, Some(permit)).await?));
             let numbering = async move {
                 let batches: Vec<Batch> = batches.try_collect().await?;
@@ -58,7 +58,7 @@ impl Step {
             inputs.insert(source, Input::Rows(Arc::new(Held::uncounted(vec![rows]))));
             dictionaries.extend(dictionary);
         }
-        Ok((Step::new(self.dataflow.clone(), plan, &inputs, self.executor), dictionaries))
+        Ok((StageRun::new(self.dataflow.clone(), plan, &inputs, self.executor), dictionaries))
     }
 
     /// Over how many runs like this one a plan's rows are spread.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Distribution, Source, Sources, Statistics};
-use cluster::Scratch;
 use exact::{Type, Value, Vector};
 use tables::{Found, Relation};
 use term_executor::Batch;
 
 use crate::budget::Held;
+use crate::exchange::Exchanger;
+use crate::scratch::ExchangeId;
 use crate::shards::ShardTask;
 
 /// Cheap to clone.
@@ -21,8 +22,11 @@ pub enum Input {
     Staged(Arc<Relation>),
     /// An earlier stage, whose rows were moved to the shards of their keys.
     Shuffled {
+        /// It lists no files.
         relation: Arc<Relation>,
-        _scratch: Arc<Scratch>,
+        exchange: ExchangeId,
+        /// Only the coordinator has it.
+        exchanger: Option<Arc<Exchanger>>,
     },
     Rows(Arc<Held>),
     /// An earlier stage that is run as it is read, a few shards at a time.
@@ -65,7 +69,7 @@ impl Input {
 }
 
 /// Of rows that are only counted.
-pub(crate) fn gathered_statistics(rows: u64, width: usize) -> Statistics {
+fn gathered_statistics(rows: u64, width: usize) -> Statistics {
     let columns = vec![ColumnStatistics { distinct: rows, nullable: true, range: None }; width];
     Statistics { rows, distribution: Distribution::Replicated, columns }
 }

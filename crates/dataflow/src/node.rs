@@ -1,7 +1,7 @@
 //! One node's means of running plans.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use algebra::Thresholds;
@@ -9,12 +9,13 @@ use cluster::{Cluster, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
 use tables::from_io;
-use term_executor::Batch;
+use term_executor::{Batch, Readers};
 
 use crate::budget::Budget;
+use crate::exchange::Hops;
 use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
-use crate::stand_in::StandIns;
+use crate::scratch::Scratch;
 
 /// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
 const MAX_SHUFFLES: usize = 2;
@@ -31,6 +32,8 @@ pub struct Dataflow {
     pub node: Arc<Node>,
     /// The most rows that are expected to be brought to one node, or copied to all, where a shuffle would do instead.
     pub gather_limit_rows: u64,
+    /// Of the exchanges that it coordinates.
+    pub hops: Hops,
     /// Those of the statement. They travel with each of its stages.
     pub thresholds: Thresholds,
 }
@@ -44,7 +47,9 @@ pub struct Node {
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
     pub(crate) shuffles: Queue,
-    pub(crate) stand_ins: StandIns,
+    pub(crate) scratch: Arc<Scratch>,
+    /// Set when the node starts to serve.
+    pub(crate) shuffler: OnceLock<table_executor::Shuffler>,
 }
 
 impl Node {
@@ -68,7 +73,8 @@ impl Node {
                 MAX_WAITING_SHUFFLES,
                 SHUFFLE_QUANTUM,
             ),
-            stand_ins: StandIns::new(share(4)),
+            scratch: Scratch::new(share(3), scratch.into()),
+            shuffler: OnceLock::new(),
         })
     }
 }
@@ -77,5 +83,10 @@ impl Dataflow {
     /// All the cluster's shards.
     pub fn shards(&self) -> Vec<Shard> {
         (0..self.cluster.shard_count()).collect()
+    }
+
+    /// Who may come to read the segments of terms that are made now.
+    pub(crate) fn readers(&self) -> Readers {
+        if self.cluster.is_upgraded() { Readers::Upgraded } else { Readers::All }
     }
 }

@@ -9,9 +9,10 @@
 //!
 //! Work that is shared may fail for the sake of one output. The others are then run by themselves.
 
-use algebra::{Fresh, Goal, Plan, Source, Subsumption, subsume};
-use exact::{Code, Error, Result};
+use algebra::{Distribution, Fresh, Goal, Plan, Source, Subsumption, subsume};
+use exact::{Code, Error, Expr, Result, Type};
 use futures::{StreamExt, TryStreamExt, stream};
+use tables::Relation;
 use term_executor::Layout;
 
 use crate::input::Inputs;
@@ -90,6 +91,45 @@ impl Dataflow {
             materialized => materialized?,
         };
         Ok(materialized.remove(0).all())
+    }
+
+    /// Stores rows that can be a further layer of `relation`: they lie as its own do, and have their columns where its
+    /// segments have them. An aggregate at the top gives each group once in a shard, even if it is additive.
+    pub async fn store_beside(
+        &self,
+        relation: &Relation,
+        mut plan: Plan,
+        mut layout: Layout,
+        inputs: &Inputs,
+        storing: &Storing,
+    ) -> Result<Stored> {
+        let mut place = Vec::from_iter(0..relation.types.len());
+        if let Some(positions) = &relation.positions {
+            let (own, mut fresh) = (plan.columns(), Fresh::after([&plan]));
+            let mut columns = vec![];
+            for stored in 0..positions.iter().map(|position| position + 1).max().unwrap_or(0) {
+                columns.push(match positions.iter().position(|position| *position == stored) {
+                    Some(position) => own[position],
+                    None => fresh.column(Type::Bool),
+                });
+                if !positions.contains(&stored) {
+                    plan = plan.extend(columns[stored], Expr::null(Type::Bool));
+                }
+            }
+            (plan, layout, place) = (plan.keep(columns), layout.moved_to(positions), positions.to_vec());
+        }
+        let goal = match relation.statistics.distribution {
+            Distribution::Sharded { key, .. } => Goal::StoreSharded(key.map(|key| place[key])),
+            Distribution::Replicated => Goal::Merge,
+            Distribution::Scattered { .. } => unreachable!("terms are in shards or replicated"),
+        };
+        let sink = Sink { layout, rest: None, rows_max: u64::MAX };
+        let stored = self.materialize(&[(&plan, &sink)], goal, inputs, storing).await?.remove(0).all();
+        let stored = if relation.positions.is_some() { stored.select(&place) } else { stored };
+        match relation.can_stack(&stored.relation) {
+            true => Ok(stored),
+            false => Err(Error::new(Code::DECLINED, "its new terms would not lie where its old ones do")),
+        }
     }
 
     /// The tasks in groups that share a scan. Only the first of a group is large, or their memory would add up.

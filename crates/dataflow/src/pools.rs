@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cluster::StatementId;
+use cluster::{LatencyClass, StatementId};
 use exact::{Code, Error, Result};
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -96,13 +96,20 @@ impl PriorityPool {
     pub fn stream<T: Send + 'static>(
         &self,
         permit: Permit,
-        mut items: BoxStream<'static, Result<T>>,
+        items: BoxStream<'static, Result<T>>,
     ) -> BoxStream<'static, Result<T>> {
         let mut permit = Some(permit);
+        self.stream_without_permit(items.inspect(move |_| drop(permit.take())).boxed())
+    }
+
+    /// The same for a stream whose memory is bounded in some other way.
+    pub fn stream_without_permit<T: Send + 'static>(
+        &self,
+        mut items: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
         let (sender, receiver) = mpsc::channel(READ_AHEAD);
         let job = self.spawn(async move {
             while let Some(item) = items.next().await {
-                permit.take();
                 let last = item.is_err();
                 if sender.send(item).await.is_err() || last {
                     break;
@@ -119,6 +126,11 @@ impl PriorityPool {
         });
         items.boxed()
     }
+}
+
+/// For the work on rows that an exchange has under way.
+pub(crate) fn transit_priority(latency: LatencyClass) -> Priority {
+    if latency == LatencyClass::Interactive { Priority::Scan } else { Priority::Bulk }
 }
 
 /// Starts a job that mostly waits for other nodes. It is not demoted with its statement, so that it keeps its timers.

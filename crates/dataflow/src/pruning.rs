@@ -1,13 +1,12 @@
 //! Leaving out the shards in which a stage can find no row. Files are left out as a run opens them.
 
-use algebra::{Distribution, Selection, Source};
+use algebra::{Selection, Source};
 use cluster::Shard;
-use exact::Value;
-use tables::{Format, Relation, shard_of};
+use tables::Format;
 
-use crate::step::Step;
+use crate::stage_run::StageRun;
 
-impl Step {
+impl StageRun {
     /// The shards for which the stage must run. There is at least one, since a total has a row even for no rows.
     pub fn shards_needed(&self) -> Vec<Shard> {
         let all = self.dataflow.shards();
@@ -17,7 +16,12 @@ impl Step {
         }
         for (source, input) in self.inputs.iter() {
             let Some(relation) = input.relation().filter(|relation| !relation.is_replicated()) else { continue };
-            match selected_shards(relation, &Selection::of(&self.plan, source), all.len() as u32) {
+            let selected = match &relation.external {
+                Some(external) => self.shards_of_external(source, external),
+                None if relation.format == Format::Terms => None,
+                None => relation.selected_shards(&Selection::of(&self.plan, source), all.len() as u32),
+            };
+            match selected {
                 Some(shards) => needed.extend(shards),
                 None => return all,
             }
@@ -29,16 +33,4 @@ impl Step {
         needed.dedup();
         needed
     }
-}
-
-/// The shards of a table that may have a selected row. None stands for all.
-fn selected_shards(relation: &Relation, selection: &Selection, shard_count: u32) -> Option<Vec<Shard>> {
-    let Distribution::Sharded { key, split } = &relation.statistics.distribution else { return None };
-    if relation.format != Format::Parquet {
-        return None;
-    }
-    let values = selection.values_at((*key)?)?;
-    let is_split = |value: &Value| split.iter().any(|heavy| heavy.compare(value).is_eq());
-    (!values.iter().any(is_split))
-        .then(|| values.iter().map(|value| shard_of(value.stable_hash(), shard_count)).collect())
 }

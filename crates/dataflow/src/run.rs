@@ -1,17 +1,17 @@
 //! Running a plan's stages one after the other.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
+use algebra::{Goal, Plan, Runs, Source, Stage, StagedPlan};
 use exact::Result;
 use futures::FutureExt;
 use term_executor::Trace;
 
+use crate::exchange::Exchanger;
 use crate::input::{Input, Inputs, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::shards::ShardTask;
-use crate::stand_in;
-use crate::step::{Executor, Step, scans};
+use crate::stage_run::{Executor, StageRun, scans};
 
 /// A plan that is running.
 pub struct Flow {
@@ -32,22 +32,8 @@ pub struct RunReport {
 impl Dataflow {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
-        self.run_stages(stages, inputs, executor).await
-    }
-
-    /// As `run`, but if a shuffle is overdue or fails, the plan is also run without one (see `stand_in`).
-    pub async fn run_or_gather(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let unstaged = stand_in::reads_shards(&inputs).then(|| plan.clone());
-        let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
-        match unstaged.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
-            Some(plan) => self.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
-            None => self.run_stages(stages, inputs, executor).await,
-        }
-    }
-
-    pub(crate) async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let (last, mut report) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
+        let StagedPlan { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
+        let (last, mut report) = self.run_to_last(stages, inputs, executor, Goal::Answer, &mut Weak::new()).await?;
         let (batches, trace) = last.on_all_cores().stream().await?;
         report.traces.push(trace);
         Ok(Flow { batches, report })
@@ -60,7 +46,8 @@ impl Dataflow {
         let staged = self.stage(plan, inputs, Goal::Answer)?;
         let moves_rows = staged.stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }));
         for (number, stage) in staged.stages.iter().enumerate() {
-            let needed = Step::new(self.clone(), stage.plan.clone(), inputs, Executor::Tables).shards_needed().len();
+            let needed =
+                StageRun::new(self.clone(), stage.plan.clone(), inputs, Executor::Tables).shards_needed().len();
             lines.push(match (&stage.runs, cluster.shard_count(), cluster.node_count()) {
                 (Runs::Once, ..) => format!("Stage {number}, once"),
                 (_, shards, _) if needed < shards as usize && !moves_rows => {
@@ -77,23 +64,26 @@ impl Dataflow {
         Ok(lines)
     }
 
-    pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Staged> {
-        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows, self.thresholds)
+    pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<StagedPlan> {
+        // A node of version 0.2 cannot take part in an exchange.
+        let gather_limit_rows = if self.cluster.is_upgraded() { self.gather_limit_rows } else { u64::MAX };
+        algebra::stage(plan, &statistics(inputs), goal, gather_limit_rows, self.thresholds)
     }
 
-    /// Runs all stages but the last, which it returns ready to run.
+    /// Runs all stages but the last, which it returns ready to run. Shuffles whose rows may meet share an exchanger.
     pub(crate) async fn run_to_last(
         &self,
         mut stages: Vec<Stage>,
         mut inputs: Inputs,
         executor: Executor,
         goal: Goal,
-    ) -> Result<(Step, RunReport)> {
+        shared: &mut Weak<Exchanger>,
+    ) -> Result<(StageRun, RunReport)> {
         let mut report = RunReport { nodes: 1, traces: vec![] };
         stages.reverse();
         loop {
             let Stage { plan, runs } = stages.pop().expect("a plan has a last stage");
-            let step = Step::new(self.clone(), plan, &inputs, executor);
+            let step = StageRun::new(self.clone(), plan, &inputs, executor);
             let step = if goal == Goal::Answer { step } else { step.in_background() };
             if stages.is_empty() {
                 return Ok((step, report));
@@ -104,7 +94,9 @@ impl Dataflow {
                     step.on_all_cores().collect(&[]).await.map(|(rows, trace)| (Input::Rows(Arc::new(rows)), trace))?
                 }
                 Runs::Shuffled { key } => {
-                    let (result, nodes) = self.shuffle(step, key).await?;
+                    let exchanger = shared.upgrade().unwrap_or_default();
+                    *shared = Arc::downgrade(&exchanger);
+                    let (result, nodes) = self.shuffle(&exchanger, step, key).boxed().await?;
                     report.nodes = report.nodes.max(nodes);
                     (result, None)
                 }

@@ -16,7 +16,7 @@ use cluster::{AnyTask, Shard};
 use exact::{Result, Type};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tables::{decode, encode, from_cluster, to_cluster};
+use tables::{decode, encode, to_cluster};
 use term_executor::{Encoder, Layout, Trace};
 
 use crate::budget::Held;
@@ -24,17 +24,17 @@ use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
 use crate::pools::{Priority, coordinate};
 use crate::release::Release;
-use crate::step::{Executor, Step, StepRequest, scan_part};
+use crate::stage_run::{Executor, StageRun, StepRequest, scan_part};
 use crate::tasks::Request;
-use crate::wire::Packed;
+use crate::wire::SentRows;
 
 /// A wave should fill one in this many parts of the node's memory for results in transit.
 const WAVE_ONE_IN: usize = 8;
 /// For estimates: between a number and a short text.
-pub(crate) const VALUE_BYTES: usize = 12;
+const VALUE_BYTES: usize = 12;
 
 pub struct ShardTask {
-    step: Step,
+    step: StageRun,
     combine: Option<Plan>,
     /// What `combine` calls this stage's rows.
     source: Source,
@@ -49,7 +49,7 @@ pub struct Output {
 }
 
 impl ShardTask {
-    pub(crate) fn new(mut step: Step, mut combine: Option<Plan>, source: Source, is_encoded: bool) -> ShardTask {
+    pub(crate) fn new(mut step: StageRun, mut combine: Option<Plan>, source: Source, is_encoded: bool) -> ShardTask {
         // The term executor leaves an additive aggregate's groups apart, and here fewer rows are the whole point. The table
         // executor merges them as far as its memory allows.
         let by_terms = if is_encoded {
@@ -89,7 +89,7 @@ impl ShardTask {
     /// The rows of all these shards, and how many nodes made them.
     pub async fn gather(self: Arc<Self>, shards: &[Shard]) -> Result<(Output, usize)> {
         let latency = self.step.latency();
-        let complete = self.step.dataflow.cluster.gather(self.clone(), shards, latency).await.map_err(from_cluster)?;
+        let complete = self.step.dataflow.gather(&[&self.step], || self.clone(), shards, latency).await?;
         let nodes = complete.node_count();
         let outputs = complete.into_outputs();
         Ok((if self.is_encoded { self.combined(outputs).await? } else { self.concat(outputs) }, nodes))
@@ -127,21 +127,21 @@ impl ShardTask {
         let inputs = Inputs::from([(self.source.clone(), Input::Rows(Arc::new(whole.rows)))]);
         // Plain rows are in memory already and need no spilling, so the term executor serves for any stage.
         let executor = if self.is_encoded { Executor::Tables } else { Executor::Terms };
-        let step = Step::new(self.step.dataflow.clone(), plan.clone(), &inputs, executor);
+        let step = StageRun::new(self.step.dataflow.clone(), plan.clone(), &inputs, executor);
         let step = if self.step.priority == Priority::Bulk { step.in_background() } else { step };
         Ok(Output { trace: whole.trace, ..self.output(&step, &[]).await? })
     }
 
     /// The rows of one run of the stage, or of the plan that combines them.
-    async fn output(&self, step: &Step, shards: &[Shard]) -> Result<Output> {
+    async fn output(&self, step: &StageRun, shards: &[Shard]) -> Result<Output> {
         if !self.is_encoded {
             return step.collect(shards).await.map(|(rows, trace)| Output { rows, trace });
         }
         let permit = step.pool().permit(false).await?;
         let mut batches = step.batches(step.start(shards, Some(&permit)).await?);
-        let mut encoder = Encoder::new(&step.types(), &Layout::default());
+        let mut encoder = Encoder::new(&step.types(), &Layout::default(), step.dataflow.readers());
         let mut rows = step.dataflow.node.transit.hold();
-        let release = Release::around(&step.inputs);
+        let release = Release::around(step);
         let encoding = async move {
             while let Some(batch) = batches.try_next().await? {
                 encoder.push(&batch).into_iter().try_for_each(|segment| rows.push_segment(segment))?;
@@ -193,11 +193,11 @@ impl cluster::Task for ShardTask {
     }
 
     fn encode_output(&self, output: Output) -> cluster::Result<Bytes> {
-        Ok(encode(&(Packed::new(&output.rows).map_err(to_cluster)?, output.trace)))
+        Ok(encode(&(SentRows::new(&output.rows).map_err(to_cluster)?, output.trace)))
     }
 
     fn decode_output(&self, output: Bytes) -> cluster::Result<Output> {
-        let (packed, trace): (Packed, _) = decode(&output).map_err(to_cluster)?;
+        let (packed, trace): (SentRows, _) = decode(&output).map_err(to_cluster)?;
         Ok(Output { rows: packed.unpack(self.step.dataflow.node.transit.hold()).map_err(to_cluster)?, trace })
     }
 }

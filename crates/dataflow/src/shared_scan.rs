@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use crate::input::Inputs;
 use crate::node::Batches;
 use crate::pools::Permit;
-use crate::step::{Executor, Started, Step, positions_read, scans};
+use crate::stage_run::{Executor, StageRun, Started, scans};
 
 /// Reads the table, and must be polled beside the plans. If it fails, their rows are incomplete.
 pub(crate) type SharedScan = BoxFuture<'static, Result<()>>;
@@ -28,14 +28,14 @@ pub(crate) type SharedScan = BoxFuture<'static, Result<()>>;
 pub(crate) fn largest_table<'a>(plan: &Plan, inputs: &'a Inputs) -> Option<&'a Source> {
     let tables = inputs.iter().filter(|(source, input)| {
         let is_table =
-            input.relation().is_some_and(|relation| relation.format == Format::Parquet && !relation.is_replicated());
+            input.relation().is_some_and(|relation| relation.format != Format::Terms && !relation.is_replicated());
         is_table && scans(plan, source) > 0
     });
     let (largest, _) = tables.max_by_key(|(_, input)| input.rows())?;
     (scans(plan, largest) == 1).then_some(largest)
 }
 
-impl Step {
+impl StageRun {
     fn largest_table(&self) -> Option<&Source> {
         largest_table(&self.plan, &self.inputs)
     }
@@ -43,13 +43,13 @@ impl Step {
 
 /// The rows of each step. Those whose largest table is that of the first are fed by the shared scan.
 pub(crate) async fn start_together(
-    steps: &[Step],
+    steps: &[StageRun],
     shards: &[Shard],
     permit: &Permit,
 ) -> Result<(SharedScan, Vec<Batches>)> {
-    let is_fed = |step: &&Step| step.largest_table() == steps[0].largest_table();
+    let is_fed = |step: &&StageRun| step.largest_table() == steps[0].largest_table();
     let table = steps[0].largest_table().filter(|_| steps.iter().filter(is_fed).count() > 1);
-    let read = |table| steps.iter().filter(is_fed).flat_map(move |step| positions_read(&step.plan, table));
+    let read = |table| steps.iter().filter(is_fed).flat_map(move |step| step.plan.positions_read(table));
     let mut positions = Vec::from_iter(table.into_iter().flat_map(read));
     positions.sort_unstable();
     positions.dedup();
@@ -68,10 +68,11 @@ pub(crate) async fn start_together(
     }
     let Some(table) = table else { return Ok((future::ok(()).boxed(), rows)) };
 
-    let (Step { dataflow, inputs, .. }, mut fresh) = (&steps[0], Fresh::default());
+    let (StageRun { dataflow, inputs, .. }, mut fresh) = (&steps[0], Fresh::default());
     let types = &inputs[table].relation().expect("a table is stored").types;
     let columns = positions.iter().map(|position| (*position, fresh.column(types[*position]))).collect();
-    let reading = Step::new(dataflow.clone(), Plan::Scan { source: table.clone(), columns }, inputs, Executor::Tables);
+    let reading =
+        StageRun::new(dataflow.clone(), Plan::Scan { source: table.clone(), columns }, inputs, Executor::Tables);
     let Started::Tables(batches) = reading.start(shards, Some(permit)).await? else {
         unreachable!("the table executor was asked for")
     };

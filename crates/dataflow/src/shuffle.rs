@@ -1,92 +1,148 @@
 //! A stage whose rows go to other shards.
 //!
-//! An [`Exchange`] moves the rows, and each node stages those of its shards as segments of a [`cluster::Scratch`] write,
-//! which needs no catalog. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and
-//! a node that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so a
-//! scenario does not rely on a shuffle alone (see `stand_in`).
+//! An [`Exchange`] moves the rows, and each shard's node keeps its own as scratch. The next stage reads them like any
+//! sharded relation, but only on those nodes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Weak};
 
-use algebra::Distribution;
+use algebra::{Distribution, Goal, Plan, Runs, Source, Stage};
 use async_trait::async_trait;
-use bytes::Bytes;
-use cluster::{LatencyClass, Place, Shard, WriteId};
-use exact::{Code, Result, Type};
+use cluster::{Complete, LatencyClass, Shard};
+use exact::{Result, Type};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tables::{Format, Relation, from_cluster, shards_of};
-use term_executor::{Batch, Encoder, Layout, Terms};
+use table_executor::AddressedRows;
+use tables::{Relation, from_cluster, shards_of};
+use term_executor::{Batch, Summary};
 
-use crate::exchange::{Attempt, Exchange, Outgoing};
-use crate::input::Input;
-use crate::node::Dataflow;
-use crate::pools::Priority;
-use crate::staging::{Staging, Written};
-use crate::step::{Step, StepRequest};
+use crate::exchange::{Arrival, Exchange, Exchanger, Sources, Transfer};
+use crate::input::{Input, Inputs, statistics};
+use crate::node::{Batches, Dataflow};
+use crate::pools::{Priority, transit_priority};
+use crate::scratch::Slot;
+use crate::stage_run::{Executor, StageRun, StepRequest};
 use crate::wire::{from_arrow, to_arrow};
 
-/// Attempts go on until the statement's timeout, counted from the first failure. But they may be long, and two nodes may
-/// be lost one after the other, so there are at least this many.
-const ATTEMPTS_MIN: u32 = 4;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Moving more keeps a node so busy that it answers pings late, and would be dear to repeat.
+const HASTY_ROWS_A_NODE_MAX: u64 = 250_000;
+/// Fewer rows than this may as well pass through the coordinator.
+const MANY_ROWS: u64 = 1_000_000;
 
-/// Those after so many are patient even if an analyst waits, since the nodes may only be busy.
-const HASTY_ATTEMPTS_MAX: u32 = 2;
+/// A stage that runs for each shard, as the source of an exchange.
+#[derive(Serialize, Deserialize)]
+pub struct StageSource(StepRequest);
+
+impl StageSource {
+    fn new(step: &StageRun, exchanger: &Exchanger) -> Result<StageSource> {
+        exchanger.keep_readable(&step.inputs);
+        step.request().map(StageSource)
+    }
+
+    /// One shard's rows, after `then`, which is given the stage's priority and threads.
+    pub async fn rows<T: Send + 'static>(
+        self,
+        dataflow: &Dataflow,
+        shard: Shard,
+        then: impl FnOnce(Batches) -> BoxStream<'static, Result<T>>,
+    ) -> Result<BoxStream<'static, Result<T>>> {
+        let step = self.0.resolve(dataflow).await?;
+        let permit = step.pool().permit(false).await?;
+        let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
+        Ok(step.pool().stream(permit, then(batches)))
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sending {
-    step: StepRequest,
+    source: StageSource,
     key: usize,
+    shards: u32,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Receiving {
-    write: WriteId,
     types: Vec<Type>,
-    key: usize,
-    latency: LatencyClass,
+    priority: Priority,
 }
 
 impl Dataflow {
-    /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
-    pub(crate) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
+    /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes have them.
+    pub(crate) async fn shuffle(
+        &self,
+        exchanger: &Arc<Exchanger>,
+        step: StageRun,
+        key: usize,
+    ) -> Result<(Input, usize)> {
         let _permit = self.node.shuffles.permit().await?;
-        let scratch = Arc::new(self.cluster.begin_scratch().map_err(from_cluster)?);
         let types = step.types();
-
-        let (mut attempts, mut first_failure) = (1, None);
-        let reports = loop {
-            let latency = if attempts <= HASTY_ATTEMPTS_MAX { step.latency() } else { LatencyClass::Batch };
-            let attempt = Attempt::<Repartition> {
-                types: types.clone(),
-                holders: self.call_the_roll(latency).await?,
-                latency,
-                sending: Sending { step: step.request()?, key },
-                receiving: Receiving { write: scratch.id(), types: types.clone(), key, latency },
-            };
-            match self.exchange(self, attempt).await {
-                Err(error) if error.code == Code::UNREACHABLE => {
-                    let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
-                    if attempts >= ATTEMPTS_MIN && failing_for >= self.cluster.timeout() {
-                        return Err(error);
-                    }
-                    tracing::warn!(%error, "a shuffle is tried again");
-                    metrics::counter!("whatif_shuffle_retries_total").increment(1);
-                    tokio::time::sleep(RETRY_AFTER * (attempts - 1)).await;
-                    attempts += 1;
-                }
-                outcome => break outcome?,
-            }
+        let rows_a_node =
+            algebra::estimate_rows(&step.plan, &statistics(&step.inputs)) as u64 / self.cluster.node_count() as u64;
+        let latency = if rows_a_node > HASTY_ROWS_A_NODE_MAX { LatencyClass::Batch } else { step.latency() };
+        let source = StageSource::new(&step, exchanger)?;
+        let transfer = Transfer::<Repartition> {
+            types: types.clone(),
+            sources: Sources::Shards,
+            is_repeatable: !step.plan.contains(&depends_on_order),
+            latency,
+            sending: Sending { source, key, shards: self.cluster.shard_count() },
+            receiving: Receiving { types: types.clone(), priority: transit_priority(step.latency()) },
         };
-        let mut written = Written::default();
-        let nodes = reports.len();
-        reports.into_iter().for_each(|report| written.append(report));
-        metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
-        let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
-        let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
-        Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, nodes))
+        let (exchange, reports) = exchanger.exchange(self, transfer).await?;
+        let mut summary = Summary::default();
+        reports.iter().for_each(|report| summary.merge(report));
+        let relation =
+            Relation::without_files(types, Distribution::Sharded { key: Some(key), split: vec![] }, &summary);
+        let input = Input::Shuffled { relation: Arc::new(relation), exchange, exchanger: Some(exchanger.clone()) };
+        Ok((input, reports.len().min(self.cluster.node_count())))
+    }
+
+    /// If an optimised plan's rows are many, and each shard makes its own: runs all that comes before, and gives them as a
+    /// source for that exchanger. Otherwise it runs nothing.
+    pub async fn run_to_source(&self, plan: Plan, inputs: Inputs) -> Result<Option<(StageSource, Arc<Exchanger>)>> {
+        let is_many = algebra::estimate_rows(&plan, &statistics(&inputs)) as u64 >= self.thresholds.shrink(MANY_ROWS);
+        let mut stages = self.stage(plan, &inputs, Goal::Answer)?.stages;
+        let last = stages.pop().expect("a plan has a last stage").plan;
+        let source = Source::Stage(stages.len().saturating_sub(1) as u32);
+        let Some(Stage { plan, runs: Runs::PerShard { combine: None } }) = stages.last_mut() else { return Ok(None) };
+        let gathered = Plan::Scan { source, columns: plan.columns().into_iter().enumerate().collect() };
+        if !is_many || gathered.keep(last.columns()) != last {
+            return Ok(None);
+        }
+        *plan = plan.take().keep(last.columns());
+        let mut shared = Weak::new();
+        let (step, _) = self.run_to_last(stages, inputs, Executor::Tables, Goal::Answer, &mut shared).await?;
+        let exchanger = shared.upgrade().unwrap_or_default();
+        Ok(Some((StageSource::new(&step.in_background(), &exchanger)?, exchanger)))
+    }
+
+    /// Gathers a task that runs these steps. Shuffled rows that turn out to be lost are made again, and so is the task.
+    pub(crate) async fn gather<T: cluster::Task>(
+        &self,
+        steps: &[&StageRun],
+        task: impl Fn() -> Arc<T>,
+        shards: &[Shard],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
+        let exchanger = steps.iter().flat_map(|step| step.inputs.values()).find_map(|input| match input {
+            Input::Shuffled { exchanger, .. } => exchanger.as_ref(),
+            _ => None,
+        });
+        match exchanger {
+            Some(exchanger) => exchanger.gather(task, shards, latency).await,
+            None => self.cluster.gather(task(), shards, latency).await.map_err(from_cluster),
+        }
+    }
+}
+
+/// Whether the operator may give other values when its rows come in another order.
+fn depends_on_order(plan: &Plan) -> bool {
+    match plan {
+        Plan::Aggregate { aggregates, .. } => {
+            aggregates.iter().any(|(_, aggregate)| matches!(aggregate.ty, Type::Float4 | Type::Float8))
+        }
+        _ => matches!(plan, Plan::Window { .. } | Plan::Limit { .. }),
     }
 }
 
@@ -97,61 +153,56 @@ pub(crate) struct Repartition;
 impl Exchange for Repartition {
     const KIND: &'static str = "shuffle";
     const SENDING_MAX: usize = 1;
-    const BATCH_ROWS: usize = table_executor::BATCH_ROWS;
+    const IS_DURABLE: bool = false;
     type Worker = Dataflow;
     type Sending = Sending;
     type Receiving = Receiving;
-    type Report = Written;
+    type Report = Summary;
 
-    async fn send(dataflow: Dataflow, Sending { step, key }: Sending, shard: Shard) -> Result<Outgoing> {
-        let step = step.resolve(&dataflow).await?;
-        let permit = step.pool().permit(false).await?;
-        let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
-        let shards = dataflow.cluster.shard_count();
-        let addressed = batches.map_ok(move |batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards)));
-        Ok(step.pool().stream(permit, addressed.boxed()))
+    async fn send(dataflow: Dataflow, sending: Sending, shard: Shard) -> Result<AddressedRows> {
+        let Sending { source, key, shards } = sending;
+        let address = move |batch: Batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards));
+        source.rows(&dataflow, shard, |batches| batches.map_ok(address).boxed()).await
     }
 
-    async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
-        dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, rows)).await
-    }
-}
-
-async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executor::Batches) -> Result<Written> {
-    let Receiving { write, types, key, latency } = receiving;
-    let shards = dataflow.cluster.shard_count();
-    let mut staging =
-        Staging::new(Dataflow { cluster: dataflow.cluster.with_latency_class(latency), ..dataflow }, write);
-    let mut push = async |shard, segment: Bytes| {
-        let rows = Terms::open(segment.clone())?.rows() as u64;
-        staging.push(Place::Shard(shard), &segment, rows).await
-    };
-    let mut encoders = BTreeMap::new();
-    while let Some(batch) = rows.try_next().await? {
-        for (shard, share) in by_shard(&from_arrow(&batch, &types), key, shards) {
-            let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::default()));
-            for segment in encoder.push(&share) {
-                push(shard, segment).await?;
+    async fn receive(
+        dataflow: Dataflow,
+        Receiving { types, priority }: Receiving,
+        arrival: Arrival,
+    ) -> Result<Summary> {
+        let Arrival { mut rows, shards, origin } = arrival;
+        let scratch = dataflow.node.scratch.clone();
+        let keeping = async move {
+            let mut writers = BTreeMap::from_iter(shards.iter().map(|shard| (*shard, scratch.writer(&types))));
+            while let Some((batch, shards)) = rows.try_next().await? {
+                for (shard, share) in by_shard(&from_arrow(&batch, &types), &shards) {
+                    writers.get_mut(&shard).expect("only this node's rows arrive").push(&share)?;
+                }
+                // The senders may never keep it waiting, and other work shares this thread.
+                tokio::task::yield_now().await;
             }
-        }
+            let mut summary = Summary::default();
+            for (shard, writer) in writers {
+                summary.merge(&writer.keep(origin, Slot::Shard(shard))?);
+            }
+            Ok(summary)
+        };
+        dataflow.node.pools.of(priority).spawn(keeping).await
     }
-    let mut summary = term_executor::Summary::default();
-    for (shard, encoder) in encoders {
-        let (last, own) = encoder.finish();
-        summary.merge(&own);
-        if let Some(segment) = last {
-            push(shard, segment).await?;
-        }
-    }
-    staging.finish(summary).await
 }
 
-fn by_shard(batch: &Batch, key: usize, shards: u32) -> Vec<(Shard, Batch)> {
-    let mut rows_by_shard = vec![vec![]; shards as usize];
-    for (shard, row) in shards_of(&batch.columns[key], shards).into_iter().zip(0..) {
-        rows_by_shard[shard as usize].push(row);
+/// The rows of each shard that has any, in their order. `shards` has that of each row.
+pub fn by_shard(batch: &Batch, shards: &[Shard]) -> Vec<(Shard, Batch)> {
+    let Some((&first, &last)) = shards.iter().min().zip(shards.iter().max()) else { return vec![] };
+    if first == last {
+        return vec![(first, batch.clone())];
+    }
+    let mut rows_by_shard = vec![vec![]; (last - first) as usize + 1];
+    for (shard, row) in shards.iter().zip(0..) {
+        rows_by_shard[(shard - first) as usize].push(row);
     }
     let share =
         |rows: &[u32]| Batch { rows: rows.len(), columns: batch.columns.iter().map(|c| c.take(rows)).collect() };
-    (0..).zip(&rows_by_shard).filter(|(_, rows)| !rows.is_empty()).map(|(shard, rows)| (shard, share(rows))).collect()
+    let filled = (first..).zip(&rows_by_shard).filter(|(_, rows)| !rows.is_empty());
+    filled.map(|(shard, rows)| (shard, share(rows))).collect()
 }

@@ -1,14 +1,14 @@
 //! A last stage whose rows become segments of terms, on the nodes that made them.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use algebra::{Distribution, Goal, Plan};
 use arrow::buffer::BooleanBuffer;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Place, Shard, Staged, WriteId};
+use cluster::{AnyTask, LatencyClass, Place, Shard, Staged, WriteId};
 use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
@@ -21,8 +21,8 @@ use crate::input::{Input, Inputs};
 use crate::node::{Batches, Dataflow};
 use crate::release::Release;
 use crate::shared_scan::start_together;
+use crate::stage_run::{Executor, StageRun, StepRequest};
 use crate::staging::{Staging, Written};
-use crate::step::{Executor, Step, StepRequest};
 use crate::tasks::{Job, JobTask, Request};
 
 /// Takes the share of the work that is done, from 0 to 1.
@@ -110,21 +110,27 @@ impl Dataflow {
     ) -> Result<Vec<Materialized>> {
         let mut last_steps = vec![];
         let mut distributions = vec![];
+        let mut exchanger = Weak::new();
         for (plan, sink) in plans {
             let is_terms =
                 |source| inputs.get(source).and_then(Input::relation).is_none_or(|it| it.format == Format::Terms);
             let executor = if plan.sources().iter().all(is_terms) { Executor::Terms } else { Executor::Tables };
-            let staged = self.stage((*plan).clone(), inputs, goal)?;
-            let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
+            let mut staged = self.stage((*plan).clone(), inputs, goal)?;
+            if let (Goal::StoreSharded(_), Some(last)) = (goal, staged.stages.last_mut()) {
+                merge_like_terms(&mut last.plan);
+            }
+            let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal, &mut exchanger).await?;
             last_steps.push((step, (*sink).clone()));
             distributions.push(staged.distribution);
         }
-        let job = Store::new(last_steps.clone(), storing.clone());
+        let job = || Store::new(last_steps.clone(), storing.clone());
         let written = match distributions[0] {
-            Distribution::Replicated => job.write(None).await?,
-            Distribution::Sharded { .. } => {
-                let reports = JobTask::new(self.clone(), job).spread(&self.cluster, &self.shards()).await?;
-                Store::merge(reports).remove(0).written
+            Distribution::Replicated => job().write(None).await?,
+            _ => {
+                let steps = Vec::from_iter(last_steps.iter().map(|(step, _)| step));
+                let task = || JobTask::new(self.clone(), job());
+                let reports = self.gather(&steps, task, &self.shards(), LatencyClass::Batch).await?;
+                Store::merge(reports.into_outputs()).remove(0).written
             }
         };
         let files = written.iter().flatten().flat_map(Written::files);
@@ -135,6 +141,15 @@ impl Dataflow {
             materialized.push(Materialized { types: step.types(), distribution, chosen, rest });
         }
         Ok(materialized)
+    }
+}
+
+/// The term executor leaves the parts of an additive aggregate's group apart if they come from different segments.
+fn merge_like_terms(plan: &mut Plan) {
+    match plan {
+        Plan::Aggregate { additive, .. } => *additive = false,
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } => merge_like_terms(input),
+        _ => {}
     }
 }
 
@@ -155,7 +170,7 @@ type RowsByShard = Arc<Mutex<HashMap<Place, u64>>>;
 
 /// Stores what the last steps of some plans give for each shard.
 pub struct Store {
-    steps: Vec<(Step, Sink)>,
+    steps: Vec<(StageRun, Sink)>,
     storing: Storing,
     /// By all of this node's shards, which lets it give up early.
     written_bytes: Arc<AtomicU64>,
@@ -172,7 +187,7 @@ pub struct Report {
 }
 
 impl Store {
-    fn new(steps: Vec<(Step, Sink)>, storing: Storing) -> Store {
+    fn new(steps: Vec<(StageRun, Sink)>, storing: Storing) -> Store {
         let written_rows = steps.iter().map(|_| Arc::default()).collect();
         Store { steps, storing, written_bytes: Arc::default(), written_rows, shards_done: AtomicU32::new(0) }
     }
@@ -190,7 +205,9 @@ impl Store {
             let layouts = [&sink.layout, sink.rest.as_ref().unwrap_or(&sink.layout)];
             writers.push(Writer {
                 choice: sink.rest.as_ref().map(|_| narrow.types().len() - dictionaries.len() - 1),
-                encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.clone())),
+                encoders: layouts.map(|layout| {
+                    Encoder::factored(&step.types(), layout, step.dataflow.readers(), dictionaries.clone())
+                }),
                 stagings: [(); 2].map(|()| Staging::new(step.dataflow.clone(), self.storing.write)),
                 place: shard.map_or(Place::Replicated, Place::Shard),
                 written_bytes: self.written_bytes.clone(),
@@ -201,7 +218,7 @@ impl Store {
             narrow_steps.push(narrow);
         }
         let (scan, rows) = start_together(&narrow_steps, shard.as_slice(), &permit).await?;
-        let release = Release::around(&step.inputs);
+        let release = Release::around(step);
         let writing = async move {
             let draining = writers.into_iter().zip(rows).map(|(writer, batches)| writer.drain(batches));
             let ((), drained) = try_join(scan, try_join_all(draining)).await?;

@@ -21,6 +21,7 @@ impl TableFile {
         Ok(table_executor::TableFile {
             file: Arc::new(TableFile { segment, file }),
             constants: described.constants.clone(),
+            skipped_rows: described.skipped_rows,
         })
     }
 }

@@ -44,14 +44,14 @@ pub(crate) fn compacted(array: &ArrayRef) -> ArrayRef {
 
 /// Rows on their way to another node.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Packed {
+pub(crate) struct SentRows {
     types: Vec<Type>,
     ipc: Bytes,
     segments: Vec<Bytes>,
 }
 
-impl Packed {
-    pub fn new(held: &Held) -> Result<Packed> {
+impl SentRows {
+    pub fn new(held: &Held) -> Result<SentRows> {
         let (batches, segments) = held.contents();
         let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
         let is_large = batches.iter().map(|batch| batch.rows).sum::<usize>() >= COMPRESSED_ROWS_MIN;
@@ -62,7 +62,7 @@ impl Packed {
         for batch in batches {
             writer.write(&assemble(batch, |column| compacted(&column.to_arrow()))).map_err(Error::internal)?;
         }
-        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into(), segments })
+        Ok(SentRows { types, ipc: writer.into_inner().map_err(Error::internal)?.into(), segments })
     }
 
     pub fn unpack(&self, mut into: Held) -> Result<Held> {

@@ -35,6 +35,14 @@ impl Expr {
         .evaluate(self)
     }
 
+    /// As [`Expr::evaluate`], without floats.
+    pub(crate) fn evaluate_unfused(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vector> {
+        if rows == 0 {
+            return Ok(Vector::from_values(&[], self.ty()));
+        }
+        Batch { rows, input, fusing: None, careful: false }.evaluate(self)
+    }
+
     /// As [`Expr::evaluate`], for at least one row. `operands` supplies the same columns in whatever form they are held,
     /// which spares most arithmetic from making vectors of them.
     pub fn evaluate_factored<'a>(
@@ -229,7 +237,7 @@ fn by_rows(function: &Function, args: &[Vector], ty: Type, len: usize) -> Result
 
 fn value_bytes(value: &Value) -> usize {
     match value {
-        Value::Text(text) => text.len(),
+        Value::Text(text) | Value::Padded(text) => text.len(),
         Value::Numeric(number) => number.digits.bits() as usize / 8,
         _ => 0,
     }

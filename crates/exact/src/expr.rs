@@ -136,6 +136,14 @@ impl Expr {
         args.iter().any(|arg| (!goes_by_value && may_be_respelled(arg)) || arg.tells_synonyms_apart(part))
     }
 
+    /// The value in a form in which only identical values are equal: 1.5 and 1.50 are not.
+    pub fn spelled(self) -> Expr {
+        match self.ty().has_synonyms() {
+            true => self.with_padding().cast(Type::Text).expect("every type has a text form"),
+            false => self,
+        }
+    }
+
     /// Whether some row could make it raise an error.
     pub fn can_fail(&self) -> bool {
         self.contains(&Expr::call_can_fail)

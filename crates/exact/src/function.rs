@@ -143,6 +143,11 @@ pub enum Function {
     RegexReplace,
     /// The argument's [`crate::Value::stable_hash`] less 2⁶³, as a `bigint`. NULL has one too.
     Hash,
+    /// A `char` as text, with its padding.
+    Padded,
+    /// Text that is compared with a `char`, or error 0A000 if it ends in a space. PostgreSQL counts that space in a
+    /// `text` and not in a `varchar`, and to us those are one type.
+    Unpadded,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -274,6 +279,8 @@ impl Function {
             Function::NotNull(_) => "not_null",
             Function::Presumed(_) => "presumed",
             Function::Hash => "hash",
+            Function::Padded => "padded",
+            Function::Unpadded => "unpadded",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
             Function::Root => "root",

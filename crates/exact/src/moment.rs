@@ -18,17 +18,12 @@ pub(crate) fn parse(text: &str, ty: Type) -> Result<i64> {
         }
         _ => {}
     }
-    let Some(Written { date, clock: [hour, minute, second], fraction, offset }) = Scanner(&lower).moment() else {
+    let Some(Written { date, time, offset }) = Scanner(&lower).moment() else {
         return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type {ty}: \"{text}\""))
             .with_hint("Write it as 2026-03-01 or 2026-03-01 14:30:00, with any time zone as an offset."));
     };
-    let time = hour * HOUR + minute * MINUTE + second * SECOND + fraction;
-    let Some(date) = date.filter(|date| date.exists() && minute < 60 && second <= 60 && time <= DAY) else {
-        return Err(Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\"")));
-    };
-    if offset.abs() >= 16 * HOUR {
-        return Err(Error::new(Code::new(b"22009"), format!("time zone displacement out of range: \"{text}\"")));
-    }
+    let date = date.filter(|date| date.exists()).ok_or_else(|| out_of_range(text))?;
+    let time = in_range(time, offset, text)?;
     match ty {
         Type::Date => calendar::date(date.days()).map(i64::from),
         Type::Timestamp => calendar::timestamp(calendar::midnight(date.days()) + i128::from(time)),
@@ -36,11 +31,53 @@ pub(crate) fn parse(text: &str, ty: Type) -> Result<i64> {
     }
 }
 
+/// Microseconds since midnight. A date before the time and a zone after it are read, and count for nothing.
+pub(crate) fn parse_time(text: &str) -> Result<i64> {
+    let lower = crate::value::trim(text).to_ascii_lowercase();
+    if lower == "now" {
+        return parse(text, Type::Time);
+    }
+    let dated = Scanner(&lower).moment().filter(|_| lower.contains(':'));
+    if dated.as_ref().is_some_and(|read| read.date.is_none_or(|date| !date.exists())) {
+        return Err(out_of_range(text));
+    }
+    let with_date = || dated.map(|read| (read.time, read.offset));
+    let Some((time, offset)) = Scanner(&lower).time_of_day().or_else(with_date) else {
+        return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type time: \"{text}\""))
+            .with_hint("Write it as 14:30 or 14:30:00."));
+    };
+    in_range(time, offset, text)
+}
+
+fn out_of_range(text: &str) -> Error {
+    Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""))
+}
+
+/// The time, if it and its zone exist.
+fn in_range(time: Clock, offset: i64, text: &str) -> Result<i64> {
+    let Clock { hour, minute, second, fraction } = time;
+    let micros = hour * HOUR + minute * MINUTE + second * SECOND + fraction;
+    if minute >= 60 || second > 60 || micros > DAY {
+        return Err(out_of_range(text));
+    }
+    if offset.abs() >= 16 * HOUR {
+        return Err(Error::new(Code::new(b"22009"), format!("time zone displacement out of range: \"{text}\"")));
+    }
+    Ok(micros)
+}
+
+#[derive(Default)]
+struct Clock {
+    hour: i64,
+    minute: i64,
+    second: i64,
+    fraction: i64,
+}
+
 struct Written {
     /// None in year 0, which nobody lived in.
     date: Option<Civil>,
-    clock: [i64; 3],
-    fraction: i64,
+    time: Clock,
     offset: i64,
 }
 
@@ -99,24 +136,33 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    fn moment(mut self) -> Option<Written> {
-        let ((year, year_digits), month, day) = self.date()?;
-        let (mut clock, mut fraction) = ([0; 3], 0);
-        if self.eat_word("t") || self.0.starts_with(|c: char| c.is_ascii_digit()) {
-            clock[0] = self.number()?.0;
-            clock[1] = self.eat(":").then(|| self.number())??.0;
-            if self.eat(":") {
-                clock[2] = self.number()?.0;
-                if self.eat(".") {
-                    fraction = fraction_micros(self.run(|c| c.is_ascii_digit()))?;
-                }
-            }
-            let afternoon = self.eat_word("pm");
-            if afternoon || self.eat_word("am") {
-                // Past 12 it is out of range, as 25 is.
-                clock[0] = if clock[0] > 12 { 25 } else { clock[0] % 12 + 12 * i64::from(afternoon) };
+    fn clock(&mut self) -> Option<Clock> {
+        let mut clock = Clock { hour: self.number()?.0, ..Clock::default() };
+        clock.minute = self.eat(":").then(|| self.number())??.0;
+        if self.eat(":") {
+            clock.second = self.number()?.0;
+            if self.eat(".") {
+                clock.fraction = fraction_micros(self.run(|c| c.is_ascii_digit()))?;
             }
         }
+        let afternoon = self.eat_word("pm");
+        if afternoon || self.eat_word("am") {
+            // Past 12 it is out of range, as 25 is.
+            clock.hour = if clock.hour > 12 { 25 } else { clock.hour % 12 + 12 * i64::from(afternoon) };
+        }
+        Some(clock)
+    }
+
+    /// A time and the offset of its zone.
+    fn time_of_day(mut self) -> Option<(Clock, i64)> {
+        let read = (self.clock()?, self.offset()?);
+        self.0.is_empty().then_some(read)
+    }
+
+    fn moment(mut self) -> Option<Written> {
+        let ((year, year_digits), month, day) = self.date()?;
+        let has_time = self.eat_word("t") || self.0.starts_with(|c: char| c.is_ascii_digit());
+        let time = if has_time { self.clock()? } else { Clock::default() };
         let early_era = self.eat_word("bc");
         let offset = self.offset()?;
         let before_christ = early_era || self.eat_word("bc");
@@ -126,7 +172,7 @@ impl<'a> Scanner<'a> {
             _ => year,
         };
         let date = (year != 0).then(|| Civil::new(if before_christ { 1 - year } else { year }, month, day));
-        self.0.is_empty().then_some(Written { date, clock, fraction, offset })
+        self.0.is_empty().then_some(Written { date, time, offset })
     }
 
     fn offset(&mut self) -> Option<i64> {

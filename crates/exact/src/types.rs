@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
-use crate::calendar::{DATES, TIMESTAMPS};
+use crate::calendar::{DATES, DAY, TIMESTAMPS};
 use crate::numeric::TENS;
 use crate::{Code, Error, Result};
 
@@ -36,6 +36,15 @@ pub enum Type {
     Float8,
     /// Text that clients are told is `jsonb`. Only results hold it.
     Json,
+    /// A time of day, without a zone.
+    Time,
+    Uuid,
+    /// `char(n)`. See `character.rs`.
+    Char {
+        chars: u32,
+    },
+    /// A `char` in which each value has its own length.
+    Bpchar,
 }
 
 impl Type {
@@ -50,7 +59,8 @@ impl Type {
             Type::Decimal { precision: Some(..=18), scale } => DataType::Decimal64(18, scale as i8),
             Type::Decimal { precision: Some(_), scale } => DataType::Decimal128(38, scale as i8),
             Type::Decimal { precision: None, .. } | Type::Numeric => DataType::BinaryView,
-            Type::Text | Type::Json => DataType::Utf8View,
+            Type::Text | Type::Json | Type::Uuid | Type::Char { .. } | Type::Bpchar => DataType::Utf8View,
+            Type::Time => DataType::Time64(TimeUnit::Microsecond),
             Type::Date => DataType::Date32,
             Type::Timestamp | Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, None),
             // The nanoseconds' field holds microseconds, or long intervals would not fit.
@@ -71,7 +81,22 @@ impl Type {
     /// Whether values can be equal without being identical, as 1.0 and 1.00 are, or 0 and -0.
     /// See [`crate::Function::Canonical`].
     pub fn has_synonyms(self) -> bool {
-        matches!(self, Type::Numeric | Type::Interval) || self.is_float()
+        matches!(self, Type::Numeric | Type::Interval | Type::Bpchar) || self.is_float()
+    }
+
+    /// A `char`, of any length.
+    pub fn is_character(self) -> bool {
+        matches!(self, Type::Char { .. } | Type::Bpchar)
+    }
+
+    /// Whether its values are [`crate::Value::Text`], and compare as their bytes do.
+    pub fn is_held_as_text(self) -> bool {
+        matches!(self, Type::Text | Type::Json | Type::Uuid | Type::Char { .. })
+    }
+
+    /// Whether vectors hold its values as integers, where they fit.
+    pub fn is_held_as_digits(self) -> bool {
+        self.is_number() || self.is_moment() || self == Type::Time
     }
 
     /// The type that PostgreSQL gives to `CASE`, `UNION` and the like over these two, if there is one.
@@ -90,6 +115,9 @@ impl Type {
             _ if self.is_moment() && other.is_moment() => Some(self.max(other)),
             _ if self.is_float() && (other.is_float() || other.is_number()) => Some(self.max(other)),
             _ if other.is_float() && self.is_number() => Some(other),
+            // Each converts to the other, so the first wins.
+            (Type::Text, _) if other.is_character() => Some(Type::Text),
+            _ if self.is_character() && (other.is_character() || other == Type::Text) => Some(Type::Bpchar),
             _ => None,
         }
     }
@@ -97,14 +125,19 @@ impl Type {
     /// Where PostgreSQL lets a value of this type become one of `to`, if anywhere.
     pub fn coercion(self, to: Type) -> Option<Coercion> {
         let real = |ty: Type| ty.is_number() || ty.is_float();
+        let is_string = |ty: Type| ty == Type::Text || ty.is_character();
         match (self, to) {
             _ if self == to || (self.is_numeric() && to.is_numeric()) => Some(Coercion::Implicit),
             // Both families are declared from the narrowest to the widest.
             _ if (real(self) && real(to)) || (self.is_moment() && to.is_moment()) => {
                 Some(if self < to { Coercion::Implicit } else { Coercion::Assignment })
             }
-            (_, Type::Text) => Some(Coercion::Assignment),
-            (Type::Text, _) | (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
+            _ if is_string(self) && is_string(to) => Some(Coercion::Implicit),
+            (Type::Time, Type::Interval) => Some(Coercion::Implicit),
+            (Type::Timestamp | Type::Timestamptz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
+            _ if is_string(to) => Some(Coercion::Assignment),
+            _ if is_string(self) => Some(Coercion::Explicit),
+            (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
             _ => None,
         }
     }
@@ -169,6 +202,7 @@ impl Type {
             }
             Type::Date => widen(DATES),
             Type::Timestamp | Type::Timestamptz => widen(TIMESTAMPS),
+            Type::Time => widen(0..=DAY),
             _ => None,
         }
     }
@@ -189,6 +223,9 @@ impl Type {
             Type::Float4 => (700, 4),
             Type::Float8 => (701, 8),
             Type::Json => (3802, -1),
+            Type::Time => (1083, 8),
+            Type::Uuid => (2950, 16),
+            Type::Char { .. } | Type::Bpchar => (1042, -1),
         }
     }
 
@@ -208,6 +245,9 @@ impl Type {
             Type::Float4 => "real",
             Type::Float8 => "double precision",
             Type::Json => "jsonb",
+            Type::Time => "time without time zone",
+            Type::Uuid => "uuid",
+            Type::Char { .. } | Type::Bpchar => "character",
         }
     }
 }
@@ -217,6 +257,8 @@ impl std::fmt::Display for Type {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Type::Decimal { precision: Some(precision), scale } => write!(f, "numeric({precision},{scale})"),
+            Type::Char { chars } => write!(f, "character({chars})"),
+            Type::Bpchar => f.write_str("bpchar"),
             _ => f.write_str(self.name()),
         }
     }

@@ -8,7 +8,7 @@ use num_traits::{Signed, ToPrimitive};
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::{Rounding, write_decimal};
-use crate::{Code, Error, Interval, Numeric, Result, Type, calendar, moment};
+use crate::{Code, Error, Interval, Numeric, Result, Type, calendar, character, moment, uuid};
 
 /// `==` is identity: 1.0 and 1.00 differ. [`Value::compare`] is SQL's comparison.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,11 +20,13 @@ pub enum Value {
     Text(Arc<str>),
     /// Days since 1970.
     Date(i32),
-    /// Microseconds since 1970.
+    /// Microseconds since 1970, or for a time of day since midnight.
     Timestamp(i64),
     Interval(Interval),
     /// The bits of an `f64`.
     Float(u64),
+    /// A value of [`Type::Bpchar`], whose trailing spaces are not compared.
+    Padded(Arc<str>),
 }
 
 /// Without the white space that input functions ignore.
@@ -75,6 +77,10 @@ impl Value {
             }
             Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
             Type::Text | Type::Json => Ok(Value::Text(text.into())),
+            Type::Char { chars } => character::fit(text, chars),
+            Type::Bpchar => Ok(Value::Padded(text.into())),
+            Type::Uuid => uuid::parse(text).map(uuid::value).ok_or_else(invalid),
+            Type::Time => moment::parse_time(text).map(Value::Timestamp),
             Type::Date => Ok(Value::Date(moment::parse(text, ty)? as i32)),
             Type::Timestamp | Type::Timestamptz => moment::parse(text, ty).map(Value::Timestamp),
             Type::Interval => Interval::parse(text).map(Value::Interval),
@@ -115,7 +121,7 @@ impl Value {
         match ty {
             Type::Decimal { scale, .. } => Value::Numeric(Numeric::new(digits, scale)),
             Type::Date => Value::Date(digits as i32),
-            Type::Timestamp | Type::Timestamptz => Value::Timestamp(digits as i64),
+            Type::Timestamp | Type::Timestamptz | Type::Time => Value::Timestamp(digits as i64),
             _ => Value::Int(digits as i64),
         }
     }
@@ -139,7 +145,7 @@ impl Value {
         size_of::<Value>()
             + match self {
                 Value::Numeric(number) => number.digits.bits().div_ceil(8) as usize,
-                Value::Text(text) => text.len(),
+                Value::Text(text) | Value::Padded(text) => text.len(),
                 _ => 0,
             }
     }
@@ -163,7 +169,8 @@ impl Value {
             Value::Numeric(Numeric { digits, scale }) => {
                 write_decimal(digits.is_negative(), &digits.magnitude().to_string(), *scale, out);
             }
-            Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Value::Text(text) | Value::Padded(text) => character::write(text, ty, out),
+            Value::Timestamp(micros) if ty == Type::Time => moment::write_time(*micros as u64, out),
             Value::Date(days) => moment::write_date((*days).into(), out),
             Value::Timestamp(micros) => {
                 moment::write_timestamp(*micros, b' ', if ty == Type::Timestamptz { "+00" } else { "" }, out);
@@ -185,6 +192,7 @@ impl Value {
         let name = match ty {
             Type::Timestamp => "timestamp",
             Type::Timestamptz => "timestamptz",
+            Type::Char { .. } | Type::Bpchar => &ty.to_string(),
             _ => ty.name(),
         };
         let Some(text) = self.to_text(ty) else { return format!("NULL::{name}") };
@@ -209,7 +217,7 @@ impl Value {
             Value::Int(_) | Value::Numeric(_) => text,
             Value::Text(_) if ty == Type::Json => text,
             Value::Float(_) => Numeric::parse(&text).map_or_else(|_| json_string(&text), |number| number.to_string()),
-            Value::Timestamp(micros) => {
+            Value::Timestamp(micros) if ty != Type::Time => {
                 let mut iso = Vec::new();
                 moment::write_timestamp(*micros, b'T', if ty == Type::Timestamptz { "+00:00" } else { "" }, &mut iso);
                 json_string(&String::from_utf8_lossy(&iso))
@@ -229,6 +237,7 @@ impl Value {
             (Value::Date(a), Value::Timestamp(b)) => calendar::midnight((*a).into()).cmp(&(*b).into()),
             (Value::Numeric(_), Value::Int(_)) | (Value::Timestamp(_), Value::Date(_)) => other.compare(self).reverse(),
             (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            (Value::Padded(a), Value::Padded(b)) => character::unpadded(a).cmp(character::unpadded(b)),
             (Value::Date(a), Value::Date(b)) => a.cmp(b),
             (Value::Interval(a), Value::Interval(b)) => a.span().cmp(&b.span()),
             (Value::Float(a), Value::Float(b)) => {
@@ -244,6 +253,7 @@ impl Value {
         match self {
             Value::Numeric(number) => Value::Numeric(number.normalized()),
             Value::Interval(interval) => Value::Interval(interval.canonical()),
+            Value::Padded(text) => Value::Padded(character::unpadded(text).into()),
             // Adding zero turns a negative zero into a positive one.
             Value::Float(bits) => Value::float(f64::from_bits(*bits) + 0.0),
             _ => self.clone(),
@@ -256,7 +266,10 @@ impl Value {
         match (self, to) {
             _ if from == to => Ok(self.clone()),
             (Value::Null, _) => Ok(Value::Null),
-            (Value::Text(text), _) => Value::parse(text, to),
+            (Value::Padded(text), Type::Text) => Ok(Value::Text(character::unpadded(text).into())),
+            (Value::Text(_), _) if to != Type::Text && from.is_character() => Value::parse(&text(), to),
+            (Value::Text(text) | Value::Padded(text), _) => Value::parse(text, to),
+            _ if to.is_character() => self.cast(from, Type::Text)?.cast(Type::Text, to),
             (Value::Bool(truth), Type::Text) => Ok(Value::Text(truth.to_string().into())),
             (_, Type::Text) => Ok(Value::Text(text().into())),
             (Value::Bool(truth), Type::Int4) => Ok(Value::Int((*truth).into())),
@@ -273,6 +286,10 @@ impl Value {
             (Value::Date(days), _) if to.is_moment() => {
                 calendar::timestamp(calendar::midnight((*days).into())).map(Value::Timestamp)
             }
+            (Value::Timestamp(micros) | Value::Interval(Interval { micros, .. }), Type::Time) => {
+                Ok(Value::Timestamp(micros.rem_euclid(calendar::DAY)))
+            }
+            (&Value::Timestamp(micros), Type::Interval) => Ok(Value::Interval(Interval { months: 0, days: 0, micros })),
             (Value::Timestamp(micros), Type::Date) => Ok(Value::Date(micros.div_euclid(calendar::DAY) as i32)),
             (Value::Timestamp(_), _) if to.is_moment() => Ok(self.clone()),
             _ => Err(no_cast(from, to)),
@@ -314,12 +331,33 @@ fn cast_float(number: f64, from: Type, to: Type) -> Result<Value> {
     }
 }
 
-/// The shortest text that reads back as the same float.
-fn float_text(number: f64, ty: Type) -> String {
-    let (plain, scientific) = match ty {
-        Type::Float4 => (format!("{}", number as f32), format!("{:e}", number as f32)),
-        _ => (format!("{number}"), format!("{number:e}")),
+/// The shortest digits that are nearer to this float than to any other, in scientific notation.
+fn shortest_digits(number: f64, ty: Type) -> String {
+    let single = number as f32;
+    let (shortest, neighbours) = match ty {
+        Type::Float4 => (format!("{single:e}"), [single.next_down().into(), single.next_up().into()]),
+        _ => (format!("{number:e}"), [number.next_down(), number.next_up()]),
     };
+    // Rust also takes digits that lie halfway to a neighbour, if a tie would round back. So few digits can lie there
+    // only where floats are whole numbers.
+    if !neighbours.iter().all(|neighbour: &f64| neighbour.fract() == 0.0) {
+        return shortest;
+    }
+    let exactly = |text: &str| Numeric::parse(text).expect("it is finite");
+    let own = exactly(&format!("{number:.0}"));
+    let [below, above] = neighbours.map(|neighbour| own.plus(&exactly(&format!("{neighbour:.0}"))));
+    let is_nearest = |digits: &String| {
+        let twice = exactly(digits).times(&Numeric::new(2, 0));
+        below.compare(&twice).is_lt() && twice.compare(&above).is_lt()
+    };
+    let longer = (0..).map(|places| format!("{number:.places$e}"));
+    std::iter::once(shortest).chain(longer).find(is_nearest).expect("all its digits would do")
+}
+
+/// The text that PostgreSQL gives a float.
+fn float_text(number: f64, ty: Type) -> String {
+    let plain = if ty == Type::Float4 { (number as f32).to_string() } else { number.to_string() };
+    let scientific = shortest_digits(number, ty);
     match scientific.split_once('e').and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?))) {
         Some((_, exponent)) if (-4..float_digits(ty) as i32).contains(&exponent) => plain,
         Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),

@@ -9,11 +9,13 @@ mod axis;
 mod bind;
 mod build;
 mod declaration;
+mod external;
 mod limits;
 mod mention;
 mod parse;
 mod query;
 mod relaxable;
+mod rights;
 mod scenario;
 mod statement;
 mod syntax;
@@ -23,16 +25,20 @@ mod what_if;
 pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
-pub use bind::{Argument, Binder, Relations};
+pub use bind::naming::{operands_of, unparenthesized};
+pub use bind::{Argument, Binder, Relations, array_members};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
+pub use external::{CreateExternalTable, StoredAs};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use parse::parse;
 pub use query::{Field, Query};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
+pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
     AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, CreateView,
-    DropNames, Exploration, Format, Kind, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
+    CursorCommand, DropNames, Exploration, Format, Kind, Layout, Reload, Statement, Transaction, TransactionMode,
+    UserAction, UserChange,
 };
 pub use syntax::{
     Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,

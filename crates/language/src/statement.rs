@@ -6,13 +6,19 @@ use std::fmt;
 use exact::{Error, Expr, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::alteration::Storage;
 use crate::syntax::{Allow, quote_relation};
-use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, Step, Table, WhatIf};
+use crate::{
+    AlterTable, Annotate, Axis, Condition, CreateExternalTable, CreateTableAs, Insert, MembershipChange, Name, Select,
+    Step, Table, WhatIf,
+};
 
 #[derive(Clone, Debug)]
 pub struct Statement {
     /// As written, without the semicolon.
     pub text: String,
+    /// What stands between it and the statement before. Tools put there on whose behalf they ask.
+    pub leading_comment: String,
     /// Where it starts in what the client sent.
     pub position: u32,
     /// The highest `$n` in it.
@@ -24,14 +30,21 @@ pub struct Statement {
 #[derive(Clone, Debug)]
 pub enum Command {
     CreateTable(CreateTable),
+    CreateExternalTable(CreateExternalTable),
     CreateView(CreateView),
     CreateSchema {
         name: Name,
         if_not_exists: bool,
+        /// `AUTHORIZATION role`
+        owner: Option<Name>,
     },
     Drop(DropNames),
-    /// `CREATE INDEX`, `ANALYZE` or `VACUUM`, for which there is nothing to do. It has its command tag.
-    Needless(&'static str),
+    /// `CREATE INDEX`, `VACUUM` or the like, for which there is nothing to do. The reason is for a notice.
+    Needless {
+        tag: &'static str,
+        reason: Option<&'static str>,
+    },
+    Cursor(CursorCommand),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     Insert(Insert),
@@ -42,6 +55,17 @@ pub enum Command {
     Truncate(Vec<Name>),
     /// `PURGE TABLE name, …`
     Purge(Vec<Name>),
+    /// `ALTER CLUSTER SET shards = number`
+    SetShards(u64),
+    /// `BACKUP TO 'path'`
+    Backup(String),
+    /// `SHOW BACKUPS IN 'path'`
+    ShowBackups(String),
+    /// `RESTORE [BACKUP number] FROM 'path'`
+    Restore {
+        path: String,
+        number: Option<u64>,
+    },
     CreateCapture(CreateCapture),
     RefreshCapture(Name),
     AlterCapture(AlterCapture),
@@ -72,6 +96,8 @@ pub enum Command {
     },
     DescribeCapture(Name),
     User(UserChange),
+    Membership(MembershipChange),
+    Annotate(Annotate),
     Transaction(Transaction),
     /// The name is in lower case, and a list of values is joined by commas. No value means `DEFAULT`.
     Set {
@@ -93,6 +119,17 @@ pub enum Command {
         all: bool,
         temporary: bool,
     },
+}
+
+/// A statement about a cursor.
+#[derive(Clone, Debug)]
+pub enum CursorCommand {
+    /// One that is held outlasts its transaction.
+    Declare { name: String, is_binary: bool, is_held: bool, query: Box<Statement> },
+    /// `FETCH`, or `MOVE`, which sends no rows. No count means `ALL`.
+    Fetch { name: String, count: Option<u64>, is_move: bool },
+    /// No name means `ALL`.
+    Close(Option<String>),
 }
 
 /// What can have a name.
@@ -160,13 +197,17 @@ pub enum Exploration {
     Seek { axis: Axis, target: Select },
 }
 
-/// `CREATE USER name [WITH] PASSWORD '…' [ADMINISTRATOR | ANALYST]`, and likewise `ALTER` and `DROP`.
+/// `CREATE USER name [WITH] PASSWORD '…' [ADMINISTRATOR | ANALYST]`, and likewise `ALTER`, `DROP` and `ROLE`.
 #[derive(Clone, Debug)]
 pub struct UserChange {
     pub action: UserAction,
     pub name: Name,
     pub password: Option<String>,
     pub is_administrator: Option<bool>,
+    /// `LOGIN` or `NOLOGIN`.
+    pub can_sign_in: Option<bool>,
+    /// `IN ROLE …`
+    pub in_roles: Vec<Name>,
     /// `SET name = value`, or without a value `RESET name`: the most that the user may have of a setting.
     pub quota: Option<(String, Option<String>)>,
 }
@@ -223,13 +264,42 @@ pub struct CopyFrom {
     /// A file, a folder or a URL. Absent for `STDIN`.
     pub path: Option<String>,
     pub options: CopyOptions,
+    pub reload: Reload,
+    /// With the option `INFER`: how to store the table, which is created from the files' columns unless it exists.
+    pub(crate) inferred: Option<Storage>,
 }
 
-/// `COPY … TO STDOUT`. A table is turned into the query that reads it.
+/// Which of a folder's files a `COPY` loads.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Reload {
+    /// Those that the table has not loaded. It is an error if one that it has loaded has changed.
+    #[default]
+    New,
+    /// `IGNORE_CHANGED`
+    NewIgnoringChanged,
+    /// `FORCE`
+    All,
+}
+
+impl CopyFrom {
+    /// Whether it has the option `INFER`.
+    pub fn infers(&self) -> bool {
+        self.inferred.is_some()
+    }
+
+    /// The statement that creates its table, whose columns have turned out to be these.
+    pub fn creation_of(&self, table: Table) -> Result<CreateTable> {
+        self.inferred.clone().unwrap_or_default().of(table, false)
+    }
+}
+
+/// `COPY … TO`. A table is turned into the query that reads it.
 #[derive(Clone, Debug)]
 pub struct CopyTo {
     pub what_if: Option<WhatIf>,
     pub select: Select,
+    /// A file or a URL. Absent for `STDOUT`.
+    pub path: Option<String>,
     pub options: CopyOptions,
 }
 
@@ -237,6 +307,7 @@ pub struct CopyTo {
 pub enum Format {
     Text,
     Csv,
+    Binary,
     Parquet,
 }
 
@@ -271,6 +342,11 @@ pub struct AlterCapture {
 }
 
 impl Statement {
+    /// One that stands in another's `FROM`.
+    pub(crate) fn inner(text: &str, command: Command) -> Statement {
+        Statement { text: text.to_owned(), leading_comment: String::new(), position: 1, placeholders: 0, command }
+    }
+
     /// The one statement of a text that was made from one.
     pub fn parse(text: &str) -> Result<Statement> {
         crate::parse(text)?.pop().ok_or_else(|| Error::internal("a statement's text is empty"))

@@ -65,12 +65,12 @@ pub struct Step {
     pub is_joined: bool,
     pub(crate) alias: Option<Name>,
     pub(crate) verb: Verb,
-    pub(crate) origin: Origin,
+    pub(crate) origin: WrittenIn,
 }
 
 /// Where a scenario's statement was written.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Origin {
+pub(crate) enum WrittenIn {
     /// In the client's statement.
     Sent,
     /// In a string, to which its positions refer.
@@ -184,7 +184,7 @@ impl Name {
     }
 
     /// A relation's name, without the database and the schema `public`.
-    pub(crate) fn of_relation(name: &ast::ObjectName) -> Name {
+    pub fn of_relation(name: &ast::ObjectName) -> Name {
         let idents: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).collect();
         let parts: Vec<_> = idents.iter().map(|ident| ident.value.as_str()).collect();
         let text = match parts[..] {
@@ -255,6 +255,14 @@ impl Select {
         Select(Form::Tree(tree.into()))
     }
 
+    /// Its syntax tree, in which unquoted names are in lower case.
+    pub fn tree(&self) -> Arc<ast::Query> {
+        match &self.0 {
+            Form::Bare(name) => crate::parse::select_from(&ast::Ident::new(&name.text).into(), &[]).into(),
+            Form::Tree(tree) => tree.clone(),
+        }
+    }
+
     /// Whether `$input` is written anywhere in it.
     pub fn reads_input(&self, input: &str) -> bool {
         matches!(&self.0, Form::Tree(tree) if reads_input(tree.as_ref(), input))
@@ -296,7 +304,9 @@ impl Visitor for Mentions {
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
         let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.withs.push((ctes.map(|cte| cte.alias.name.value.clone()).collect(), 0));
+        let names: Vec<_> = ctes.map(|cte| cte.alias.name.value.clone()).collect();
+        let defined = if query.with.as_ref().is_some_and(|with| with.recursive) { names.len() } else { 0 };
+        self.withs.push((names, defined));
         ControlFlow::Continue(())
     }
 

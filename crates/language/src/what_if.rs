@@ -9,8 +9,8 @@ use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
 use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
-use crate::syntax::{Origin, Step, Verb, is_input, reads_input, relations_in};
-use crate::{Change, Declaration, Edit, Name, Scenario, Table, WhatIf, quote};
+use crate::syntax::{Step, Verb, WrittenIn, is_input, reads_input, relations_in};
+use crate::{Change, Declaration, Edit, Name, Privilege, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
@@ -49,7 +49,7 @@ impl WhatIf {
         let Name { text: name, position } = &self.0[place].target;
         let moved = crate::parse::steps(text)?.into_iter().map(|step| {
             let target = Name { position: *position, ..step.target };
-            Arc::new(Step { position: *position, target, origin: Origin::Scenario(name.clone()), ..step })
+            Arc::new(Step { position: *position, target, origin: WrittenIn::Scenario(name.clone()), ..step })
         });
         Ok(WhatIf(self.0[..place].iter().cloned().chain(moved).chain(self.0[place + 1..].iter().cloned()).collect()))
     }
@@ -130,7 +130,7 @@ impl WhatIf {
 
 impl Step {
     pub(crate) fn new(text: String, position: u32, target: Name, alias: Option<Name>, verb: Verb) -> Step {
-        Step { text, position, target, is_joined: verb.is_joined(), alias, verb, origin: Origin::Sent }
+        Step { text, position, target, is_joined: verb.is_joined(), alias, verb, origin: WrittenIn::Sent }
     }
 
     /// Whether it is a `SET`, whose target is a parameter and not a table.
@@ -141,6 +141,15 @@ impl Step {
     /// Whether it only adds rows.
     pub fn is_insert(&self) -> bool {
         matches!(self.verb, Verb::Insert(_))
+    }
+
+    /// What it needs on its table, if it is to change that for real.
+    pub fn privilege(&self) -> Privilege {
+        match self.verb {
+            Verb::Insert(_) => Privilege::Insert,
+            Verb::Delete { .. } => Privilege::Delete,
+            _ => Privilege::Update,
+        }
     }
 
     /// The table that it changes, if it is an `UPDATE`, a `DELETE` or an `INSERT`.
@@ -155,7 +164,7 @@ impl Step {
 
     /// Whether a `SCENARIO` line brought it.
     pub fn is_from_named_scenario(&self) -> bool {
-        matches!(self.origin, Origin::Scenario(_))
+        matches!(self.origin, WrittenIn::Scenario(_))
     }
 
     fn is_use(&self) -> bool {
@@ -165,9 +174,9 @@ impl Step {
     /// Points an error in it at something that the client has sent.
     pub fn blame(&self, error: Error) -> Error {
         match &self.origin {
-            Origin::Sent => error.at(self.position),
-            Origin::Quoted => Error { position: None, ..error },
-            Origin::Scenario(name) => Error {
+            WrittenIn::Sent => error.at(self.position),
+            WrittenIn::Quoted => Error { position: None, ..error },
+            WrittenIn::Scenario(name) => Error {
                 message: format!("{}, in scenario \"{name}\"", error.message),
                 position: Some(self.position),
                 ..error

@@ -1,10 +1,12 @@
 //! A scenario without provenance: change the tables, then run the whole query.
 
-use sqlparser::ast::{Delete, FromTable, Insert, Statement, Update};
+use std::collections::BTreeMap;
+
+use sqlparser::ast::{Delete, FromTable, Insert, Statement, TableFactor, Update, UpdateTableFromKind};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use crate::{TableDefinition, Workload};
+use crate::Workload;
 
 /// As PostgreSQL runs it: make the changes, run the query, and roll back.
 #[derive(Clone, Debug, PartialEq)]
@@ -19,24 +21,31 @@ impl Rerun {
     pub fn as_query(&self, workload: &Workload) -> String {
         let parse = |change: &String| Parser::parse_sql(&PostgreSqlDialect {}, change).expect("the workload is SQL");
         let changes: Vec<_> = self.changes.iter().flat_map(parse).collect();
-        let changed = workload.tables.iter().filter_map(|table| {
-            let name = table.name.to_string();
+        let own = workload.tables.iter().map(|table| (table.name.to_string(), &table.columns));
+        let added = workload.added_tables.iter().map(|table| (table.name.clone(), &table.columns));
+        let changed = BTreeMap::from_iter(own.chain(added)).into_iter().filter_map(|(name, columns)| {
             let own = changes.iter().filter(|change| target(change) == name);
             let rows = own.fold(None, |rows: Option<String>, change| {
-                Some(apply(change, table, &rows.map_or(name.clone(), |rows| format!("({rows}) {name}"))))
+                Some(apply(change, columns, &rows.map_or(name.clone(), |rows| format!("({rows}) {name}"))))
             });
             Some(format!("{name} AS ({})", rows?))
         });
         match changed.collect::<Vec<_>>().join(",\n") {
             clauses if clauses.is_empty() => self.query.clone(),
-            clauses => format!("WITH {clauses}\n{}", self.query),
+            clauses => match self.query.strip_prefix("WITH ") {
+                Some(rest) => format!("WITH {clauses},\n{rest}"),
+                None => format!("WITH {clauses}\n{}", self.query),
+            },
         }
     }
 }
 
 fn target(change: &Statement) -> String {
     match change {
-        Statement::Update(Update { table, .. }) => table.to_string(),
+        Statement::Update(Update { table, .. }) => match &table.relation {
+            TableFactor::Table { name, .. } => name.to_string(),
+            other => panic!("the workload updates what is no table: {other}"),
+        },
         Statement::Delete(Delete { from: FromTable::WithFromKeyword(tables), .. }) => tables[0].to_string(),
         Statement::Insert(Insert { table, .. }) => table.to_string(),
         other => panic!("the workload has a change that is none: {other}"),
@@ -44,13 +53,33 @@ fn target(change: &Statement) -> String {
 }
 
 /// The query for the rows of `source` after the change.
-fn apply(change: &Statement, table: &TableDefinition, source: &str) -> String {
+fn apply(change: &Statement, columns: &str, source: &str) -> String {
     let list = |item: &dyn Fn(&str, &str) -> String| {
-        let columns = table.columns.split(", ").filter_map(|column| column.split_once(' '));
+        let columns = columns.split(", ").filter_map(|column| column.split_once(' '));
         columns.map(|(name, ty)| item(name, ty)).collect::<Vec<_>>().join(", ")
     };
     let names = list(&|name, _| name.to_owned());
     match change {
+        // The other table must have at most one partner for a row, and its new values must not be NULL.
+        Statement::Update(Update {
+            table,
+            assignments,
+            from: Some(UpdateTableFromKind::AfterSet(others)),
+            selection: Some(condition),
+            ..
+        }) => {
+            let TableFactor::Table { alias: Some(alias), .. } = &table.relation else {
+                panic!("{table} needs an alias")
+            };
+            let values = list(&|name, ty| match assignments.iter().find(|it| it.target.to_string() == name) {
+                Some(it) => format!("coalesce(CAST({} AS {ty}), {}.{name}) AS {name}", it.value, alias.name),
+                None => format!("{}.{name}", alias.name),
+            });
+            format!(
+                "SELECT {values} FROM (SELECT * FROM {source}) {} LEFT JOIN {} ON {condition}",
+                alias.name, others[0]
+            )
+        }
         Statement::Update(Update { assignments, selection, .. }) => {
             let values = list(&|name, ty| {
                 let assignment = assignments.iter().find(|assignment| assignment.target.to_string() == name);

@@ -14,6 +14,22 @@ pub struct Workload {
     pub tables: Vec<TableDefinition>,
     #[serde(rename = "capture")]
     pub captures: Vec<Capture>,
+    /// Those that [`Workload::with`] has added or redefined. The generator does not fill them.
+    #[serde(skip)]
+    pub added_tables: Vec<AddedTable>,
+}
+
+/// Further captures, and all the tables that they read.
+#[derive(Deserialize)]
+struct Addition {
+    table: Vec<AddedTable>,
+    capture: Vec<Capture>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct AddedTable {
+    pub name: String,
+    pub columns: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -38,6 +54,9 @@ pub struct Capture {
     pub scenarios: Vec<Scenario>,
     #[serde(default, rename = "why_not")]
     pub questions: Vec<Question>,
+    /// Whether [`Workload::with`] has added it.
+    #[serde(skip)]
+    pub is_added: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -106,6 +125,14 @@ impl Workload {
 
     pub fn larkspur() -> Workload {
         toml::from_str(include_str!("../workload.toml")).expect("workload.toml is well formed")
+    }
+
+    /// With the captures of another file in the same format.
+    pub fn with(mut self, file: &str) -> Result<Workload, toml::de::Error> {
+        let Addition { table, capture } = toml::from_str(file)?;
+        self.added_tables.extend(table);
+        self.captures.extend(capture.into_iter().map(|capture| Capture { is_added: true, ..capture }));
+        Ok(self)
     }
 
     pub fn capture(&self, name: &str) -> Option<&Capture> {

@@ -8,9 +8,10 @@ use dataflow::Batches;
 use exact::{Expr, Result, Type};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use statement::Call;
+use statement::{Allowance, Call};
 use tables::{Entry, NewFiles};
 
+use crate::buffers::Buffers;
 use crate::loader::{Loader, Share};
 use crate::route::{Routed, Router, dealt_to};
 use crate::target::Target;
@@ -23,17 +24,30 @@ pub(crate) struct Load {
     pub target: Arc<Target>,
     pub distribution: Distribution,
     partition_by: Option<Expr>,
+    /// An analyst's load has one, and has to be staged by the statement's own node.
+    #[serde(skip)]
+    allowance: Option<Arc<Allowance>>,
 }
 
 impl Load {
     /// `positions` are those of the columns that the statement supplies.
     pub async fn begin(call: &Call, table: &Entry, positions: Vec<usize>) -> Result<Load> {
+        Load::replacing(call, table, positions, 0).await
+    }
+
+    /// The same for rows that come in the place of files of this size.
+    pub async fn replacing(call: &Call, table: &Entry, positions: Vec<usize>, replaced_bytes: u64) -> Result<Load> {
         Ok(Load {
+            allowance: Allowance::of(call, table, replaced_bytes).await?.map(Arc::new),
             write: call.transaction.write_id(&table.table.name).await?,
             target: Arc::new(Target { table: table.table.clone(), positions }),
             distribution: table.relations[0].statistics.distribution.clone(),
             partition_by: table.version().and_then(|version| version.partition_by.clone()),
         })
+    }
+
+    pub fn has_allowance(&self) -> bool {
+        self.allowance.is_some()
     }
 
     /// Of the table's columns.
@@ -44,14 +58,14 @@ impl Load {
     /// The position of the column that decides a row's shard, if one does.
     pub fn key(&self) -> Option<usize> {
         match self.distribution {
-            Distribution::Replicated => None,
+            Distribution::Replicated | Distribution::Scattered { .. } => None,
             Distribution::Sharded { key, .. } => key,
         }
     }
 
     /// Makes the table's files.
     pub fn writer(&self, loader: &Loader) -> FileWriter {
-        FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by.clone())
+        FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by.clone()).within(self.allowance.clone())
     }
 
     /// Routes and stages rows, to be run as a job. `part` tells which of how many parts of a shared load they are.
@@ -60,18 +74,29 @@ impl Load {
         let router = match self.distribution.clone() {
             Distribution::Replicated => Router::new(None, vec![], 1, vec![0]),
             Distribution::Sharded { key, split } => Router::new(key, split, shards, dealt_to(part, shards)),
+            Distribution::Scattered { .. } => unreachable!("an external table is not written to"),
         };
-        let mut routed = router.route(batches, Share::new(&loader.loads));
+        let mut routed = router.route(batches);
+        let (mut buffers, share) = (Buffers::default(), Share::new(&loader.loads));
         let mut writer = self.writer(&loader);
-        loop {
-            match routed.try_next().await?.expect("routed rows close with an end") {
-                Routed::Rows(_, batches) if self.distribution == Distribution::Replicated => {
-                    writer.push(Place::Replicated, batches).await?
-                }
-                Routed::Rows(shard, batches) => writer.push(Place::Shard(shard), batches).await?,
-                Routed::End { split } => return Ok(NewFiles { split, ..writer.finish().await? }),
+        let mut write_down_to = async |buffers: &mut Buffers, bytes: Option<usize>| {
+            while Some(buffers.bytes()) > bytes
+                && let Some((shard, batches)) = buffers.take_fullest()
+            {
+                let is_replicated = self.distribution == Distribution::Replicated;
+                writer.push(if is_replicated { Place::Replicated } else { Place::Shard(shard) }, batches).await?;
             }
-        }
+            Result::Ok(())
+        };
+        let split = loop {
+            match routed.try_next().await?.expect("routed rows close with an end") {
+                Routed::Rows(batch, shards) => buffers.push(&batch, &shards),
+                Routed::End { split } => break split,
+            }
+            write_down_to(&mut buffers, Some(share.bytes())).await?;
+        };
+        write_down_to(&mut buffers, None).await?;
+        Ok(NewFiles { split, ..writer.finish().await? })
     }
 }
 

@@ -23,6 +23,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// A line that ends the data, whatever follows.
 const END_MARKER: &[u8] = b"\\.";
+/// Spreadsheets put it before the header.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dialect {
@@ -65,6 +67,29 @@ pub(crate) fn read(
         Ok(parsed.try_next().await?.map(|Parsed { batch, ended }| (batch, (!ended).then_some(parsed))))
     });
     batches.boxed()
+}
+
+/// The fields of the first record in a stream of text.
+pub(crate) async fn first_record(
+    mut text: BoxStream<'static, Result<Bytes>>,
+    dialect: &Dialect,
+) -> Result<Vec<String>> {
+    let mut splitter = Splitter::new(dialect.clone());
+    let chunk = loop {
+        let Some(data) = text.try_next().await? else { break splitter.finish() };
+        if let Some(chunk) = splitter.push(&data)? {
+            break chunk;
+        }
+    };
+    let mut reader = Reader::new(chunk.bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&chunk.bytes), dialect);
+    let mut fields = vec![];
+    loop {
+        let Field { raw, escaped, last } = reader.field()?;
+        fields.push(String::from_utf8_lossy(if escaped { &reader.unescaped } else { &reader.bytes[raw] }).into_owned());
+        if last {
+            return Ok(fields);
+        }
+    }
 }
 
 /// Whole records.
@@ -284,9 +309,28 @@ impl Dialect {
         let quoting = match options.format {
             Format::Text => None,
             Format::Csv => Some(Quoting { quote: options.quote, escape: options.escape }),
-            Format::Parquet => return None,
+            Format::Binary | Format::Parquet => return None,
         };
         Some(Dialect { delimiter: options.delimiter, null: options.null.clone(), header: options.header, quoting })
+    }
+
+    /// Appends the line of the columns' names, if the options ask for one.
+    pub fn write_header(&self, fields: &[language::Field], out: &mut Vec<u8>) {
+        for (field, number) in fields.iter().zip(1..).filter(|_| self.header) {
+            self.write(Some(field.name.as_bytes()), number == fields.len(), out);
+        }
+    }
+
+    /// Appends the lines of these rows.
+    pub fn write_rows(&self, batch: &Batch, rows: Range<usize>, out: &mut Vec<u8>) {
+        let mut value = vec![];
+        for row in rows {
+            for (column, number) in batch.columns.iter().zip(1..) {
+                value.clear();
+                let is_present = column.write_text(row, &mut value);
+                self.write(is_present.then_some(&value), number == batch.columns.len(), out);
+            }
+        }
     }
 
     /// The last line end that is neither quoted nor escaped, in bytes that start at a record.

@@ -30,10 +30,10 @@ pub struct Loader {
     pub loads: Arc<Loads>,
 }
 
-/// Where `COPY … FROM` may get rows, besides from its client.
+/// Where rows may come from, besides clients and the files that [`lake::Lakes`] reads.
 pub struct Origins {
-    /// The only local folders under which it may read.
-    pub import_folders: Vec<PathBuf>,
+    /// The only local folders under which backups may be kept.
+    pub backup_folders: Vec<PathBuf>,
     /// The endpoint and credentials for `s3://`.
     pub s3: AmazonS3Builder,
     pub generators: Vec<Arc<dyn Generator>>,
@@ -49,6 +49,12 @@ pub struct Loads {
     shares: AtomicUsize,
     /// The tables that this node is compacting, and whether each has been written to since that began.
     pub(crate) compacting: Mutex<HashMap<String, bool>>,
+}
+
+impl Loader {
+    pub(crate) fn lakes(&self) -> lake::Lakes {
+        tables::lakes(&self.dataflow.cluster)
+    }
 }
 
 impl Loads {

@@ -17,6 +17,7 @@ use statement::Call;
 use tables::{Entry, NewFiles, Relation};
 
 use crate::append::{Load, append};
+use crate::exchange;
 use crate::loader::Loader;
 
 /// Carries out an `UPDATE` or a `DELETE`. Gives the count of rows that it changed.
@@ -40,8 +41,9 @@ pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> R
     let mut new = NewFiles::default();
     if !replaced.is_empty() {
         let plan = Edits { table: &table.table, edits: vec![edit] }.applied_in(scan(&table.table));
-        let rows = run(call, plan, &table.table, table.relations[0].with_files(replaced)).await?;
-        new = stage(call, loader, table, rows).await?;
+        let replaced = table.relations[0].with_files(replaced);
+        let replaced_bytes = replaced.bytes();
+        new = stage(call, loader, table, plan, alone(&table.table, replaced), replaced_bytes).await?;
     }
     call.transaction.put(table.rewritten(kept, &new), new.staged);
     Ok(counts.values().sum())
@@ -49,13 +51,20 @@ pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> R
 
 /// Adds whole rows to a table. Gives their count.
 pub async fn insert_rows(call: &Call, loader: &Loader, table: &Entry, rows: Batches) -> Result<u64> {
-    Ok(append(call, table, stage(call, loader, table, rows).await?))
+    let _permit = loader.loads.statements.permit().await?;
+    let load = Load::begin(call, table, table.table.positions(&[])?).await?;
+    Ok(append(call, table, absorb(loader, load, rows).await?))
+}
+
+/// The same for the rows of a plan that is not yet optimised.
+pub async fn insert_query(call: &Call, loader: &Loader, table: &Entry, plan: Plan, inputs: Inputs) -> Result<u64> {
+    Ok(append(call, table, stage(call, loader, table, plan, inputs, 0).await?))
 }
 
 /// Fills `new`, which is the next version of `old` and still empty, with these values for each row of `old`.
 pub async fn refill(call: &Call, loader: &Loader, old: &Entry, new: &Entry, values: Vec<Expr>) -> Result<Entry> {
-    let rows = run(call, projection(&old.table, values), &old.table, Relation::clone(&old.relations[0])).await?;
-    let files = stage(call, loader, new, rows).await?;
+    let inputs = alone(&old.table, Relation::clone(&old.relations[0]));
+    let files = stage(call, loader, new, projection(&old.table, values), inputs, old.relations[0].bytes()).await?;
     let filled = new.appended(&files);
     call.transaction.put(filled.clone(), files.staged);
     Ok(filled)
@@ -72,13 +81,20 @@ async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<B
     let [file, count] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
     let mut columns = row(&table.table);
     columns.push((width, file));
-    let conjuncts = match condition {
+    let mut conjuncts = match condition {
         Expr::Call { function: Function::And, args, .. } => args.clone(),
         other => vec![other.clone()],
     };
+    // A conjunct that can fail must meet the rows that it would in PostgreSQL, so those after it may skip nothing.
+    if let Some(first) = conjuncts.iter().position(Expr::can_fail) {
+        let in_turn = Expr::all(conjuncts.split_off(first));
+        conjuncts.push(Expr::call(Function::Coalesce, vec![in_turn, false.into()])?);
+    }
     let rows = Plan::Scan { source: Source::Named(table.table.name.clone()), columns }.filter(conjuncts);
     let plan = rows.aggregate(vec![file], vec![(count, Aggregate::new(Fold::Count, true.into(), false)?)]);
-    let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;
+    let inputs = alone(&table.table, table.relations[0].with_file_numbers());
+    let plan = algebra::optimize(plan, &statistics(&inputs))?;
+    let mut batches = call.dataflow.run(plan, inputs, Executor::Tables).await?.batches;
     let mut counts = BTreeMap::new();
     while let Some(batch) = batches.try_next().await? {
         for row in 0..batch.rows {
@@ -105,15 +121,31 @@ fn projection(table: &Table, values: Vec<Expr>) -> Plan {
     columns.iter().zip(values).fold(scan(table), |plan, (column, value)| plan.extend(*column, value)).keep(columns)
 }
 
-/// The rows of a plan that reads nothing but this relation, under the table's name.
-async fn run(call: &Call, plan: Plan, table: &Table, relation: Relation) -> Result<Batches> {
-    let inputs = Inputs::from([(Source::Named(table.name.clone()), Input::Staged(Arc::new(relation)))]);
-    let plan = algebra::optimize(plan, &statistics(&inputs))?;
-    Ok(call.dataflow.run(plan, inputs, Executor::Tables).await?.batches)
+/// Nothing but this relation, under the table's name.
+fn alone(table: &Table, relation: Relation) -> Inputs {
+    Inputs::from([(Source::Named(table.name.clone()), Input::Staged(Arc::new(relation)))])
 }
 
-async fn stage(call: &Call, loader: &Loader, table: &Entry, rows: Batches) -> Result<NewFiles> {
+/// Many rows go straight from the shards that make them to their new ones. Others pass through this node.
+async fn stage(
+    call: &Call,
+    loader: &Loader,
+    table: &Entry,
+    plan: Plan,
+    inputs: Inputs,
+    replaced_bytes: u64,
+) -> Result<NewFiles> {
+    let plan = algebra::optimize(plan, &statistics(&inputs))?;
     let _permit = loader.loads.statements.permit().await?;
-    let load = Load::begin(call, table, table.table.positions(&[])?).await?;
+    let load = Load::replacing(call, table, table.table.positions(&[])?, replaced_bytes).await?;
+    if exchange::is_possible(loader, &load)
+        && let Some((source, exchanger)) = call.dataflow.run_to_source(plan.clone(), inputs.clone()).await?
+    {
+        return exchange::load_stage(loader, &load, &exchanger, source).await;
+    }
+    absorb(loader, load, call.dataflow.run(plan, inputs, Executor::Tables).await?.batches).await
+}
+
+async fn absorb(loader: &Loader, load: Load, rows: Batches) -> Result<NewFiles> {
     loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.absorb(loader.clone(), rows, None)).await
 }

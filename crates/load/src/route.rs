@@ -1,40 +1,37 @@
 //! Which shard a row goes to.
 //!
-//! Rows wait in a buffer for each shard, in order of arrival, and leave as large pieces. Just before a buffer leaves,
-//! it is looked at for a *heavy* key: one that makes up a large part of its shard. From then on that key's rows are
-//! dealt out instead of hashed, and the table remembers the key as split. The test compares a key with its own shard
-//! and not with the whole load, so it needs no word from the other nodes that load at the same time.
+//! Rows are looked at a *window* at a time for a *heavy* key: one that makes up a large part of its shard. From then on
+//! that key's rows are dealt out instead of hashed, and the table remembers the key as split. The test compares a key with
+//! its own shard and not with the whole load, so it needs no word from the other nodes that load at the same time.
+//!
+//! The same rows are always routed alike, so an exchange can have some of them sent again.
 
 use std::collections::HashMap;
 
+use cluster::Shard;
 use dataflow::Batches;
-use exact::{Data, Result, Value, Vector};
+use exact::{Result, Value, Vector};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use tables::{key_hashes, shard_of};
 use term_executor::Batch;
 
-use crate::loader::Share;
-
-/// Fewer rows than this cannot unbalance anything.
+const WINDOW_BYTES: usize = 32 << 20;
+/// Fewer rows than this cannot unbalance anything, unless they are so wide that they fill this much.
 const HEAVY_MIN_ROWS: usize = 10_000;
+const HEAVY_MIN_BYTES: usize = 4 << 20;
 /// A heavy key has at least one in this many of its shard's rows.
 const HEAVY_ONE_IN: usize = 3;
-const SAMPLE_ROWS: usize = 256;
+/// A prime, so that it keeps step with no pattern in the rows.
+const SAMPLE_ONE_IN: usize = 37;
 /// Each split key makes joins copy the rows that match it to every shard.
 const MAX_SPLIT_KEYS: usize = 64;
 
-#[derive(Default)]
-struct Buffer {
-    batches: Vec<Batch>,
-    rows: usize,
-    bytes: usize,
-}
-
 /// What comes out of a [`Router`].
 pub(crate) enum Routed {
-    /// A buffer of this shard.
-    Rows(u32, Vec<Batch>),
+    /// Rows, and the shard of each.
+    Rows(Batch, Vec<Shard>),
     /// The last item, with the keys whose rows may be in any shard.
     End { split: Vec<Value> },
 }
@@ -42,104 +39,82 @@ pub(crate) enum Routed {
 pub(crate) struct Router {
     /// Without one, all rows are dealt out.
     key: Option<usize>,
-    buffers: Vec<Buffer>,
+    shards: u32,
     /// The shards that are dealt to, in turn.
-    dealt_to: Vec<u32>,
+    dealt_to: Vec<Shard>,
     deals: usize,
     split: Vec<Value>,
-    bytes: usize,
 }
 
 impl Router {
-    pub fn new(key: Option<usize>, split: Vec<Value>, shards: u32, dealt_to: Vec<u32>) -> Router {
-        let buffers = (0..shards).map(|_| Buffer::default()).collect();
-        Router { key, buffers, dealt_to, deals: 0, split, bytes: 0 }
+    pub fn new(key: Option<usize>, split: Vec<Value>, shards: u32, dealt_to: Vec<Shard>) -> Router {
+        Router { key, shards, dealt_to, deals: 0, split }
     }
 
-    /// Routes all the rows, of which it holds no more than its share.
-    pub fn route(self, batches: Batches, share: Share) -> BoxStream<'static, Result<Routed>> {
-        let routed = stream::try_unfold(Some((self, batches.fuse(), share)), async |state| {
-            let Some((mut router, mut batches, share)) = state else { return Ok(None) };
-            while router.bytes <= share.bytes()
+    /// Routes all the rows, of which it holds no more than a window.
+    pub fn route(self, batches: Batches) -> BoxStream<'static, Result<Routed>> {
+        let windows = stream::try_unfold(Some((self, batches.fuse())), async |state| {
+            let Some((mut router, mut batches)) = state else { return Result::Ok(None) };
+            let (mut window, mut bytes) = (vec![], 0);
+            while bytes < WINDOW_BYTES
                 && let Some(batch) = batches.try_next().await?
             {
-                router.push(batch);
+                bytes += batch.size_bytes();
+                window.push(batch);
                 // The source may never have to wait, and other work shares this thread.
                 tokio::task::yield_now().await;
             }
-            Ok(Some(match router.take_fullest() {
-                Some((shard, rows)) => (Routed::Rows(shard, rows), Some((router, batches, share))),
-                None => (Routed::End { split: router.split }, None),
-            }))
+            if window.is_empty() {
+                return Ok(Some((vec![Routed::End { split: router.split }], None)));
+            }
+            router.split_heavy_keys(&window, bytes);
+            let routed = window.into_iter().map(|batch| router.address(batch)).collect_vec();
+            Ok(Some((routed, Some((router, batches)))))
         });
-        routed.boxed()
+        windows.map_ok(|routed| stream::iter(routed).map(Ok)).try_flatten().boxed()
     }
 
-    fn push(&mut self, batch: Batch) {
-        let dealt = self.dealt_to[self.deals % self.dealt_to.len()] as usize;
+    fn address(&mut self, batch: Batch) -> Routed {
+        let dealt = self.dealt_to[self.deals % self.dealt_to.len()];
         self.deals += 1;
-        let Some(key) = self.key else { return self.buffer(dealt, batch) };
-        let keys = &batch.columns[key];
-        let split_hashes = key_hashes(&Vector::from_values(&self.split, keys.ty));
-        let mut rows_by_shard = vec![vec![]; self.buffers.len()];
-        for (row, hash) in key_hashes(keys).into_iter().enumerate() {
-            let split = split_hashes.contains(&hash) && self.split.contains(&keys.value(row));
-            let shard = if split { dealt } else { shard_of(hash, self.buffers.len() as u32) as usize };
-            rows_by_shard[shard].push(row as u32);
-        }
-        for (shard, rows) in rows_by_shard.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
-            let columns = batch.columns.iter().map(|column| column.take(rows)).collect();
-            self.buffer(shard, Batch { rows: rows.len(), columns });
-        }
-    }
-
-    fn buffer(&mut self, shard: usize, mut batch: Batch) {
-        // Texts would otherwise keep, and be counted for, those of all the rows that they arrived with.
-        for column in &mut batch.columns {
-            if let Data::Text(texts) = &mut column.data {
-                *texts = texts.gc();
+        let shards = match self.key.map(|key| &batch.columns[key]) {
+            None => vec![dealt; batch.rows],
+            Some(keys) => {
+                let split_hashes = key_hashes(&Vector::from_values(&self.split, keys.ty));
+                let is_split = |row, hash| split_hashes.contains(&hash) && self.split.contains(&keys.value(row));
+                let shard = |(row, hash)| if is_split(row, hash) { dealt } else { shard_of(hash, self.shards) };
+                key_hashes(keys).into_iter().enumerate().map(shard).collect()
             }
-        }
-        if batch.rows == 0 {
-            return;
-        }
-        let bytes = batch.size_bytes();
-        let buffer = &mut self.buffers[shard];
-        self.bytes += bytes;
-        buffer.bytes += bytes;
-        buffer.rows += batch.rows;
-        buffer.batches.push(batch);
+        };
+        Routed::Rows(batch, shards)
     }
 
-    /// Empties the fullest buffer, unless all are empty.
-    fn take_fullest(&mut self) -> Option<(u32, Vec<Batch>)> {
-        loop {
-            let filled = self.buffers.iter_mut().enumerate().filter(|(_, buffer)| buffer.rows > 0);
-            let (shard, buffer) = filled.max_by_key(|(_, buffer)| buffer.bytes)?;
-            let buffer = std::mem::take(buffer);
-            self.bytes -= buffer.bytes;
-            let Some(heavy) = self.heavy_key(&buffer) else { return Some((shard as u32, buffer.batches)) };
-            self.split.push(heavy);
-            buffer.batches.into_iter().for_each(|batch| self.push(batch));
-        }
-    }
-
-    fn heavy_key(&self, buffer: &Buffer) -> Option<Value> {
-        let key = self.key.filter(|_| buffer.rows >= HEAVY_MIN_ROWS && self.split.len() < MAX_SPLIT_KEYS)?;
-        let step = buffer.rows / SAMPLE_ROWS;
-        let mut counts = HashMap::new();
-        let mut next = 0;
-        for batch in &buffer.batches {
-            while next < batch.rows {
-                *counts.entry(batch.columns[key].value(next)).or_insert(0) += step;
-                next += step;
+    fn split_heavy_keys(&mut self, window: &[Batch], bytes: usize) {
+        let Some(key) = self.key else { return };
+        // The rows of each key, by estimate, and the turn at which it was first seen.
+        let mut counts = HashMap::<Value, (usize, usize)>::new();
+        let (mut next, mut rows) = (0, 0);
+        for batch in window {
+            while next < rows + batch.rows {
+                counts.entry(batch.columns[key].value(next - rows)).or_insert((0, next)).0 += SAMPLE_ONE_IN;
+                next += SAMPLE_ONE_IN;
             }
-            next -= batch.rows;
+            rows += batch.rows;
         }
         counts.retain(|value, _| !self.split.contains(value));
-        let hashed_rows: usize = counts.values().sum();
-        let (value, rows) = counts.into_iter().max_by_key(|(_, rows)| *rows)?;
-        (rows >= HEAVY_MIN_ROWS && rows * HEAVY_ONE_IN >= hashed_rows).then_some(value)
+        let home = |value: &Value| shard_of(value.stable_hash(), self.shards) as usize;
+        let mut hashed_rows = vec![0; self.shards as usize];
+        counts.iter().for_each(|(value, (count, _))| hashed_rows[home(value)] += count);
+        let is_many = |count: usize| {
+            count >= HEAVY_MIN_ROWS || (count > 2 * SAMPLE_ONE_IN && count * (bytes / rows) >= HEAVY_MIN_BYTES)
+        };
+        let many = counts.into_iter().filter(|(_, (count, _))| is_many(*count));
+        for (value, (count, _)) in many.sorted_by_key(|(_, counted)| *counted).rev() {
+            if count * HEAVY_ONE_IN >= hashed_rows[home(&value)] && self.split.len() < MAX_SPLIT_KEYS {
+                hashed_rows[home(&value)] -= count;
+                self.split.push(value);
+            }
+        }
     }
 }
 
@@ -148,8 +123,13 @@ impl Router {
 pub(crate) fn dealt_to(part: Option<(u32, u32)>, shards: u32) -> Vec<u32> {
     match part {
         Some((part, parts)) => (part..shards).step_by(parts as usize).collect(),
-        None => (0..shards).cycle().skip(rand::random_range(0..shards) as usize).take(shards as usize).collect(),
+        None => all_from(rand::random_range(0..shards), shards),
     }
+}
+
+/// All shards, beginning with this one.
+pub(crate) fn all_from(first: Shard, shards: u32) -> Vec<Shard> {
+    (first..shards).chain(0..first).collect()
 }
 
 #[cfg(test)]
@@ -160,23 +140,26 @@ mod tests {
 
     /// Routes 400,000 rows of `(key, number)` to 8 shards.
     fn route(key_of: impl Fn(i64) -> i64) -> (Vec<Vec<i64>>, Vec<Value>) {
-        let mut router = Router::new(Some(0), vec![], 8, (0..8).collect());
-        for start in (0..400_000).step_by(4000) {
+        let batch = |start: i64| {
             let numbers = start..start + 4000;
             let columns = [numbers.clone().map(&key_of).collect(), numbers.collect()];
-            let columns = columns.map(|values| Vector::narrow(values, Type::Int8, None)).to_vec();
-            router.push(Batch { rows: 4000, columns });
-        }
-        let mut shards = vec![vec![]; 8];
-        while let Some((shard, batches)) = router.take_fullest() {
-            for batch in batches {
-                shards[shard as usize].extend((0..batch.rows).map(|row| match batch.columns[1].value(row) {
-                    Value::Int(number) => number,
-                    other => panic!("{other:?}"),
-                }));
+            Ok(Batch { rows: 4000, columns: columns.map(|values| Vector::narrow(values, Type::Int8, None)).to_vec() })
+        };
+        let batches = stream::iter((0..400_000).step_by(4000).map(batch).collect_vec()).boxed();
+        let mut numbers = vec![vec![]; 8];
+        for routed in futures::executor::block_on_stream(Router::new(Some(0), vec![], 8, all_from(0, 8)).route(batches))
+        {
+            match routed.unwrap() {
+                Routed::Rows(batch, shards) => {
+                    for (number, shard) in batch.columns[1].values().zip(shards) {
+                        let Value::Int(number) = number else { panic!("{number:?}") };
+                        numbers[shard as usize].push(number);
+                    }
+                }
+                Routed::End { split } => return (numbers, split),
             }
         }
-        (shards, router.split)
+        panic!("routed rows close with an end")
     }
 
     #[test]

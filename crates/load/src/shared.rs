@@ -1,8 +1,7 @@
 //! A load that all nodes share: of files, or of a generator's rows.
 //!
 //! Rows from files mostly belong on other nodes, and go there through the [`exchange`]. A generator makes its rows in
-//! place, and those of a table without a key can stay anywhere. So these are staged by whoever reads them, and so are the
-//! files of a round for which the exchange cannot be had.
+//! place, and those of a table without a key can stay anywhere. So these are staged by whoever reads them.
 //!
 //! Then the items, files or generated parts, are dealt into as many parts as there are shards, and part `n` is given to a
 //! node that holds shard `n`. That borrows the gather's promise: each part counts exactly once, even if a node dies
@@ -22,7 +21,6 @@ use tables::NewFiles;
 use url::Url;
 
 use crate::append::Load;
-use crate::delimited::Dialect;
 use crate::exchange;
 use crate::files::Files;
 use crate::generator::Generator;
@@ -49,27 +47,26 @@ pub(crate) struct Report {
     unseen: Vec<u32>,
 }
 
-/// Stages the rows at `path` as files of the table.
-pub(crate) async fn stage(loader: &Loader, mut load: Load, path: &str, dialect: Option<Dialect>) -> Result<NewFiles> {
+/// Stages a generator's rows as files of the table, if the path is one's.
+pub(crate) async fn stage_generated(loader: &Loader, load: &Load, path: &str) -> Result<Option<NewFiles>> {
+    let Some((generator, url)) = generator(loader, path) else { return Ok(None) };
+    let items = generator.parts(&url, loader.dataflow.cluster.shard_count())?;
+    SharedLoad::new(loader, load.clone(), Origin::Generated { url: path.to_owned() }, items)
+        .spread(loader)
+        .await
+        .map(Some)
+}
+
+/// Stages the rows of some files as files of the table.
+pub(crate) async fn stage(loader: &Loader, mut load: Load, files: Files) -> Result<NewFiles> {
     let cluster = &loader.dataflow.cluster;
-    if let Some((generator, url)) = generator(loader, path) {
-        let items = generator.parts(&url, cluster.shard_count())?;
-        return SharedLoad::new(loader, load, Origin::Generated { url: path.to_owned() }, items).spread(loader).await;
-    }
-    let directly = |load: Load, files: Files| {
-        let items = files.files.len() as u32;
-        SharedLoad::new(loader, load, Origin::Files(files), items).spread(loader)
-    };
-    let files = Files::list(loader, path, dialect).await?;
     if !exchange::is_worthwhile(loader, &load, &files) {
-        return directly(load, files).await;
+        let items = files.files.len() as u32;
+        return SharedLoad::new(loader, load, Origin::Files(files), items).spread(loader).await;
     }
     let mut loaded = NewFiles::default();
     for round in files.rounds(cluster.node_count(), cluster.shard_count()) {
-        loaded.append(match exchange::load(loader, &load, &round).await? {
-            Some(files) => files,
-            None => directly(load.clone(), round).await?,
-        });
+        loaded.append(exchange::load_files(loader, &load, round).await?);
         if let Distribution::Sharded { split, .. } = &mut load.distribution {
             *split = split.iter().chain(&loaded.split).unique().cloned().collect();
         }

@@ -1,7 +1,7 @@
 //! `INSERT` and `COPY … FROM`.
 
 use dataflow::{Priority, batch_of};
-use exact::{Error, Result};
+use exact::Result;
 use futures::{StreamExt, stream};
 use language::{CopyFrom, Insert};
 use statement::{Call, Scope};
@@ -9,9 +9,10 @@ use tables::Kind;
 
 use crate::append::{Load, append};
 use crate::delimited::Dialect;
+use crate::files::Files;
 use crate::loader::Loader;
-use crate::shared;
 use crate::stdin::CopyIn;
+use crate::{new_files, shared};
 
 const INTERACTIVE_INSERT_ROWS: usize = 10_000;
 
@@ -46,9 +47,6 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     let permit = loader.loads.statements.permit().await?;
     let load = Load::begin(call, &found.entry, positions).await?;
     let Some(path) = &copy.path else {
-        let dialect = dialect.ok_or_else(|| {
-            Error::unsupported("Parquet from STDIN").with_hint("Load it from an s3:// URL or an allowed folder.")
-        })?;
         return Ok(Copying::FromClient(Box::new(CopyIn::start(
             call.clone(),
             loader.clone(),
@@ -58,6 +56,12 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
             permit,
         ))));
     };
-    let loaded = shared::stage(loader, load, path, dialect).await?;
-    Ok(Copying::Done(append(call, &found.entry, loaded)))
+    if let Some(generated) = shared::stage_generated(loader, &load, path).await? {
+        return Ok(Copying::Done(append(call, &found.entry, generated)));
+    }
+    let (objects, table) = new_files::choose(call, &found.entry, loader.lakes().list(path).await?, copy.reload)?;
+    if objects.is_empty() {
+        return Ok(Copying::Done(0));
+    }
+    Ok(Copying::Done(append(call, &table, shared::stage(loader, load, Files::new(&objects, dialect)).await?)))
 }

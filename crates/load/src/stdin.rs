@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
 use crate::append::{Load, append};
+use crate::binary;
 use crate::commit::commit;
 use crate::delimited::{self, Dialect};
 use crate::loader::Loader;
@@ -23,6 +24,7 @@ const PARCELS_AHEAD: usize = 4;
 /// A load that awaits its data. Dropped before it is finished, it loads nothing.
 pub struct CopyIn {
     pub columns: usize,
+    pub is_binary: bool,
     call: Call,
     loader: Loader,
     table: Arc<Entry>,
@@ -35,20 +37,37 @@ pub struct CopyIn {
 }
 
 impl CopyIn {
+    /// Without a dialect, the format is binary.
     pub(crate) fn start(
         call: Call,
         loader: Loader,
         table: Arc<Entry>,
         load: Load,
-        dialect: Dialect,
+        dialect: Option<Dialect>,
         permit: Permit,
     ) -> CopyIn {
         let (parcels, received) = mpsc::channel(PARCELS_AHEAD);
-        let batches = delimited::read(&loader, ReceiverStream::new(received).boxed(), dialect, load.target.clone());
+        let bytes = ReceiverStream::new(received).boxed();
+        let is_binary = dialect.is_none();
+        let batches = match dialect {
+            Some(dialect) => delimited::read(&loader, bytes, dialect, load.target.clone()),
+            None => binary::read(bytes, load.target.clone()),
+        };
         let absorbing =
             loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();
-        CopyIn { columns, call, loader, table, parcel: vec![], parcels, absorbing, absorbed: None, _permit: permit }
+        CopyIn {
+            columns,
+            is_binary,
+            call,
+            loader,
+            table,
+            parcel: vec![],
+            parcels,
+            absorbing,
+            absorbed: None,
+            _permit: permit,
+        }
     }
 
     /// Takes the next bytes, cut anywhere. Waits while the load is behind.

@@ -8,6 +8,7 @@ use cluster::{Place, WriteId};
 use dataflow::{Dataflow, Staging};
 use exact::{Code, Error, Expr, Result, Type, Value, Vector};
 use itertools::Itertools;
+use statement::Allowance;
 use tables::{ColumnBounds, File, NewFiles, from_cluster};
 use term_executor::{Batch, Summary};
 
@@ -24,13 +25,26 @@ pub(crate) struct FileWriter {
     described: Vec<(Value, Arc<[ColumnBounds]>)>,
     summary: Summary,
     thresholds: Thresholds,
+    allowance: Option<Arc<Allowance>>,
 }
 
 impl FileWriter {
     pub fn new(dataflow: Dataflow, write: WriteId, partition_by: Option<Expr>) -> FileWriter {
         let thresholds = dataflow.thresholds;
         let staging = Staging::new(dataflow, write);
-        FileWriter { staging, partition_by, described: vec![], summary: Summary::default(), thresholds }
+        FileWriter {
+            staging,
+            partition_by,
+            described: vec![],
+            summary: Summary::default(),
+            thresholds,
+            allowance: None,
+        }
+    }
+
+    /// Has it fail once its files pass a quota.
+    pub fn within(self, allowance: Option<Arc<Allowance>>) -> FileWriter {
+        FileWriter { allowance, ..self }
     }
 
     /// Makes a file for each partition that the rows are in.
@@ -46,7 +60,11 @@ impl FileWriter {
     pub async fn push_file(&mut self, place: Place, partition: Value, batches: Vec<Batch>) -> Result<()> {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.observe(batch));
-        self.staging.push(place, &segment::encode(batches, self.thresholds)?, summary.rows).await?;
+        let content = segment::encode(batches, self.thresholds)?;
+        if let Some(allowance) = &self.allowance {
+            allowance.spend(content.len() as u64).await?;
+        }
+        self.staging.push(place, &content, summary.rows).await?;
         self.described.push((partition, ColumnBounds::of(&summary)));
         self.summary.merge(&summary);
         Ok(())
@@ -54,6 +72,9 @@ impl FileWriter {
 
     /// Returns when all files have their copies.
     pub async fn finish(self) -> Result<NewFiles> {
+        if let Some(allowance) = &self.allowance {
+            allowance.settle().await?;
+        }
         let written = self.staging.finish(self.summary).await?;
         let files =
             written.files().zip(self.described).map(|(file, (partition, columns))| File { partition, columns, ..file });

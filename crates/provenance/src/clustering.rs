@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, Source};
 use exact::{Column, Expr};
+use serde::{Deserialize, Serialize};
 
 use crate::classes::parameters_in;
 use crate::estimate::{ColumnEstimate, combinations};
@@ -17,7 +18,7 @@ use crate::estimate::{ColumnEstimate, combinations};
 pub(crate) const CACHED_GROUPS_MAX: u64 = 10_000;
 
 /// How a table of terms had best be laid out, by the positions of its columns. Only speed and size depend on it.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Clustering {
     /// Columns that vary together: table by table those that coarser levels keep, and then the largest one's variables.
     pub dimensions: Vec<Vec<usize>>,

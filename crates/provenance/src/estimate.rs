@@ -4,13 +4,13 @@
 //! hopeless (a customer's id, region and segment together take no more values than the id alone), so each column is
 //! traced to the table that it comes from, and the columns of one table are capped by its rows.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use algebra::{ColumnStatistics, JoinKind, Plan, Source, cycle_of};
+use algebra::{ColumnStatistics, JoinKind, Plan, Source, cycle_of, join_keys};
 use exact::{Bounds, Column, Expr, Fold, Function, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::registry::Registry;
+use crate::registry::{NEAR_UNIQUE, Registry};
 
 /// What is assumed of a source about which nothing is known.
 const UNKNOWN_ROWS: u64 = 10;
@@ -22,7 +22,7 @@ const COLUMN_BYTES: u64 = 1500;
 
 /// One scan of a table in the captured query. Larger tables sort later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Origin {
+pub struct TableScan {
     pub rows: u64,
     scan: u32,
 }
@@ -38,16 +38,39 @@ pub struct ColumnEstimate {
     /// False only if no scenario can make it NULL.
     pub nullable: bool,
     /// The largest table that it is computed from. Aggregates have none.
-    pub origin: Option<Origin>,
+    pub origin: Option<TableScan>,
+    /// The tables whose rows decide its value, since they refer to its own: for a plan's rate, `customers` and `calls`.
+    #[serde(default)]
+    referrers: BTreeSet<TableScan>,
+    /// The table whose key it is joined to.
+    #[serde(default)]
+    refers_to: Option<TableScan>,
     /// For a coefficient that is the least or the greatest value among a term's rows, which of the two.
     pub end: Option<Fold>,
 }
 
 impl ColumnEstimate {
-    const NOTHING: ColumnEstimate =
-        ColumnEstimate { distinct: f64::INFINITY, span: None, is_text: false, nullable: true, origin: None, end: None };
+    /// About how many different values it takes among the rows with one value of `key`, of which there are so many.
+    pub fn values_for_each(&self, key: &ColumnEstimate, rows: f64) -> f64 {
+        let decides =
+            |table: &TableScan| [self.origin, self.refers_to].contains(&Some(*table)) || self.referrers.contains(table);
+        let rows =
+            key.refers_to.into_iter().chain(key.origin).find(decides).map_or(rows, |table| rows.min(table.rows as f64));
+        (rows / key.distinct).min(self.distinct).max(1.0)
+    }
 
-    fn scanned(statistics: &ColumnStatistics, origin: Origin) -> ColumnEstimate {
+    const NOTHING: ColumnEstimate = ColumnEstimate {
+        distinct: f64::INFINITY,
+        span: None,
+        is_text: false,
+        nullable: true,
+        origin: None,
+        referrers: BTreeSet::new(),
+        refers_to: None,
+        end: None,
+    };
+
+    fn scanned(statistics: &ColumnStatistics, origin: TableScan) -> ColumnEstimate {
         let span = statistics.range.as_ref().and_then(|(low, high)| Some(magnitude(high)? - magnitude(low)?));
         let distinct = statistics.distinct.max(1) as f64;
         ColumnEstimate {
@@ -72,7 +95,8 @@ impl Estimates {
     }
 
     pub fn column(&self, column: Column) -> &ColumnEstimate {
-        self.0.get(&column).unwrap_or(&ColumnEstimate::NOTHING)
+        static NOTHING: ColumnEstimate = ColumnEstimate::NOTHING;
+        self.0.get(&column).unwrap_or(&NOTHING)
     }
 
     fn learn(&mut self, plan: &Plan, registry: &Registry) {
@@ -85,7 +109,7 @@ impl Estimates {
             Plan::Scan { source, columns } => {
                 let statistics = registry.sources.get(source);
                 let scan = columns.first().map_or(0, |(_, column)| column.id);
-                let origin = Origin { rows: statistics.map_or(UNKNOWN_ROWS, |statistics| statistics.rows), scan };
+                let origin = TableScan { rows: statistics.map_or(UNKNOWN_ROWS, |statistics| statistics.rows), scan };
                 let known = |position: usize| match statistics {
                     Some(statistics) => ColumnEstimate::scanned(&statistics.columns[position], origin),
                     None => ColumnEstimate { distinct: 1.0, ..ColumnEstimate::NOTHING },
@@ -122,7 +146,27 @@ impl Estimates {
             _ => vec![],
         };
         for (column, estimate) in learned {
-            self.0.insert(column, ColumnEstimate { is_text: column.ty == Type::Text, ..estimate });
+            self.0.insert(column, ColumnEstimate { is_text: column.ty.is_held_as_text(), ..estimate });
+        }
+        if let Plan::Join { left, on, .. } = plan {
+            self.learn_references(left, on);
+        }
+    }
+
+    /// Notes which tables a join looks up by a key of their own.
+    fn learn_references(&mut self, left: &Plan, on: &[Expr]) {
+        for key in join_keys(on, &left.columns()).0 {
+            let (Expr::Column(a), Expr::Column(b)) = (key.left, key.right) else { continue };
+            let (referring, unique) = if self.column(a).origin >= self.column(b).origin { (a, b) } else { (b, a) };
+            let ColumnEstimate { distinct, origin: Some(table), .. } = *self.column(unique) else { continue };
+            if distinct < NEAR_UNIQUE * table.rows as f64 {
+                continue;
+            }
+            let Some(referring) = self.0.get_mut(&referring) else { continue };
+            referring.refers_to = Some(table);
+            let referrers = Vec::from_iter(referring.referrers.iter().copied().chain(referring.origin));
+            let decided = self.0.values_mut().filter(|own| own.origin == Some(table) || own.referrers.contains(&table));
+            decided.for_each(|estimate| estimate.referrers.extend(&referrers));
         }
     }
 
@@ -135,11 +179,13 @@ impl Estimates {
 
     fn either<'k>(&self, branches: impl Iterator<Item = &'k ColumnEstimate>) -> ColumnEstimate {
         branches.fold(ColumnEstimate { distinct: 1.0, nullable: false, ..ColumnEstimate::NOTHING }, |all, branch| {
+            let largest = if all.origin >= branch.origin { &all } else { branch };
             ColumnEstimate {
                 distinct: all.distinct.max(branch.distinct),
                 span: all.span.or(branch.span),
                 nullable: all.nullable || branch.nullable,
-                origin: all.origin.max(branch.origin),
+                origin: largest.origin,
+                referrers: largest.referrers.clone(),
                 ..ColumnEstimate::NOTHING
             }
         })
@@ -215,7 +261,7 @@ pub fn combinations<'a>(columns: impl IntoIterator<Item = &'a ColumnEstimate>) -
 }
 
 /// The combinations of each table's columns.
-fn by_origin<'a>(columns: impl IntoIterator<Item = &'a ColumnEstimate>) -> BTreeMap<Option<Origin>, f64> {
+fn by_origin<'a>(columns: impl IntoIterator<Item = &'a ColumnEstimate>) -> BTreeMap<Option<TableScan>, f64> {
     let mut tables = BTreeMap::new();
     for column in columns {
         let product = tables.entry(column.origin).or_insert(1.0);

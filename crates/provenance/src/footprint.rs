@@ -60,6 +60,10 @@ impl Footprint {
         Footprint { classes: &self.classes | &other.classes, accesses: &self.accesses | &other.accesses }
     }
 
+    pub(crate) fn intersection(&self, other: &Footprint) -> Footprint {
+        Footprint { classes: &self.classes & &other.classes, accesses: &self.accesses & &other.accesses }
+    }
+
     /// The part that concerns these classes.
     pub(crate) fn within(&self, classes: &Classes) -> Footprint {
         let is_within = |access: &&Access| {

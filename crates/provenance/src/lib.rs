@@ -22,6 +22,7 @@
 //! | Capturing | `vary` and `lift` mark where scenarios act; `split` cuts; `levels` chooses; `variables` keeps what statements read |
 //! | Storing | `registry` lists the tables of terms, `estimate` and `clustering` describe them, and a [`TermSink`] runs their queries |
 //! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `route` and `correct` make its plan |
+//! | Refreshing | `correct` brings each table of terms in a [`Registry`] up to date |
 
 mod admit;
 mod apart;
@@ -48,9 +49,11 @@ mod vary;
 pub use admit::{Admission, missing_line};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
+pub use correct::{Change, ChangedKeys, Refresh, Relabelling, Replaced, Runs, Update, UpdateKind, consolidated};
 pub use footprint::Footprint;
-pub use levels::{Draft, Polynomials, Size, Subject};
+pub use levels::{Draft, Polynomials, Size, Subject, TableColumns};
 pub use lineage::lineage;
+pub use registry::Registry;
 pub use route::{Declined, Route, Strategy};
 pub use sink::{CostContext, TermQuery, TermSink};
 pub use specialise::Specialised;

@@ -24,6 +24,11 @@ pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, source
     let mut tracer = Tracer { source: &source, row: &row, fresh };
     let branches = tracer.traced(plan, &BTreeSet::new());
     let mut fresh = tracer.fresh;
+    if let [only] = &branches[..]
+        && let Some(rows) = each_once(algebra::optimize(edited(only.clone().keep(row.clone())), sources)?, &source)
+    {
+        return Ok(rows);
+    }
 
     // A row may have fed several, and two rows may be the same. So the traced rows only pick among the table's own.
     let own: Vec<_> = row.iter().map(|column| fresh.column(column.ty)).collect();
@@ -50,6 +55,29 @@ pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, source
     };
     let rows = rows.filter(vec![Expr::any(narrowing)]).join(JoinKind::Semi, traced, same(&own, &fed));
     algebra::optimize(edited(rows), sources)
+}
+
+/// If the plan gives only rows of `source`, and joins them to others just to test them: the same with each row once.
+/// The table then need not be read a second time.
+fn each_once(mut plan: Plan, source: &Source) -> Option<Plan> {
+    let mut needed: BTreeSet<_> = plan.columns().into_iter().collect();
+    let mut operator = &mut plan;
+    loop {
+        let reads = operator.reads();
+        operator = match operator {
+            Plan::Scan { source: scanned, .. } => return (scanned == source).then_some(plan),
+            Plan::Keep { input, .. } | Plan::Filter { input, .. } | Plan::Extend { input, .. } => input,
+            Plan::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), left, .. } => left,
+            Plan::Join { kind: kind @ JoinKind::Inner, left, right, .. }
+                if !right.columns().iter().any(|column| needed.contains(column)) =>
+            {
+                *kind = JoinKind::Semi;
+                left
+            }
+            _ => return None,
+        };
+        needed.extend(reads);
+    }
 }
 
 /// A filter with those conditions of the plan that come straight after the scan of `row`, and cannot fail.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
-use exact::{Column, Expr, Function, Result};
+use exact::{Aggregate, Column, Expr, Function, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ use crate::sink::{CostContext, TermQuery, TermSink};
 use crate::valuation::Valuation;
 
 /// A key with this share of its rows as distinct values folds too little to be worth grouping by.
-const NEAR_UNIQUE: f64 = 0.9;
+pub(crate) const NEAR_UNIQUE: f64 = 0.9;
 /// A key with no more rows for each value can fold them only so far. That bounds the loss if they are left ungrouped.
 const FEW_ROWS_A_VALUE: f64 = 32.0;
 /// Keys with so many combinations for each row leave nearly every row in a group of its own.
@@ -31,6 +31,9 @@ pub struct TermTable {
     pub depends: Classes,
     /// By position.
     pub columns: Vec<ColumnEstimate>,
+    /// How it was laid out.
+    #[serde(default)]
+    pub clustering: Clustering,
 }
 
 /// Tables of terms, numbered in the order in which they can be computed.
@@ -40,13 +43,17 @@ pub struct Registry {
     /// Statistics about the tables and the terms; estimates, until the terms are kept. Since terms may be recomputed under
     /// a scenario, these hold nothing that is true only of the baseline.
     pub sources: Sources,
+    /// Plans over the tables that had no rows, as the definitions and residuals presume.
+    #[serde(default)]
+    pub presumed_empty: Vec<Plan>,
 }
 
 impl Registry {
     pub fn new(tables: &Sources) -> Registry {
-        Registry { stored: vec![], sources: tables.clone() }
+        Registry { stored: vec![], sources: tables.clone(), presumed_empty: vec![] }
     }
 
+    #[expect(clippy::len_without_is_empty, reason = "it also is the next table's number")]
     pub fn len(&self) -> u32 {
         self.stored.len() as u32
     }
@@ -86,15 +93,6 @@ impl Registry {
             true => estimate_rows(plan, &self.sources) as u64,
             false => plan.inputs().into_iter().map(|input| self.rows_kept(input, table)).max().unwrap_or(0),
         }
-    }
-
-    /// Whether any of the plan's sources lies in several partitions.
-    pub fn reads_partitions(&self, plan: &Plan) -> bool {
-        let sources = plan.sources();
-        sources
-            .iter()
-            .filter_map(|source| self.sources.get(source))
-            .any(|statistics| statistics.distribution != Distribution::Replicated)
     }
 
     /// An estimate of the bytes of a table of terms.
@@ -160,7 +158,7 @@ impl Registry {
         let mut depends = acting_in(&definition, declaration);
         depends.extend(terms_in(&definition).flat_map(|id| self.get(id).depends.clone()));
         self.sources.insert(Source::Terms(id), statistics);
-        Ok(TermTable { definition, depends, columns: known })
+        Ok(TermTable { definition, depends, columns: known, clustering: Clustering::default() })
     }
 
     fn expected_rows(&self, plan: &Plan, estimates: &Estimates) -> f64 {
@@ -234,6 +232,7 @@ impl Registry {
         sink: &mut impl TermSink,
     ) -> Result<()> {
         let id = query.id;
+        self.stored[id as usize].clustering = query.clustering.clone();
         self.set_statistics(id, statistics);
         // The estimate is much better now that the keys' distinct values have been counted.
         let plan = self.merging(id);
@@ -265,22 +264,63 @@ impl Registry {
         self.sources.insert(Source::Terms(id), statistics);
     }
 
+    /// Whether plans that were made for a table of terms as it was hold for one with these statistics.
+    pub fn allows(&self, id: u32, statistics: &Statistics) -> bool {
+        let table = self.get(id);
+        let is_allowed = |(old, new): (&ColumnEstimate, &ColumnStatistics)| old.nullable || !new.nullable;
+        // Of other terms only what follows from their definitions is known.
+        !table.depends.is_empty() || table.columns.iter().zip(&statistics.columns).all(is_allowed)
+    }
+
+    /// Notes all that is known of a source, even what a scenario could make untrue.
+    pub(crate) fn describe_stored(&mut self, source: Source, statistics: Statistics) {
+        if let Source::Terms(id) = source {
+            let columns = self.stored[id as usize].columns.iter_mut().zip(&statistics.columns);
+            columns.for_each(|(estimate, column)| estimate.distinct = column.distinct.max(1) as f64);
+        }
+        self.sources.insert(source, statistics);
+    }
+
+    /// A further source with the columns of this one, for rows that play this role in its change.
+    pub(crate) fn stand_in(&mut self, source: &Source, role: &str, statistics: Statistics) -> Source {
+        let stand_in = match source {
+            Source::Terms(id) => {
+                self.stored.push(self.get(*id).clone());
+                Source::Terms(self.len() - 1)
+            }
+            // No table can be made in the schema `whatif`.
+            Source::Named(table) => Source::Named(format!("whatif.{role}.{table}")),
+            _ => unreachable!("only what is stored can change"),
+        };
+        self.describe_stored(stand_in.clone(), statistics);
+        stand_in
+    }
+
+    /// Whether a column's values depend on how the groups of an additive aggregate happen to be in parts.
+    pub(crate) fn is_coefficient(&self, plan: &Plan, column: Column) -> bool {
+        let Some(place) = plan.defines().iter().position(|own| *own == column) else {
+            let input = plan.inputs().into_iter().find(|input| input.columns().contains(&column));
+            return input.is_some_and(|input| self.is_coefficient(input, column));
+        };
+        let at = |position: usize, plan: &Plan| self.is_coefficient(plan, plan.columns()[position]);
+        match plan {
+            Plan::Aggregate { additive, .. } => *additive,
+            Plan::Scan { source: Source::Terms(id), columns } => at(columns[place].0, &self.get(*id).definition),
+            Plan::Union { inputs, .. } => inputs.iter().any(|input| at(place, input)),
+            Plan::Extend { input, .. } => plan.reads().into_iter().any(|read| self.is_coefficient(input, read)),
+            _ => false,
+        }
+    }
+
     /// Stored terms, with like terms of different shards added up.
     fn merging(&self, id: u32) -> Plan {
         let definition = &self.get(id).definition;
         let columns = definition.columns();
         let scan = Plan::Scan { source: Source::Terms(id), columns: columns.iter().copied().enumerate().collect() };
-        let top = if let Plan::Keep { input, .. } = definition { input } else { definition };
-        let Plan::Aggregate { keys, aggregates, additive: true, .. } = top else { return scan };
-        if !keys.iter().all(|key| columns.contains(key)) {
-            return scan;
+        match Grouped::of(definition).filter(|grouped| grouped.additive) {
+            Some(grouped) => grouped.merged(scan, false, &mut Fresh::after([definition])),
+            None => scan,
         }
-        let mut fresh = Fresh::after([definition]);
-        let stored = aggregates.iter().filter(|(column, _)| columns.contains(column));
-        let merged: BTreeMap<Column, Column> = stored.clone().map(|(c, _)| (*c, fresh.column(c.ty))).collect();
-        let sums = stored.map(|(column, aggregate)| (merged[column], aggregate.merge((*column).into()))).collect();
-        let columns = columns.iter().map(|column| *merged.get(column).unwrap_or(column)).collect();
-        scan.aggregate(keys.clone(), sums).keep(columns)
     }
 
     /// How many terms the plan reads once it is [expanded](Registry::expand). Those that it scans twice count twice.
@@ -314,6 +354,36 @@ impl Registry {
     }
 }
 
+/// A plan that ends in an aggregate whose groups can be merged, and that keeps all its keys.
+pub(crate) struct Grouped<'p> {
+    pub input: &'p Plan,
+    pub keys: Vec<Column>,
+    /// Only those that the plan keeps.
+    pub aggregates: Vec<(Column, Aggregate)>,
+    pub additive: bool,
+    columns: Vec<Column>,
+}
+
+impl<'p> Grouped<'p> {
+    pub fn of(plan: &'p Plan) -> Option<Grouped<'p>> {
+        let top = if let Plan::Keep { input, .. } = plan { input } else { plan };
+        let Plan::Aggregate { input, keys, aggregates, additive } = top else { return None };
+        let columns = plan.columns();
+        let aggregates = Vec::from_iter(aggregates.iter().filter(|(column, _)| columns.contains(column)).cloned());
+        let can_merge = keys.iter().all(|key| columns.contains(key)) && aggregates.iter().all(|(_, it)| !it.distinct);
+        can_merge.then(|| Grouped { input, keys: keys.clone(), aggregates, additive: *additive, columns })
+    }
+
+    /// The plan's rows, from parts of its groups that have its columns.
+    pub fn merged(&self, parts: Plan, additive: bool, fresh: &mut Fresh) -> Plan {
+        let merged = BTreeMap::from_iter(self.aggregates.iter().map(|(column, _)| (*column, fresh.column(column.ty))));
+        let merge = |(column, aggregate): &(Column, Aggregate)| (merged[column], aggregate.merge((*column).into()));
+        let aggregates = self.aggregates.iter().map(merge).collect();
+        let columns = self.columns.iter().map(|column| *merged.get(column).unwrap_or(column)).collect();
+        Plan::Aggregate { input: Box::new(parts), keys: self.keys.clone(), aggregates, additive }.keep(columns)
+    }
+}
+
 /// The tables of terms that a plan reads.
 pub fn terms_in(plan: &Plan) -> impl Iterator<Item = u32> + use<> {
     plan.sources().into_iter().filter_map(|source| if let Source::Terms(id) = source { Some(id) } else { None })
@@ -331,7 +401,7 @@ fn groups_and_input<'p>(plan: &'p Plan, estimates: &Estimates) -> (f64, &'p Plan
 /// Removes `<`, `<=`, `>` and `>=` from all the plan's filters, so that an estimate takes every row to pass them.
 ///
 /// The ranges of stored terms are not known, and a threshold at its baseline often lets nearly all of them pass.
-fn drop_inequalities(plan: &mut Plan) {
+pub(crate) fn drop_inequalities(plan: &mut Plan) {
     use Function::{Greater, GreaterOrEqual, Less, LessOrEqual};
     if let Plan::Filter { conditions, .. } = plan {
         conditions.retain(|condition| {

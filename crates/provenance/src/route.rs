@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use algebra::{Distribution, Fresh, Plan};
+use algebra::{Distribution, Fresh, Plan, estimate_rows, optimize};
 use exact::Result;
 
 use crate::footprint::Footprint;
@@ -60,6 +60,8 @@ pub struct Route {
     pub live: Footprint,
     /// How many terms that level has.
     pub terms: u64,
+    /// Whether those are the rows in its tables' own files, so that the scenario takes as long as a rerun.
+    pub is_borrowed: bool,
 }
 
 impl Strategy {
@@ -82,7 +84,12 @@ impl Polynomials {
     /// The route that reads the smallest level which serves the scenario. There always is one.
     pub fn direct_route(&self, valuation: &Valuation) -> Result<Route> {
         let level = self.smallest(&valuation.footprint());
-        Ok(self.starting_at(level, Strategy::Direct, valuation.apply(self.levels[level].residual.clone())?))
+        let mut plan = valuation.apply(self.levels[level].residual.clone())?;
+        // Unlike terms, a table's files cost for each column that a scan names, and are skipped by its conditions.
+        if level < self.finest_stored() {
+            plan = optimize(plan, &self.registry.sources)?;
+        }
+        Ok(self.starting_at(level, Strategy::Direct, plan))
     }
 
     /// The route by this strategy, or the reason why there is none.
@@ -103,7 +110,14 @@ impl Polynomials {
     }
 
     fn starting_at(&self, level: usize, strategy: Strategy, plan: Plan) -> Route {
-        Route { plan, strategy, level, live: self.levels[level].live.clone(), terms: self.terms(level) }
+        Route {
+            plan,
+            strategy,
+            level,
+            live: self.levels[level].live.clone(),
+            terms: self.terms(level),
+            is_borrowed: level < self.finest_stored(),
+        }
     }
 
     /// The polynomial in Horner's form: the residual of a coarser level, over the definitions of its terms.
@@ -117,6 +131,7 @@ impl Polynomials {
             && !self.levels[next].is_baseline()
             && self.terms_per_shard(last, context.partitions)
                 >= DESCENT_GAIN * self.terms_per_shard(next, context.partitions)
+            && !self.multiplies_terms(next)
             && terms_expanded(next) <= terms_expanded(last) * DESCENT_READS_MAX
         {
             last = next;
@@ -127,6 +142,16 @@ impl Polynomials {
         let residual = self.levels[last].residual.clone();
         let mut fresh = Fresh::after([&residual]);
         valuation.apply(self.registry.expand(residual, &touched.classes, &mut fresh)?).map(Ok)
+    }
+
+    /// Whether some join multiplies the terms on their way into this level's.
+    fn multiplies_terms(&self, level: usize) -> bool {
+        let rows = |plan: &Plan| estimate_rows(plan, &self.registry.sources);
+        let multiplies = |node: &Plan| match node {
+            Plan::Join { left, right, .. } => rows(node) > (rows(left) + rows(right)) * DESCENT_READS_MAX,
+            _ => false,
+        };
+        terms_in(&self.levels[level].residual).any(|id| self.registry.get(id).definition.contains(&multiplies))
     }
 
     /// The level that sums up this one, if it can be recomputed for a scenario with this footprint.

@@ -33,7 +33,7 @@ impl Polynomials {
     /// A plan for two text columns: a result row that meets the condition, and one of its terms. The condition is over
     /// the positions of the `fields`. Terms are placed as at the baseline, so one that no join matches there is left out.
     pub fn spelled(&self, declaration: &Declaration, fields: &[Field], condition: &Expr, limit: u64) -> Result<Plan> {
-        let residual = &self.levels[0].residual;
+        let residual = &self.levels[self.finest_stored()].residual;
         let outputs = residual.columns();
         let mut speller =
             Speller { declaration, computed: HashMap::new(), variables: HashMap::new(), conditions: vec![] };

@@ -9,6 +9,11 @@ use crate::clustering::Clustering;
 pub trait TermSink {
     /// Stores the rows as `Source::Terms(query.id)`, in place of any that were there, and describes them.
     fn store(&mut self, query: TermQuery) -> impl Future<Output = Result<Statistics>> + Send;
+
+    /// Lets `Source::Terms(id)` stand for a table's own files, unless those are not ours to keep.
+    fn borrow(&mut self, _id: u32, _table: &str) -> Option<Statistics> {
+        None
+    }
 }
 
 /// A query whose rows are to be a table of terms.
@@ -37,6 +42,16 @@ pub struct CostContext {
     pub merge_limit_terms: u64,
     /// How many shards a table has that is not replicated. Like terms in different shards stay apart.
     pub partitions: u64,
+    /// Whether those shards lie on more than one node.
+    pub is_cluster: bool,
     /// Scales the constants that stand beside the code.
     pub thresholds: algebra::Thresholds,
+}
+
+impl CostContext {
+    /// What the cost of following a change is multiplied by, before it is compared with that of starting afresh. It is 1,
+    /// unless the thresholds are shrunk.
+    pub fn leniency(self) -> f64 {
+        self.thresholds.shrink(1000_u64) as f64 / 1000.0
+    }
 }

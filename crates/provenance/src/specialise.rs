@@ -14,6 +14,8 @@ use crate::split::Cut;
 pub struct Specialised {
     /// Ordinary plans over stored terms, each with the number by which the residual reads its rows as terms.
     pub terms: Vec<(u32, Plan)>,
+    /// An estimate of all their rows.
+    pub expected_terms: u64,
     pub residual: Plan,
 }
 
@@ -36,6 +38,10 @@ impl Polynomials {
         let mut registry = self.registry.clone();
         let residual = Cut { preserves_errors, ..Cut::new(declaration, open) }.split(plan, &mut registry)?;
         let terms = (self.registry.len()..registry.len()).map(|id| (id, registry.get(id).definition.clone())).collect();
-        Ok(Specialised { terms, residual: optimize(residual, &registry.sources)? })
+        Ok(Specialised {
+            terms,
+            expected_terms: registry.terms_read(&residual),
+            residual: optimize(residual, &registry.sources)?,
+        })
     }
 }

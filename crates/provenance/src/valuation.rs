@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use algebra::{Fresh, Plan, Source, Vary};
+use algebra::{Fresh, JoinKind, Plan, Source, Vary};
 use exact::{Column, Expr, Function, Result, Value};
 use language::{Declaration, Edit, Table};
 
@@ -57,6 +57,38 @@ impl<'a> Valuation<'a> {
         self.edits.iter().filter_map(|(class, edit)| {
             vary.classes.iter().find(|(acting, _)| acting == class).map(|(_, scope)| (*scope, *edit))
         })
+    }
+
+    /// The same plan, in which each `Vary` does only what this scenario has it do. Other columns are just passed on.
+    pub(crate) fn narrow(&self, plan: Plan) -> Result<Plan> {
+        plan.rewrite(&mut |node| {
+            let columns = if matches!(node, Plan::Vary { .. }) { node.columns() } else { vec![] };
+            let Plan::Vary { input, mut vary } = node else { return Ok(node) };
+            let mut set = BTreeSet::new();
+            for (_, edit) in self.edits_at(&vary) {
+                match edit {
+                    Edit::Update { set: own, .. } => set.extend(own.iter().map(|(position, _)| *position)),
+                    Edit::Delete { .. } => _ = set.insert(PRESENT),
+                    Edit::Insert { .. } => {}
+                }
+            }
+            vary.deletes &= set.contains(&PRESENT);
+            let captured: Row = vary.before.iter().copied().collect();
+            let unset = Vec::from_iter(vary.after.extract_if(.., |(position, _)| !set.contains(position)));
+            let passed_on = |plan: Plan, (position, column)| plan.extend(column, captured[&position].into());
+            Ok(unset.into_iter().fold(Plan::Vary { input, vary }, passed_on).keep(columns))
+        })
+    }
+
+    /// How many rows it puts into a source.
+    pub(crate) fn rows_inserted(&self, source: &Source) -> usize {
+        let rows = |(class, edit): &(usize, &Edit)| match (edit, source) {
+            (Edit::Insert { rows }, Source::Inserted(table)) if self.declaration.classes[*class].table == *table => {
+                rows.len()
+            }
+            _ => 0,
+        };
+        self.edits.iter().map(rows).sum()
     }
 
     /// Fills in the plan's parameters, `Vary`s and inserted rows. Parameters beyond the declared ones stay open.
@@ -180,6 +212,7 @@ fn union(mut inputs: Vec<Plan>, columns: Vec<Column>) -> Plan {
         match plan {
             Plan::Values { rows, .. } => rows.is_empty(),
             Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_empty(input),
+            Plan::Join { kind, left, .. } => *kind != JoinKind::Full && is_empty(left),
             Plan::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
             _ => false,
         }

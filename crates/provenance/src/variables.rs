@@ -6,6 +6,7 @@
 //!
 //! Where they are few, they are stored like terms. Otherwise that would be a second copy of the table, which costs far
 //! more than a selective query does. The capture then *borrows* the table's own files, which are immutable.
+//! Should the table be dropped, it stores after all the columns that its classes read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,13 +17,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::build::{is_true, name};
 use crate::classes::{on_table, readable};
-use crate::levels::{Draft, Subject};
+use crate::levels::{Draft, Subject, TableColumns};
 use crate::registry::Registry;
 use crate::sink::{TermQuery, TermSink};
 use crate::vary::{Row, fresh_row, over, positions, scan};
 
 /// By how much variables must be fewer than the rows that they are found from, to be worth storing.
 const FOLDING_GAIN: u64 = 4;
+/// Likewise where no class has a scope or a domain, so that ranges prove most statements safe without reading any.
+const SELDOM_READ_GAIN: u64 = 256;
 /// Variables with no more values than this are stored even if they do not fold.
 const FEW_VALUES: u64 = 400_000;
 /// A query that keeps less than one in so many of a table's rows may skip most of its files, and so must its capture.
@@ -144,7 +147,9 @@ impl<'a> VariablesDraft<'a> {
             let rows = tables.get(&source).map_or(0, |statistics| statistics.rows);
             let count = variables.registry.statistics(id).rows;
             let values = rows.saturating_mul(variables.tables[id as usize].1.len() as u64);
-            let folds = count <= context.merge_limit_terms.min(rows / FOLDING_GAIN);
+            let is_seldom_read = subject.may_borrow && !classes().any(|(_, class)| is_limited(class));
+            let gain = if is_seldom_read { SELDOM_READ_GAIN } else { FOLDING_GAIN };
+            let folds = count <= context.merge_limit_terms.min(rows / gain);
             let is_skipped = terms.rows_kept(&table.name) < rows / KEPT_ONE_IN_MIN;
             let is_cheap = values <= context.thresholds.shrink(FEW_VALUES) || (folds && !is_skipped);
             // A scope that fails on some row must fail the capture, and not the scenarios.
@@ -171,6 +176,15 @@ impl<'a> VariablesDraft<'a> {
     /// An estimate of the bytes that those take.
     pub fn expected_bytes(&self) -> u64 {
         self.stored().map(|id| self.variables.registry.expected_bytes(id)).fold(0, u64::saturating_add)
+    }
+
+    /// The tables' columns that the variables hold.
+    pub fn columns(&self) -> TableColumns {
+        let of_table = |id| {
+            let (table, read) = self.variables.columns_read(id, self.subject.declaration);
+            read.into_iter().map(|position| (table.to_owned(), position)).collect::<Vec<_>>()
+        };
+        (0..self.variables.registry.len()).flat_map(of_table).collect()
     }
 
     fn stored(&self) -> impl Iterator<Item = u32> {
@@ -279,8 +293,23 @@ impl Variables {
         (scanned.plan.aggregate(vec![column], vec![]), statistics.rows, &statistics.columns[places[&column]])
     }
 
+    /// The table whose variables these are, and the positions of all its columns that statements or scopes can read.
+    pub fn columns_read(&self, id: u32, declaration: &Declaration) -> (&str, BTreeSet<usize>) {
+        let table = &self.tables[id as usize].0;
+        let read = |(_, class): (usize, &Class)| {
+            readable(class).into_iter().chain(class.scope.iter().flat_map(positions)).collect::<Vec<_>>()
+        };
+        (table, editing(declaration, table).flat_map(read).collect())
+    }
+
     /// How many tables of variables it has. The sink may forget any others that it was given.
     pub fn tables(&self) -> usize {
         self.tables.len()
+    }
+}
+
+impl AsMut<Registry> for Variables {
+    fn as_mut(&mut self) -> &mut Registry {
+        &mut self.registry
     }
 }

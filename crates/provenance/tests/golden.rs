@@ -21,8 +21,13 @@ const TABLES: [(&str, u64, &[u64]); 4] = [
     ("routes (plan int, kind int, cost numeric(8, 4))", 800, &[200, 4, 800]),
 ];
 
-const CONTEXT: CostContext =
-    CostContext { long_scan_terms: 500_000, merge_limit_terms: 400_000, partitions: 8, thresholds: Thresholds::FULL };
+const CONTEXT: CostContext = CostContext {
+    long_scan_terms: 500_000,
+    merge_limit_terms: 400_000,
+    partitions: 8,
+    is_cluster: false,
+    thresholds: Thresholds::FULL,
+};
 
 /// Prints each term query, and takes the estimates for the truth.
 struct Printer {
@@ -83,7 +88,14 @@ async fn run(script: &str) -> Result<String> {
     let definition = Binder::new(&tables, &[]).capture(create)?;
     let declaration = &definition.declaration;
     let always = &Classes::new();
-    let subject = Subject { plan: &definition.query.plan, declaration, tables: &sources, always, context: CONTEXT };
+    let subject = Subject {
+        plan: &definition.query.plan,
+        declaration,
+        tables: &sources,
+        always,
+        may_borrow: false,
+        context: CONTEXT,
+    };
 
     let mut printer = Printer { sources: sources.clone(), text: String::new() };
     let mut unseen = Printer { sources: sources.clone(), text: String::new() };

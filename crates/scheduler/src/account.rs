@@ -21,6 +21,7 @@ pub struct Account {
     id: u64,
     pub(crate) meter: Arc<Meter>,
     cpu_us: AtomicU64,
+    rows_read: AtomicU64,
     /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
     is_committing: Mutex<bool>,
     stop_reason: OnceLock<Error>,
@@ -40,6 +41,7 @@ impl Account {
             id,
             meter: Arc::default(),
             cpu_us: AtomicU64::new(0),
+            rows_read: AtomicU64::new(0),
             is_committing: Mutex::default(),
             stop_reason: OnceLock::new(),
             stopped: CancellationToken::new(),
@@ -89,6 +91,11 @@ impl Account {
         *deadline = Some(deadline.map_or(new, |old| old.min(new)));
     }
 
+    /// For a cursor, between its client's requests.
+    pub fn clear_timeout(&self) {
+        *self.deadline.lock() = None;
+    }
+
     /// Gives a test for whether the client has gone. It is made while the statement is too busy to notice by itself.
     pub fn watch_client(&self, has_left: impl Fn() -> bool + Send + Sync + 'static) {
         self.has_client_left.get_or_init(|| Box::new(has_left));
@@ -113,6 +120,11 @@ impl Account {
         self.stop_reason().cloned().map_or(Ok(()), Err)
     }
 
+    /// Whether a commit has begun, and is not known to have failed.
+    pub fn is_committing(&self) -> bool {
+        *self.is_committing.lock()
+    }
+
     /// The write is known to have taken no effect, so the statement can be stopped again.
     pub fn abandon_commit(&self) {
         *self.is_committing.lock() = false;
@@ -126,6 +138,16 @@ impl Account {
     /// The processor time that it has used on this node, as sampled by the watchdog.
     pub fn cpu_time(&self) -> Duration {
         Duration::from_micros(self.cpu_us.load(Relaxed))
+    }
+
+    /// The rows of tables that its scans on this node have read or passed over.
+    pub fn rows_read(&self) -> u64 {
+        self.rows_read.load(Relaxed)
+    }
+
+    /// Adds to [`Account::rows_read`].
+    pub fn count_rows_read(&self, rows: u64) {
+        self.rows_read.fetch_add(rows, Relaxed);
     }
 
     pub(crate) fn charge(&self, cpu_time: Duration) {

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 
 use crate::throttle::Throttle;
-use crate::users::{self, ADMINISTRATOR, Account, Identity};
+use crate::users::{ADMINISTRATOR, Account, Identity, new_account};
 use crate::verifier::Verifier;
 
 /// The only database.
@@ -84,9 +84,11 @@ impl Access {
     /// What a user must prove. For a name that has no account, it is something that nobody can.
     pub(crate) async fn account(&self, cluster: &Cluster, name: &str) -> Result<Account> {
         let first = self.first_password.clone().filter(|_| name == ADMINISTRATOR);
-        Ok(users::find(cluster, name).await?.unwrap_or_else(|| match first {
-            Some(verifier) => Account::new(true, verifier),
-            None => Account::new(false, Verifier::decoy(&self.decoy_key, name)),
-        }))
+        Ok(Account::find(cluster, name).await?.filter(|account| !account.cannot_sign_in).unwrap_or_else(
+            || match first {
+                Some(verifier) => new_account(true, verifier),
+                None => new_account(false, Verifier::decoy(&self.decoy_key, name)),
+            },
+        ))
     }
 }

@@ -45,7 +45,7 @@ pub struct Signal {
 
 /// What one node asks of all.
 #[derive(Serialize, Deserialize)]
-enum Question {
+enum ActivityQuery {
     Report,
     Obey(Vec<Signal>),
 }
@@ -62,7 +62,7 @@ pub async fn survey(cluster: &Cluster) -> Result<(Vec<Activity>, Vec<String>)> {
     let mut sessions = vec![];
     let mut silent = vec![];
     let mut totals = HashMap::<u64, Usage>::new();
-    for (node, reply) in cluster.broadcast(TOPIC, encode(&Question::Report)).await {
+    for (node, reply) in cluster.broadcast(TOPIC, encode(&ActivityQuery::Report)).await {
         let Some(reply) = reply else {
             silent.push(node);
             continue;
@@ -84,19 +84,19 @@ pub async fn survey(cluster: &Cluster) -> Result<(Vec<Activity>, Vec<String>)> {
 /// Sends signals, which the sender is known to have the right to.
 pub async fn deliver(cluster: &Cluster, signals: Vec<Signal>) {
     if !signals.is_empty() {
-        cluster.broadcast(TOPIC, encode(&Question::Obey(signals))).await;
+        cluster.broadcast(TOPIC, encode(&ActivityQuery::Obey(signals))).await;
     }
 }
 
 /// This node's answer to [`survey`] or [`deliver`].
 pub fn answer(backends: &Backends, question: &[u8]) -> Option<Bytes> {
     match decode(question).ok()? {
-        Question::Report => {
+        ActivityQuery::Report => {
             let usage = |account: &Account| Usage { memory_bytes: account.bytes(), cpu_time: account.cpu_time() };
             let usage = Account::all().iter().map(|account| (account.id(), usage(account))).collect();
             Some(encode(&Report { sessions: backends.statuses(), usage }))
         }
-        Question::Obey(signals) => {
+        ActivityQuery::Obey(signals) => {
             signals.iter().for_each(|signal| obey(backends, signal));
             Some(Bytes::new())
         }

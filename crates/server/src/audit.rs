@@ -1,5 +1,6 @@
 //! The record of who asked what: one log line for each statement when it ends, and its share of the metrics.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,12 +10,15 @@ use cluster::StatementId;
 use exact::{Code, Error, Result};
 use language::{Command, Statement};
 use scheduler::Account;
+use session::Reads;
 use tracing::Span;
 
 use crate::users;
 
 const TARGET: &str = "audit";
 const LOGGED_BYTES_MAX: usize = 4096;
+/// Of the comment before a statement, which must not push the statement out of `pg_stat_activity`.
+const COMMENT_BYTES_MAX: usize = 512;
 
 /// An id for one of a client's statements, and the span that names it in the log.
 pub struct Label {
@@ -40,7 +44,9 @@ pub struct Entry {
     /// Its text, without secrets, and perhaps cut short.
     pub text: String,
     /// In full, since whatever the text is padded with, the line must tell what was read.
-    relations: BTreeSet<String>,
+    pub reads: Reads,
+    /// The relations in its text. They stand in for those if it has not got as far as looking any up.
+    mentioned: BTreeSet<String>,
     started: Instant,
     rows: u64,
     outcome: Code,
@@ -48,12 +54,10 @@ pub struct Entry {
 
 impl Entry {
     /// Starts the clock.
-    pub fn begin(label: Label, statement: &Statement) -> Entry {
+    pub fn begin(label: Label, statement: &Statement, reads: Reads) -> Entry {
         let mut entry = Entry::new(label, kind(&statement.command), loggable(statement));
-        entry.relations = statement.relations();
-        if let Some(Some(what_if)) = statement.command.what_if() {
-            entry.relations.extend(what_if.steps().iter().flat_map(|step| step.relations()));
-        }
+        entry.reads = reads;
+        entry.mentioned = statement.relations();
         entry
     }
 
@@ -69,7 +73,8 @@ impl Entry {
             label,
             kind,
             text,
-            relations: BTreeSet::new(),
+            reads: Reads::default(),
+            mentioned: BTreeSet::new(),
             started: Instant::now(),
             rows: 0,
             outcome: Code::new(b"08006"),
@@ -107,7 +112,9 @@ impl Drop for Entry {
         let kind = self.kind;
         let sqlstate = self.outcome.as_str();
         let elapsed = self.started.elapsed();
-        let relations: Vec<_> = self.relations.iter().map(|name| language::quote(name)).collect();
+        let read = self.reads.take();
+        let relations = if read.is_empty() { &self.mentioned } else { &read };
+        let relations: Vec<_> = relations.iter().map(|name| language::quote(name)).collect();
         tracing::info!(
             target: TARGET,
             parent: &self.label.span,
@@ -147,12 +154,28 @@ fn loggable(statement: &Statement) -> String {
                 Some((setting, None)) => format!(" RESET {setting}"),
                 None => String::new(),
             };
-            format!("{} {}{role}{password}{quota}", users::tag(change.action), change.name.text)
+            let login = change.can_sign_in.map_or("", |can| if can { " LOGIN" } else { " NOLOGIN" });
+            let groups: String = change.in_roles.iter().map(|role| format!(" IN ROLE {}", role.text)).collect();
+            format!("{} {}{role}{login}{groups}{password}{quota}", users::tag(change.action), change.name.text)
         }
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)
         }
-        _ => statement.text[..statement.text.floor_char_boundary(LOGGED_BYTES_MAX)].to_owned(),
+        Command::Backup(path) | Command::ShowBackups(path) | Command::Restore { path, .. }
+            if could_hold_secret(path) =>
+        {
+            "(a statement on backups, withheld)".into()
+        }
+        _ => [cut(&statement.leading_comment, COMMENT_BYTES_MAX), cut(&statement.text, LOGGED_BYTES_MAX)].concat(),
+    }
+}
+
+/// What is cut short still ends a comment's line, or else the statement would seem part of it.
+fn cut(text: &str, bytes_max: usize) -> Cow<'_, str> {
+    if text.len() <= bytes_max {
+        text.into()
+    } else {
+        format!("{}…\n", &text[..text.floor_char_boundary(bytes_max)]).into()
     }
 }
 

@@ -10,7 +10,7 @@ use exact::{Code, Error};
 use parking_lot::Mutex;
 use scheduler::Canceller;
 use serde::{Deserialize, Serialize};
-use session::{BlockStatus, Role};
+use session::BlockStatus;
 use tokio_util::sync::CancellationToken;
 
 use crate::users::Identity;
@@ -167,7 +167,7 @@ impl Backend {
 
 /// Whether the user has lost an administrator's rights.
 pub fn is_demotion(before: &Identity, after: &Identity) -> bool {
-    before.user.role == Role::Administrator && after.user.role != Role::Administrator
+    before.user.is_administrator && !after.user.is_administrator
 }
 
 /// What the client of a session that has been ended is told.

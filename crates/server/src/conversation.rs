@@ -5,17 +5,18 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
-use exact::{Result, Type, Value};
-use language::{Argument, Command, Statement};
+use exact::{Result, Type};
+use futures::FutureExt;
+use language::{Argument, Command, CursorCommand, Field, Statement};
 use scheduler::Account;
-use session::{Description, Notices, Outcome, Rows, Session};
+use session::{Description, Notices, Outcome, Session, User};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::{Entry, Label};
 use crate::backend::{self, Backend};
 use crate::limits::PARSED_BYTES_SMALL;
-use crate::pg_catalog::{self, Contents, Mention};
+use crate::pg_catalog::{self, Effect, Mention, PgType, Surroundings};
 use crate::quota::Reservation;
 use crate::users::{self, Identity};
 use crate::{Server, activity};
@@ -53,6 +54,22 @@ pub struct Conversation {
     _place: OwnedSemaphorePermit,
 }
 
+/// What a client may know of a statement before it runs.
+#[derive(Clone, Default)]
+pub struct Described {
+    pub parameters: Vec<PgType>,
+    /// Absent if it returns no rows.
+    pub columns: Option<Columns>,
+}
+
+/// Those of a result.
+#[derive(Clone)]
+pub struct Columns {
+    pub fields: Vec<Field>,
+    /// What the client is to take them for, where the engine has no such type. Empty unless they are from `pg_catalog`.
+    pub types: Vec<PgType>,
+}
+
 /// Statements, and the room that their syntax trees take.
 pub struct Parsed {
     pub statements: Vec<Statement>,
@@ -70,7 +87,7 @@ impl Conversation {
         let place = server.admit_client()?;
         metrics::gauge!("whatif_connections").increment(1);
         let mut session = server.engine.session(identity.user.clone());
-        session.set_rights(identity.user.role, identity.quotas.clone());
+        session.set_rights(identity.user.clone(), identity.quotas.clone());
         let backend = server.backends.register(identity, client, session.canceller());
         let server = server.clone();
         Ok(Conversation { session, backend, hang_up_test, server, client, next_label: None, _place: place })
@@ -91,7 +108,7 @@ impl Conversation {
     pub fn record(&mut self, statement: &Statement) -> Entry {
         let label = self.next_label.take().unwrap_or_else(|| self.label());
         let id = label.id;
-        let entry = Entry::begin(label, statement);
+        let entry = Entry::begin(label, statement, self.session.track_reads());
         self.backend.begin(id, &entry.text);
         self.make_stoppable(&entry.account);
         entry
@@ -126,42 +143,81 @@ impl Conversation {
     }
 
     fn label(&self) -> Label {
-        Label::new(&self.session.user().name, self.client)
+        Label::new(&self.session.signed_in().name, self.client)
     }
 
     /// The types of a statement's parameters and columns. `declared` has those that the client gave.
-    pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
+    pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
+        match &statement.command {
+            Command::Cursor(CursorCommand::Declare { query, .. }) => {
+                Ok(Described { columns: None, ..self.check(query, declared).await? })
+            }
+            _ => self.check(statement, declared).await,
+        }
+    }
+
+    async fn check(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
         self.govern(async {
             if !self.is_for_pg_catalog(statement).await {
-                return self.session.describe(statement, declared).await;
+                let Description { parameters, arrays, fields } = self.session.describe(statement, declared).await?;
+                let parameter = |(place, ty): (usize, Type)| {
+                    PgType::of(ty).array().filter(|_| arrays.contains(&place)).unwrap_or(PgType::of(ty))
+                };
+                let parameters = parameters.into_iter().enumerate().map(parameter).collect();
+                return Ok(Described { parameters, columns: fields.map(|fields| Columns { fields, types: vec![] }) });
             }
-            let declared = (0..statement.placeholders).map(|index| declared.get(index).copied().flatten());
-            let parameters: Vec<_> = declared.map(|ty| ty.unwrap_or(Type::Text)).collect();
-            let nulls = parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect();
-            let query = self.catalog_query(statement, nulls).await?;
-            let answer = self.server.pg_catalog.answer(query).await?;
-            Ok(Description { parameters, fields: Some(answer.rows.fields) })
+            let pending =
+                (0..statement.placeholders).map(|place| Argument::Pending(declared.get(place).copied().flatten()));
+            let answer = pg_catalog::answer(statement, pending.collect(), self.surroundings(statement).await?, true)?;
+            // The name of an object is sent as text.
+            let parameter = |ty: Option<PgType>| ty.filter(|ty| !ty.is_named_id()).unwrap_or(PgType::of(Type::Text));
+            let columns = Columns { fields: answer.rows.fields, types: answer.column_types };
+            let columns = Some(columns).filter(|_| !matches!(statement.command, Command::CopyTo(_)));
+            Ok(Described { parameters: answer.argument_types.into_iter().map(parameter).collect(), columns })
         })
         .await
     }
 
-    /// Runs a statement, within its entry's [`cover`](Entry::cover).
+    /// Has a statement go on whose client has asked for more of its rows.
+    pub fn resume(&self, entry: &Entry) {
+        self.backend.canceller.aim_at(&entry.account);
+        self.apply_timeout(&entry.account);
+    }
+
+    /// Runs a statement, within its entry's [`cover`](Entry::cover). Also gives its [`Columns::types`].
     pub async fn execute(
         &mut self,
         statement: &Statement,
         arguments: &[Argument],
         notices: &Notices,
-    ) -> Result<Outcome> {
+    ) -> Result<(Outcome, Vec<PgType>)> {
         self.renew_rights().await?;
-        if let Command::User(change) = &statement.command {
-            self.session.admit(&statement.command)?;
-            let identity = self.backend.identity.lock().clone();
-            users::change(self.server.engine.cluster(), &identity, change).await?;
-            Ok(Outcome::Done(users::tag(change.action).to_owned()))
+        let outcome = if matches!(statement.command, Command::User(_) | Command::Membership(_)) {
+            Outcome::Done(self.change_role(&statement.command).boxed().await?.to_owned())
         } else if self.is_for_pg_catalog(statement).await {
-            Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
+            return self.ask_pg_catalog(statement, arguments, notices).boxed().await;
         } else {
-            self.session.execute(statement, arguments, notices).await
+            self.session.execute(statement, arguments, notices).await?
+        };
+        Ok((outcome, vec![]))
+    }
+
+    /// Gives the command tag.
+    async fn change_role(&mut self, command: &Command) -> Result<&'static str> {
+        self.session.admit(command)?;
+        let by = self.session.current_user().await?;
+        self.session.end_implicit_block().await?;
+        let cluster = self.server.engine.cluster();
+        match command {
+            Command::User(change) => {
+                let identity = self.backend.identity.lock().clone();
+                users::change(cluster, &self.session, &identity, &by, change).await.map(|()| users::tag(change.action))
+            }
+            Command::Membership(change) => {
+                users::change_memberships(cluster, &by, change).await?;
+                Ok(if change.is_revoke { "REVOKE ROLE" } else { "GRANT ROLE" })
+            }
+            _ => unreachable!("it changes no role"),
         }
     }
 
@@ -175,7 +231,7 @@ impl Conversation {
                     // It may hold writes that the user can no longer make.
                     self.session.fail();
                 }
-                self.session.set_rights(now.user.role, now.quotas.clone());
+                self.session.set_rights(now.user.clone(), now.quotas.clone());
                 *self.backend.identity.lock() = now;
             }
             Some(_) => {}
@@ -183,34 +239,53 @@ impl Conversation {
         if self.backend.terminated.is_cancelled() { Err(backend::terminated()) } else { Ok(()) }
     }
 
-    async fn ask_pg_catalog(&self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Rows> {
-        let cluster = self.server.engine.cluster();
-        let mut query = self.catalog_query(statement, arguments.to_vec()).await?;
+    async fn ask_pg_catalog(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument],
+        notices: &Notices,
+    ) -> Result<(Outcome, Vec<PgType>)> {
+        let cluster = self.server.engine.cluster().clone();
+        let mut around = self.surroundings(statement).await?;
         if pg_catalog::needs_sessions(statement) {
-            let (sessions, silent) = activity::survey(cluster).await?;
-            query.sessions = sessions;
+            let (sessions, silent) = activity::survey(&cluster).await?;
+            around.sessions = sessions;
             if !silent.is_empty() {
                 notices(format!("sessions are left out of the nodes that do not answer: {}", silent.join(", ")));
             }
         }
-        let answer = self.server.pg_catalog.answer(query).await?;
-        activity::deliver(cluster, answer.signals).await;
-        Ok(answer.rows)
+        let answer = pg_catalog::answer(statement, arguments.to_vec(), around, false)?;
+        let mut signals = vec![];
+        for effect in answer.effects {
+            match effect {
+                Effect::Signal(signal) => signals.push(signal),
+                Effect::Set { name, value, is_local } => {
+                    let command = Command::Set { name, value: Some(value), local: is_local };
+                    self.session.execute(&Statement { command, ..statement.clone() }, &[], notices).await?;
+                }
+            }
+        }
+        activity::deliver(&cluster, signals).await;
+        let outcome = match &statement.command {
+            Command::CopyTo(copy) => Outcome::CopyOut(answer.rows, copy.options.clone()),
+            _ => Outcome::Rows(answer.rows),
+        };
+        Ok((outcome, answer.column_types))
     }
 
-    async fn catalog_query(&self, statement: &Statement, arguments: Vec<Argument>) -> Result<pg_catalog::Query> {
+    async fn surroundings(&self, statement: &Statement) -> Result<Surroundings> {
         self.session.admit(&statement.command)?;
         Account::current().set_timeout(pg_catalog::QUERY_TIMEOUT);
         self.apply_timeout(&Account::current());
-        let engine = &self.server.engine;
-        Ok(pg_catalog::Query {
-            text: statement.text.clone(),
-            arguments,
-            user: self.session.user().clone(),
+        let user = self.session.current_user().await?;
+        Ok(Surroundings {
+            user: User::clone(&user),
+            signed_in: self.session.signed_in().name.clone(),
             pid: self.backend.pid,
             settings: self.session.settings(),
-            search_path: self.session.search_path(),
-            contents: Contents { listing: self.session.listing().await?, users: users::list(engine.cluster()).await? },
+            search_path: self.session.search_path(&user),
+            entries: self.session.entries().await?,
+            roles: users::list(self.server.engine.cluster()).await?,
             sessions: vec![],
         })
     }
@@ -218,7 +293,7 @@ impl Conversation {
     async fn is_for_pg_catalog(&self, statement: &Statement) -> bool {
         match pg_catalog::mention(statement) {
             Mention::None => false,
-            Mention::Relations => true,
+            Mention::Relations | Mention::Both => true,
             Mention::Word => {
                 // Describing folds constants, which can take for ever.
                 self.apply_timeout(&Account::current());

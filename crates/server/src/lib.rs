@@ -31,4 +31,3 @@ mod wire;
 pub use access::{Access, Tls};
 pub use limits::CONNECTIONS_DEFAULT;
 pub use server::{Options, Server};
-pub use users::administrator;

@@ -15,7 +15,6 @@ use tokio_util::task::TaskTracker;
 use crate::backend::Backends;
 use crate::limits::{MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL};
 use crate::lobby::{Lobby, Ticket};
-use crate::pg_catalog::PgCatalog;
 use crate::quota::Quota;
 use crate::{Access, activity, http, wire};
 
@@ -36,7 +35,6 @@ pub struct Options {
 pub struct Server {
     pub(crate) engine: Engine,
     pub(crate) access: Access,
-    pub(crate) pg_catalog: PgCatalog,
     pub(crate) backends: Backends,
     pub(crate) draining: CancellationToken,
     pub(crate) messages: Quota,
@@ -64,7 +62,6 @@ impl Server {
         Arc::new(Server {
             engine,
             access: options.access,
-            pg_catalog: PgCatalog::default(),
             backends,
             draining: CancellationToken::new(),
             connections_max: options.connections_max,

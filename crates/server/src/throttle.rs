@@ -1,8 +1,10 @@
 //! Slows down whoever guesses passwords.
 //!
-//! Failures are counted for an address and a name together, and more loosely for the address alone. They are never counted
-//! for a name alone, since then a stranger could lock its user out. Each count is a token bucket, kept as the time at
-//! which it will be full again.
+//! Failures are counted for an address and a name together, and never for a name alone, since then a stranger could lock
+//! its user out. They are also counted, more loosely, for the address alone, against whoever tries one password on many
+//! names. But a whole office may be behind one address, so that count never keeps out a name that has not failed itself: it
+//! only cuts each name's allowance to a single failure at a time. Each count is a token bucket, kept as the time at which it
+//! will be full again.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
@@ -18,6 +20,7 @@ struct Allowance {
 }
 
 const FOR_A_NAME: Allowance = Allowance { burst: 10, period: Duration::from_secs(2) };
+const FOR_A_NAME_AT_A_SUSPECT_ADDRESS: Allowance = Allowance { burst: 1, ..FOR_A_NAME };
 const FOR_AN_ADDRESS: Allowance = Allowance { burst: 100, period: Duration::from_millis(200) };
 
 /// An address, and perhaps the hash of a name: a name that is being guessed at may be long, or somebody's password.
@@ -32,7 +35,11 @@ impl Throttle {
     pub fn attempt<T>(&self, name: &str, client: SocketAddr, verify: impl FnOnce() -> Option<T>) -> Result<T> {
         let name_hash = blake3::hash(name.as_bytes());
         let buckets = [((origin(client), Some(name_hash)), FOR_A_NAME), ((origin(client), None), FOR_AN_ADDRESS)];
-        if let Some(wait) = buckets.iter().filter_map(|(key, allowance)| self.wait(key, allowance)).max() {
+        let [(name_key, for_the_name), (address_key, for_the_address)] = &buckets;
+        let is_suspect = self.wait(address_key, for_the_address).is_some();
+        if let Some(wait) =
+            self.wait(name_key, if is_suspect { &FOR_A_NAME_AT_A_SUSPECT_ADDRESS } else { for_the_name })
+        {
             metrics::counter!("whatif_sign_ins_throttled_total").increment(1);
             return Err(Error::new(Code::OVERLOADED, "too many wrong passwords have come from this address")
                 .with_hint(format!("This one was not checked. Try again in {} s.", wait.as_secs() + 1)));
@@ -59,7 +66,7 @@ impl Throttle {
             buckets.retain(|_, full_at| *full_at > now);
         }
         let full_at = buckets.entry(key).or_insert(now);
-        *full_at = now.max(*full_at) + allowance.period;
+        *full_at = (now.max(*full_at) + allowance.period).min(now + allowance.period * (allowance.burst + 1));
     }
 }
 

@@ -1,17 +1,10 @@
-// Arithmetic on numbers as text, so that no digit passes through a float on its way to the table.
+// Numbers as text, so that no digit passes through a float on its way to the screen. The server does all adding up.
+import { isDecimal } from "./sql.js";
 
-function parse(text) {
-  const [whole, places = ""] = text.split(".");
-  return { digits: BigInt(whole + places), scale: places.length };
-}
-
-export const scaleOf = (text) => parse(text).scale;
+export const scaleOf = (text) => text.split(".")[1]?.length ?? 0;
 
 /** The number times 10 ^ `scale`, which is at least its own. */
-export function toDigits(text, scale) {
-  const own = parse(text);
-  return own.digits * 10n ** BigInt(scale - own.scale);
-}
+export const toDigits = (text, scale) => BigInt(text.replace(".", "")) * 10n ** BigInt(scale - scaleOf(text));
 
 export function fromDigits(digits, scale) {
   const text = (digits < 0n ? -digits : digits).toString().padStart(scale + 1, "0");
@@ -19,36 +12,21 @@ export function fromDigits(digits, scale) {
   return (digits < 0n ? "-" : "") + text.slice(0, point) + (scale ? `.${text.slice(point)}` : "");
 }
 
-/** As in SQL's `sum`, a NULL counts for nothing. */
-export function add(a, b, sign = 1n) {
-  const scale = Math.max(scaleOf(a ?? "0"), scaleOf(b ?? "0"));
-  return fromDigits(toDigits(a ?? "0", scale) + sign * toDigits(b ?? "0", scale), scale);
+export const sign = (text) => (!/[1-9]/.test(text ?? "") ? 0 : text.startsWith("-") ? -1 : 1);
+
+/** For sorting. NULL and what is no finite number come last. */
+export function compare(a, b) {
+  if (!isDecimal(a) || !isDecimal(b)) return isDecimal(b) - isDecimal(a);
+  const scale = Math.max(scaleOf(a), scaleOf(b));
+  return sign(String(toDigits(a, scale) - toDigits(b, scale)));
 }
 
-export const subtract = (a, b) => add(a, b, -1n);
-
-export const sum = (texts) => texts.reduce((total, text) => add(total, text), "0");
-
-export function sign(text) {
-  const { digits } = parse(text ?? "0");
-  return digits > 0n ? 1 : digits < 0n ? -1 : 0;
-}
-
-/** Rounds half away from zero, as PostgreSQL does. */
-function quotient(dividend, divisor) {
-  const twice = (2n * dividend) / divisor;
-  return (twice + (twice < 0n ? -1n : 1n)) / 2n;
-}
-
-export function round(text, places) {
-  const { digits, scale } = parse(text);
-  return scale <= places ? text : fromDigits(quotient(digits, 10n ** BigInt(scale - places)), places);
-}
-
-/** To two places, or null if the whole is zero. */
-export function percent(part, whole) {
-  const scale = Math.max(scaleOf(part), scaleOf(whole));
-  return sign(whole) ? fromDigits(quotient(toDigits(part, scale) * 10000n, toDigits(whole, scale)), 2) : null;
+/** Half away from zero, as in PostgreSQL. */
+function round(text, places) {
+  const scale = scaleOf(text);
+  if (scale <= places || !isDecimal(text)) return text;
+  const twice = (2n * toDigits(text, scale)) / 10n ** BigInt(scale - places);
+  return fromDigits((twice + (twice < 0n ? -1n : 1n)) / 2n, places);
 }
 
 export function grouped(text) {
@@ -56,4 +34,9 @@ export function grouped(text) {
   return whole.replace(/\B(?=(\d{3})+$)/g, ",").replace("-", "−") + (places ? `.${places}` : "");
 }
 
-export const signed = (text) => (sign(text) > 0 ? "+" : "") + grouped(text);
+/** To two places. */
+export const amount = (text) => (text === null ? "–" : grouped(round(text, 2)));
+
+export const change = (text) => (sign(text) > 0 ? "+" : "") + amount(text);
+
+export const tone = (text) => ["fall", "quiet", "rise"][sign(text) + 1];

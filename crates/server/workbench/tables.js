@@ -1,22 +1,20 @@
-// Results as tables: plain rows, or a grid of differences in which an empty cell can be asked about.
-import { isNumber } from "./api.js";
-import { equals, groups, labels, order, totals } from "./comparison.js";
-import { grouped, round, sign, signed } from "./decimal.js";
+// A result's rows as they are, with every digit.
+import { compare, grouped } from "./decimal.js";
+import { isNumber } from "./sql.js";
 import { Tabulator, html, useEffect, useRef } from "./vendor/libraries.js";
 
-const GRID_COLUMNS_MAX = 60;
 const CHARACTER_PX = 7.8;
 const PADDING_PX = 17;
 
 /** Rebuilt only when the columns change, so that new values keep the scroll and the sort. */
-function Table({ columns, data }) {
+function Table({ columns, rows }) {
   const shape = JSON.stringify(columns);
   const [parent, built] = [useRef(), useRef()];
   useEffect(() => {
     const options = {
       columns,
       layout: "fitColumns",
-      maxHeight: 620,
+      maxHeight: 480,
       nestedFieldSeparator: false,
       placeholder: "No rows",
     };
@@ -24,7 +22,8 @@ function Table({ columns, data }) {
     const ready = (built.current = new Promise((resolve) => table.on("tableBuilt", () => resolve(table))));
     return () => ready.then(() => (table.destroy(), table.element.remove()));
   }, [shape]);
-  useEffect(() => void built.current.then((table) => table.destroyed || table.replaceData(data)), [shape, data]);
+  const fill = (table) => table.destroyed || table.replaceData(rows.map((row) => ({ ...row })));
+  useEffect(() => void built.current.then(fill), [shape, rows]);
   return html`<div class="table" ref=${parent}></div>`;
 }
 
@@ -33,7 +32,9 @@ function element(tag, textContent, properties = {}) {
   return Object.assign(document.createElement(tag), { textContent }, properties);
 }
 
-const show = (value, type) => (value !== null && isNumber(type) ? grouped(value) : value);
+const isAmount = ({ name, type }) => isNumber(type) && !/(^|_)(id|key|code|year)$/.test(name);
+
+const show = (value, field) => (value !== null && isAmount(field) ? grouped(value) : value);
 
 /** Wide enough for all of `texts`, since a number that is cut off reads as another. */
 function column({ name, type }, field, texts) {
@@ -45,9 +46,11 @@ function column({ name, type }, field, texts) {
     title: encodeURIComponent(name),
     titleFormatter: () => element("span", name),
     formatter: (cell) =>
-      element("span", show(cell.getValue(), type) ?? "null", { className: cell.getValue() === null ? "quiet" : "" }),
+      element("span", show(cell.getValue(), { name, type }) ?? "null", {
+        className: cell.getValue() === null ? "quiet" : "",
+      }),
     minWidth: characters * CHARACTER_PX + PADDING_PX,
-    sorter: order(type),
+    sorter: isNumber(type) ? compare : "string",
     hozAlign: align,
     headerHozAlign: align,
   };
@@ -55,74 +58,12 @@ function column({ name, type }, field, texts) {
 
 export const Rows = ({ result: { columns, rows } }) =>
   html`<${Table}
-    data=${rows.map((row) => ({ ...row }))}
+    rows=${rows}
     columns=${columns.map((own, position) =>
       column(
         own,
         position,
-        rows.map((row) => show(row[position], own.type)),
+        rows.map((row) => show(row[position], own)),
       ),
     )}
   />`;
-
-export const fitsGrid = (comparison, across) =>
-  comparison.keys.length > 1 && new Set(comparison.pairs.map(({ row }) => row[across])).size <= GRID_COLUMNS_MAX;
-
-/** Shows the differences, or the values for as long as nothing differs. Without `onAsk`, empty cells are no buttons. */
-export function Grid({ comparison, measure, down, across, onAsk }) {
-  const ask = useRef();
-  ask.current = onAsk;
-  const headings = groups(comparison, comparison.pairs, across).map(([value]) => value);
-  const lines = groups(comparison, comparison.pairs, down).map(([value, pairs]) => {
-    const found = new Map(groups(comparison, pairs, across));
-    const cells = headings.map((heading) => ({
-      ...totals(found.get(heading) ?? [], measure),
-      was: found.get(heading)?.some((pair) => pair.before),
-      is: found.get(heading)?.some((pair) => pair.after),
-      condition: `${equals(comparison.columns[down], value)} AND ${equals(comparison.columns[across], heading)}`,
-    }));
-    return { value, cells };
-  });
-  const largest = lines
-    .flatMap(({ cells }) => cells)
-    .reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), 0);
-  const canAsk = Boolean(onAsk);
-  const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest, canAsk })) }));
-  const texts = (position) => lines.map(({ cells }) => gridText(cells[position], largest));
-  const columns = labels(headings).map((name, position) => ({
-    ...column({ name, type: "numeric" }, position, texts(position)),
-    formatter: (cell) => gridCell(cell.getValue(), (condition) => ask.current(condition)),
-    headerSort: false,
-    cssClass: "heat",
-  }));
-  const first = column(
-    comparison.columns[down],
-    "value",
-    lines.map(({ value }) => value),
-  );
-  return html`<${Table} data=${data} columns=${[{ ...first, frozen: true }, ...columns]} />`;
-}
-
-const gridText = ({ after, difference }, largest) =>
-  largest ? signed(round(difference, 2)) : grouped(round(after, 2));
-
-function gridCell(values, ask) {
-  const { before, after, difference, was, is, condition, largest, canAsk } = values;
-  if (!is && !canAsk) return element("span", was ? "vanishes" : "", { className: "fall" });
-  if (!is) {
-    const [text, title] = was
-      ? ["vanishes", `It was ${grouped(before)}. Why not now?`]
-      : ["why not?", `Why not ${condition}?`];
-    return element("button", text, {
-      className: was ? "absent vanished" : "absent",
-      title,
-      onclick: () => ask(condition),
-    });
-  }
-  const title = `baseline ${was ? grouped(before) : "absent"}\nscenario ${grouped(after)}\ndifference ${signed(difference)}`;
-  if (!largest) return element("span", gridText(values, largest), { title });
-  const className = `${["fall", "quiet", "rise"][sign(difference) + 1]} ${was ? "" : "appeared"}`;
-  const cell = element("span", gridText(values, largest), { title, className });
-  cell.style.setProperty("--heat", 0.04 + 0.3 * Math.sqrt(Math.abs(difference) / largest));
-  return cell;
-}

@@ -15,10 +15,13 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> R
         None if alter.if_exists => call.notice(format!("table \"{}\" does not exist, skipping", alter.name.text)),
         None => return Err(unknown(Kind::Table, &alter.name)),
         Some(found) => {
+            call.user.check_owns(&found.entry, found.entry.kind())?;
             let mut entry = Entry::clone(&found.entry);
             for alteration in &alter.alterations {
                 entry = apply(call, loader, entry, alteration).await?;
             }
+            let columns = &entry.table.columns;
+            entry.annotations.column_comments.retain(|name, _| columns.iter().any(|column| column.name == *name));
             call.transaction.put(entry, vec![]);
         }
     }
@@ -28,6 +31,9 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> R
 async fn apply(call: &Call, loader: &Loader, entry: Entry, alteration: &Alteration) -> Result<Entry> {
     if entry.kind() != Kind::View || !matches!(alteration, Alteration::Rename(_)) {
         entry.expect(Kind::Table)?;
+    }
+    if !matches!(alteration, Alteration::Rename(_)) {
+        entry.expect_writable()?;
     }
     let mut table = entry.table.clone();
     let has = |name: &str| entry.table.columns.iter().any(|column| column.name == name);
@@ -57,7 +63,13 @@ async fn apply(call: &Call, loader: &Loader, entry: Entry, alteration: &Alterati
             }
             table.add_column(column.clone())?;
         }
-        Alteration::RenameColumn { column, to } => column_mut(&mut table, column)?.name.clone_from(&to.text),
+        Alteration::RenameColumn { column, to } => {
+            column_mut(&mut table, column)?.name.clone_from(&to.text);
+            let mut renamed = entry.altered(table);
+            let comment = renamed.annotations.column_comments.remove(&column.text);
+            renamed.annotations.column_comments.extend(comment.map(|comment| (to.text.clone(), comment)));
+            return Ok(renamed);
+        }
         Alteration::SetDefault { column, default } => {
             let column = column_mut(&mut table, column)?;
             column.default = default.as_ref().map_or(Ok(Value::Null), |default| default.default_of(column))?;
@@ -127,6 +139,7 @@ async fn replace_column(
         });
     }
     let distribution = match entry.relations[0].statistics.distribution {
+        Distribution::Scattered { .. } => unreachable!("an external table is not altered"),
         Distribution::Replicated => Distribution::Replicated,
         Distribution::Sharded { key, .. } => {
             Distribution::Sharded { key: key.filter(|key| *key != position || can_stay_key).map(moved), split: vec![] }

@@ -2,12 +2,12 @@
 //!
 //! They are bound just as a scenario's statements are. The difference is only that their rows are stored.
 
-use algebra::Plan;
+use algebra::{Fresh, Plan};
 use capture::ask;
 use dataflow::Batches;
 use exact::{Column, Expr, Result, Value};
 use futures::{StreamExt, TryStreamExt};
-use language::{BoundChange, CreateTableAs, Edit, Effect, Step, WhatIf};
+use language::{BoundChange, CreateTableAs, Edit, Effect, Step, Table, WhatIf};
 use load::Loader;
 use statement::{Call, Scope};
 use tables::Kind;
@@ -23,7 +23,10 @@ pub(crate) async fn change(call: &Call, loader: &Loader, scope: &Scope, step: &S
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
         BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
-            let rows = load::insert_rows(call, loader, table, tables.run(joined.rows).await?).await?;
+            let rows = match query::reads_only_tables(scope) {
+                true => load::insert_query(call, loader, table, joined.rows, scope.inputs()).await?,
+                false => load::insert_rows(call, loader, table, tables.run(joined.rows).await?).await?,
+            };
             return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
         }
         BoundChange::Joined(joined) => edits::inline(joined, &tables).await?.edit,
@@ -45,6 +48,13 @@ pub(crate) async fn create_table_as(
     let definition = create.table_for(&query, &tables)?;
     let created = definition::create_table(call, &definition).await?;
     let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
+    if what_if.is_empty() && query::reads_only_tables(scope) {
+        let plan = cast_to(query.plan, &table.table)?;
+        return Ok(Outcome::Done(format!(
+            "SELECT {}",
+            load::insert_query(call, loader, &table, plan, scope.inputs()).await?
+        )));
+    }
     let cast = |(field, id): (&language::Field, u32)| {
         Expr::from(Column { id, ty: field.ty }).cast(table.table.columns[id as usize].ty)
     };
@@ -56,6 +66,17 @@ pub(crate) async fn create_table_as(
     };
     let rows = query::rows(call, scope, what_if, &create.select, false).await?.batches.and_then(stored).boxed();
     Ok(Outcome::Done(format!("SELECT {}", load::insert_rows(call, loader, &table, rows).await?)))
+}
+
+/// The plan's rows, with the types of the table's columns.
+fn cast_to(mut plan: Plan, table: &Table) -> Result<Plan> {
+    let (mut fresh, mut stored) = (Fresh::after([&plan]), vec![]);
+    for (column, target) in plan.columns().into_iter().zip(&table.columns) {
+        let cast = fresh.column(target.ty);
+        plan = plan.extend(cast, Expr::from(column).cast(target.ty)?);
+        stored.push(cast);
+    }
+    Ok(plan.keep(stored))
 }
 
 /// What a statement's subqueries read.

@@ -2,34 +2,40 @@
 
 use algebra::Distribution;
 use exact::{Code, Error, Result};
-use language::{CreateTable, CreateView, Field, Layout, Name, Table, is_temporary};
+use language::{CreateTable, CreateView, Field, Layout, Name, Table, is_temporary, quote};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Kind, NewFiles};
+use tables::{Annotations, Body, Entry, Kind};
 
+use crate::access::annotate::role_to_act_as;
 use crate::outcome::Outcome;
 
 /// Gives the new table, unless `IF NOT EXISTS` found its name taken.
 pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Option<Entry>> {
     let table = &create.table;
-    if !claim_name(call, Kind::Table, &table.name, create.if_not_exists).await? {
+    let Some(annotations) = claim_name(call, Kind::Table, &table.name, create.if_not_exists).await? else {
         return Ok(None);
-    }
+    };
     let distribution = distribution(table, create.layout)?;
     let entry = Entry::new_table(call.user.name.clone(), table.clone(), distribution, create.partition_by.clone());
+    let entry = Entry { annotations, ..entry };
     call.transaction.put(entry.clone(), vec![]);
     create.unenforced.iter().for_each(|constraint| notice_unenforced(call, constraint));
     Ok(Some(entry))
 }
 
-/// Whether something can be given this name. That it is taken is an error, or else a notice.
-async fn claim_name(call: &Call, kind: Kind, name: &str, if_not_exists: bool) -> Result<bool> {
-    call.transaction.check_schema_of(kind, name).await?;
-    let Some(found) = call.transaction.find(name).await? else { return Ok(true) };
+/// The grants that something new of this name starts with. That the name is taken is an error, or else a notice.
+pub(crate) async fn claim_name(
+    call: &Call,
+    kind: Kind,
+    name: &str,
+    if_not_exists: bool,
+) -> Result<Option<Annotations>> {
+    let Some(found) = call.transaction.find(name).await? else { return call.admit_new(kind, name).await.map(Some) };
     if !if_not_exists {
         return Err(found.entry.already_exists());
     }
     call.notice(format!("{}, skipping", found.entry.already_exists().message));
-    Ok(false)
+    Ok(None)
 }
 
 pub(crate) fn notice_unenforced(call: &Call, constraint: &str) {
@@ -48,7 +54,7 @@ pub(crate) async fn rename(call: &Call, mut entry: Entry, to: &Name) -> Result<E
     Ok(entry)
 }
 
-fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
+pub(crate) fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
     let can_be_key = |position: &usize| table.columns.get(*position).is_some_and(|column| !column.ty.is_float());
     let key = match layout {
         Some(Layout::Replicated) => return Ok(Distribution::Replicated),
@@ -63,7 +69,7 @@ fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
 pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Outcome> {
     for name in names {
         let table = &scope.get(Kind::Table, name)?.entry;
-        call.transaction.put(table.rewritten(vec![], &NewFiles::default()), vec![]);
+        call.transaction.put(table.truncated(), vec![]);
     }
     Ok(Outcome::Done("TRUNCATE TABLE".into()))
 }
@@ -73,18 +79,19 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
     let name = &create.name.text;
     let table = Table::of_renamed_fields(name, fields, &create.columns)?;
     let mut owner = call.user.name.clone();
-    match call.transaction.find(name).await? {
+    let annotations = match call.transaction.find(name).await? {
         Some(old) if create.or_replace => {
-            call.user.check_may_remove(&old.entry, Kind::View)?;
+            call.user.check_owns(&old.entry, Kind::View)?;
             if !table.columns.starts_with(&old.entry.table.columns) {
                 let message = format!("view \"{name}\" can only gain columns, at its end");
                 return Err(Error::new(Code::new(b"42P16"), message).with_hint("Drop it, and create it again."));
             }
             owner.clone_from(&old.entry.owner);
+            old.entry.annotations.clone()
         }
-        _ => _ = claim_name(call, Kind::View, name, false).await?,
-    }
-    let columns: Vec<_> = create.columns.iter().map(|column| language::quote(&column.text)).collect();
+        _ => claim_name(call, Kind::View, name, false).await?.unwrap_or_default(),
+    };
+    let columns: Vec<_> = create.columns.iter().map(|column| quote(&column.text)).collect();
     let query = match columns.is_empty() {
         true => create.query_text.clone(),
         false => format!("SELECT * FROM ({}) AS query ({})", create.query_text, columns.join(", ")),
@@ -93,16 +100,29 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
     if !is_temporary(name) && view.inputs.iter().any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
-    call.transaction.put(Entry { owner, table, relations: vec![], body: Body::View(view) }, vec![]);
+    call.transaction.put(Entry { owner, table, relations: vec![], body: Body::View(view), annotations }, vec![]);
     Ok(Outcome::Done("CREATE VIEW".into()))
 }
 
-pub(crate) async fn create_schema(call: &Call, name: &Name, if_not_exists: bool) -> Result<Outcome> {
-    if let Some(found) = call.transaction.find(&name.text).await?.filter(|found| found.entry.kind() == Kind::Scenario) {
-        return Err(found.entry.already_exists().with_hint("A named scenario shows as a schema."));
-    }
-    match call.transaction.check_no_schema(&name.text).await {
-        Ok(()) => call.transaction.put(Entry::new_schema(call.user.name.clone(), &name.text), vec![]),
+/// An analyst can make only the schema that has their own name.
+pub(crate) async fn create_schema(
+    call: &Call,
+    name: &Name,
+    if_not_exists: bool,
+    owner: Option<&Name>,
+) -> Result<Outcome> {
+    match call.transaction.check_free_for_schema(&name.text).await {
+        Ok(()) if !call.user.is_administrator && name.text != call.user.name => {
+            let hint = format!("Ask for: CREATE SCHEMA {} AUTHORIZATION {}", quote(&name.text), quote(&call.user.name));
+            return Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create this schema").with_hint(hint));
+        }
+        Ok(()) => {
+            let owner = match owner {
+                Some(owner) => role_to_act_as(call, owner).await?,
+                None => call.user.name.clone(),
+            };
+            call.transaction.put(Entry::new_schema(owner, &name.text), vec![]);
+        }
         Err(error) if if_not_exists && error.code.as_str() == "42P06" => {
             call.notice(format!("{}, skipping", error.message))
         }

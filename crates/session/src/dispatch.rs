@@ -8,16 +8,17 @@ use dataflow::Input;
 use exact::{Code, Error, Result};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use language::{Binder, Command, CopyTo, Field, Statement, Table, WhatIf};
-use load::{Copying, Loader};
+use language::{Binder, Command, Field, Privilege, Statement, Table, WhatIf};
+use load::{Loader, backup};
 use statement::{Call, Rows, Scope};
-use tables::Kind;
+use tables::{Found, Kind};
 
-use crate::access::{self, Writes};
+use crate::access::{self, annotate};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::{Resolved, without_position};
-use crate::{alter, change, definition, drop, purge, query};
+use crate::writes::{Writes, only_appends_to};
+use crate::{alter, change, copy, definition, drop, external, purge, query, reshard};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
 const INNER_DEPTH_MAX: usize = 8;
@@ -29,7 +30,13 @@ pub(crate) fn describe<'a>(
     depth: usize,
 ) -> BoxFuture<'a, Result<Description>> {
     let describing = async move {
-        let (resolved, names) = resolver.resolve(statement, depth).await?;
+        let (resolved, mut names) = resolver.resolve(statement, depth).await?;
+        // As in PostgreSQL, describing needs no rights. Whoever plainly lacks them is told the columns that were stored.
+        let may_read =
+            |found: &Found| found.entry.external().is_none() || resolver.user.may(Privilege::Select, &found.entry);
+        if resolved.has_views() || names.scope.stored.values().all(may_read) {
+            names.scope.ask_lakes(resolver.transaction, resolver.user).await?;
+        }
         describe_resolved(resolver, resolved.statement(), names, depth).await.map_err(|error| resolved.blame(error))
     };
     describing.boxed()
@@ -41,7 +48,7 @@ async fn describe_resolved(
     names: Names,
     depth: usize,
 ) -> Result<Description> {
-    let Names { mut scope, mentioned, what_if, inner } = names;
+    let Names { mut scope, mentioned, what_if, inner, .. } = names;
     for (name, inner) in inner {
         let description = describe(Resolver { scenario: None, ..resolver }, &inner, deeper(depth)?)
             .await
@@ -53,7 +60,7 @@ async fn describe_resolved(
     let fields = fields(&mut binder, &scope, &what_if, statement)?;
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    Ok(Description { parameters: binder.argument_types(), fields })
+    Ok(Description { parameters: binder.argument_types(), arrays: binder.array_arguments(), fields })
 }
 
 fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
@@ -72,6 +79,8 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
             Some(whynot::fields())
         }
         Command::Explore { how, select, .. } => Some(explore::describe(binder, scope, what_if, how, select)?),
+        Command::Backup(_) => Some(backup::backup_fields()),
+        Command::ShowBackups(_) => Some(backup::list_fields()),
         Command::DescribeCapture(_) => Some(ask::describe::fields()),
         Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
         Command::CreateTableAs(create) => binder.query(&create.select).map(|_| None)?,
@@ -99,12 +108,25 @@ pub(crate) fn run<'a>(
         let resolver = Resolver {
             cluster: &call.dataflow.cluster,
             transaction: &call.transaction,
+            user: &call.user,
             arguments: &call.arguments,
             search_path: &search_path,
             scenario: selected,
         };
         let (resolved, names) = resolver.resolve(statement, depth).await?;
-        run_resolved(call, loader, &resolved, names, depth).await.map_err(|error| resolved.blame(error))
+        let clearance = access::clear(call, &resolved, &names).await?;
+        let outcome = run_resolved(call, loader, &resolved, names, depth).await.map_err(|error| resolved.blame(error));
+        match (clearance, outcome) {
+            (None, outcome) => outcome,
+            (Some(clearance), Ok(outcome)) => clearance.guard(outcome).await,
+            (Some(clearance), Err(error)) => {
+                let censored = clearance.censor(error.clone()).boxed().await;
+                // Describing reads no row, so whatever it finds wrong can be told in full.
+                let is_in_text =
+                    censored != error && describe(resolver, statement, depth).await.is_err_and(|it| it == error);
+                Err(if is_in_text { error } else { censored })
+            }
+        }
     };
     running.boxed()
 }
@@ -117,10 +139,11 @@ async fn run_resolved(
     depth: usize,
 ) -> Result<Outcome> {
     let statement = resolved.statement();
-    access::check_rights(&call.user, &statement.command)?;
     let Names { mut scope, what_if, inner, .. } = names;
+    scope.ask_lakes(&call.transaction, &call.user).await?;
+    external::refuse_writes(&scope, &statement.command)?;
     if call.settings.is_serializable() {
-        let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
+        let read = scope.stored.keys().filter(|name| !only_appends_to(&statement.command, name));
         read.for_each(|name| call.transaction.note_read(name));
     }
     if !call.is_autocommit && scope.views.is_empty() {
@@ -146,6 +169,7 @@ async fn carry_out(
         Command::CreateTable(create) => {
             definition::create_table(call, create).await.map(|_| Outcome::Done("CREATE TABLE".into()))
         }
+        Command::CreateExternalTable(create) => external::create(call, create).boxed().await,
         Command::CreateTableAs(create) => change::create_table_as(call, loader, scope, what_if, create).boxed().await,
         Command::AlterTable(table) => alter::alter(call, loader, table).boxed().await,
         Command::Change(step) => change::change(call, loader, scope, step).boxed().await,
@@ -154,9 +178,16 @@ async fn carry_out(
             let fields = call.binder(&**scope).query(&create.select)?.fields;
             definition::create_view(call, &fields, written).await
         }
-        Command::CreateSchema { name, if_not_exists } => definition::create_schema(call, name, *if_not_exists).await,
+        Command::CreateSchema { name, if_not_exists, owner } => {
+            definition::create_schema(call, name, *if_not_exists, owner.as_ref()).boxed().await
+        }
+        Command::Annotate(change) => annotate::annotate(call, change).boxed().await,
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
+        Command::Backup(path) => backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows),
+        Command::ShowBackups(path) => backup::list(loader, path).boxed().await.map(Outcome::Rows),
+        Command::SetShards(count) => reshard::grow(call, loader, *count).boxed().await,
+        Command::Restore { path, number } => reshard::restore(call, loader, path, *number).boxed().await,
         Command::Truncate(names) => definition::truncate(call, scope, names),
         Command::RefreshCapture(name) => {
             build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
@@ -173,13 +204,8 @@ async fn carry_out(
         Command::Insert(insert) => {
             Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))
         }
-        Command::CopyFrom(copy) => Ok(match load::copy(call, loader, scope, copy).await? {
-            Copying::Done(rows) => Outcome::Done(format!("COPY {rows}")),
-            Copying::FromClient(copy) => Outcome::CopyIn(copy),
-        }),
-        Command::CopyTo(CopyTo { select, options, .. }) => {
-            query::copy_out(query::rows(call, scope, what_if, select, false).await?, options).map(Outcome::CopyOut)
-        }
+        Command::CopyFrom(from) => copy::from(call, loader, scope, from).boxed().await,
+        Command::CopyTo(to) => copy::to(call, loader, scope, what_if, to).boxed().await,
         Command::Select { explain, select, .. } => {
             query::rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use language::{DropNames, Name};
-use statement::{Call, Role};
+use statement::Call;
 use tables::{Entry, Kind, UNREADABLE, schema_entry, unknown};
 
 use crate::outcome::Outcome;
@@ -14,16 +14,16 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
     let key = |name: &Name| if kind == Kind::Schema { schema_entry(&name.text) } else { name.text.clone() };
     for name in &drop.names {
         match call.transaction.find(&key(name)).await {
-            Ok(Some(found)) => {
-                call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?
-            }
-            Ok(None) if kind == Kind::Schema && name.text == "public" => {
+            Ok(_) if kind == Kind::Schema && name.text == "public" => {
                 return Err(Error::unsupported("dropping the schema public"));
+            }
+            Ok(Some(found)) => {
+                check_may_drop(call, &found.entry, kind).await.map_err(|error| error.at(name.position))?
             }
             Ok(None) if drop.if_exists => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),
             Ok(None) => return Err(unknown(kind, name)),
             // Nobody can tell what it is, or whose.
-            Err(error) if error.code == UNREADABLE && call.user.role == Role::Administrator => {}
+            Err(error) if error.code == UNREADABLE && call.user.is_administrator => {}
             Err(error) => return Err(error),
         }
     }
@@ -37,13 +37,21 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
                     format!("cannot drop {kind} {} because {described} depends on it", name.trim_end_matches('.'));
                 return Err(Error::new(Code::new(b"2BP01"), message).with_hint("Add CASCADE to drop that too."));
             }
-            call.user.check_may_remove(&dependent, dependent.kind())?;
             call.notice(format!("drop cascades to {described}"));
             call.transaction.remove(&dependent.table.name);
             dropped.push(dependent.table.name.clone());
         }
     }
     Ok(Outcome::Done(format!("DROP {}", kind.to_string().to_uppercase())))
+}
+
+/// A schema's owner may drop whatever is in it.
+async fn check_may_drop(call: &Call, entry: &Entry, kind: Kind) -> Result<()> {
+    let schema = call.transaction.schema_of(&entry.table.name).await?.filter(|_| kind != Kind::Scenario);
+    match schema {
+        Some(schema) if call.user.can_act_as(&schema.owner) => entry.expect(kind),
+        _ => call.user.check_owns(entry, kind),
+    }
 }
 
 /// What a schema holds, or the views over a relation. A capture depends on nothing: it answers without its tables.

@@ -4,13 +4,14 @@
 //! subqueries name tables. All are looked up before anything is bound.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
 use language::{Answer, Argument, Name, Qualifier, Statement, WhatIf};
-use statement::Scope;
-use tables::{Kind, Transaction};
+use statement::{Scope, User};
+use tables::{Entry, Kind, Transaction};
 
 use crate::views::Views;
 
@@ -19,6 +20,7 @@ use crate::views::Views;
 pub(crate) struct Resolver<'a> {
     pub cluster: &'a Cluster,
     pub transaction: &'a Transaction,
+    pub user: &'a User,
     pub arguments: &'a [Argument],
     pub search_path: &'a [String],
     /// The named scenario under which the session asks captures.
@@ -34,21 +36,28 @@ pub(crate) struct Names {
     pub what_if: WhatIf,
     /// The statements in `FROM`, whose rows the caller has to put among the scope's views under these names.
     pub inner: Vec<(String, Statement)>,
+    /// The named scenarios that it uses.
+    pub scenarios: Vec<Arc<Entry>>,
+    /// The relations that those name, or its strings.
+    pub indirect: BTreeSet<String>,
 }
 
 impl Names {
     /// `qualifier` is for the names inside strings.
     pub async fn of(resolver: &Resolver<'_>, statement: &Statement, qualifier: Option<Qualifier<'_>>) -> Result<Names> {
-        let Resolver { cluster, transaction, arguments, scenario: selected, .. } = *resolver;
+        let Resolver { cluster, transaction, user, arguments, scenario: selected, .. } = *resolver;
         let mentioned = statement.relations();
         let mut lookup = Lookup {
             cluster,
             transaction,
+            user,
             arguments,
             qualifier,
             scope: Scope::default(),
             seen: BTreeSet::new(),
             inner: vec![],
+            scenarios: vec![],
+            indirect: BTreeSet::new(),
         };
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
@@ -58,7 +67,9 @@ impl Names {
             if let Some(name) = selected.filter(|_| mentioned.iter().any(|name| lookup.scope.is_capture(name))) {
                 what_if = what_if.after(unplaced(name));
             }
-            what_if = scenarios::written_out(transaction, what_if).await?;
+            what_if = scenarios::written_out(transaction, what_if, &mut lookup.scenarios).await?;
+            let named = what_if.steps().iter().filter(|step| step.is_from_named_scenario());
+            lookup.indirect.extend(named.flat_map(|step| step.relations()));
             lookup.add(ask::scenario_names(&lookup.scope, &mentioned, &what_if)?).await?;
         }
         // Like any subquery, a question in parentheses is asked under the scenario around it.
@@ -70,18 +81,22 @@ impl Names {
         {
             inner.command.put_under(&around);
         }
-        Ok(Names { scope: lookup.scope, mentioned, what_if, inner: lookup.inner })
+        let Lookup { scope, inner, scenarios, indirect, .. } = lookup;
+        Ok(Names { scope, mentioned, what_if, inner, scenarios, indirect })
     }
 }
 
 struct Lookup<'a> {
     cluster: &'a Cluster,
     transaction: &'a Transaction,
+    user: &'a User,
     arguments: &'a [Argument],
     qualifier: Option<Qualifier<'a>>,
     scope: Scope,
     seen: BTreeSet<String>,
     inner: Vec<(String, Statement)>,
+    scenarios: Vec<Arc<Entry>>,
+    indirect: BTreeSet<String>,
 }
 
 impl Lookup<'_> {
@@ -126,9 +141,9 @@ impl Lookup<'_> {
     /// Says whether there is a view, a table or a capture of this name.
     async fn add_stored(&mut self, name: &str) -> Result<bool> {
         if self.seen.insert(name.to_owned()) {
-            match (Views { cluster: self.cluster, transaction: self.transaction }).view(name).await? {
+            match (Views { cluster: self.cluster, transaction: self.transaction, user: self.user }).view(name).await? {
                 Some(view) => _ = self.scope.views.insert(name.to_owned(), view),
-                None => self.scope.add(self.transaction, [name.to_owned()]).await?,
+                None => self.scope.add_entries(self.transaction, [name.to_owned()]).await?,
             }
         }
         Ok(self.scope.stored.contains_key(name) || self.scope.views.contains_key(name))
@@ -158,8 +173,10 @@ impl Lookup<'_> {
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
-        *what_if = scenarios::written_out(self.transaction, what_if.clone()).await.map_err(without_position)?;
+        let written_out = scenarios::written_out(self.transaction, what_if.clone(), &mut self.scenarios).await;
+        *what_if = written_out.map_err(without_position)?;
         let further = ask::scenario_names(&self.scope, &BTreeSet::from([capture.text.clone()]), what_if)?;
+        self.indirect.extend(further.iter().chain([&capture.text]).cloned());
         self.scope.answers.insert(name, (table, answer));
         Ok(further)
     }

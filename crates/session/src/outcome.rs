@@ -1,9 +1,7 @@
 //! What a statement gives back.
 
-use bytes::Bytes;
-use exact::{Result, Type};
-use futures::stream::BoxStream;
-use language::Field;
+use exact::Type;
+use language::{CopyOptions, Field};
 use load::CopyIn;
 use statement::Rows;
 
@@ -14,21 +12,16 @@ pub enum Outcome {
     Done(String),
     /// The statement goes on when the client sends its data.
     CopyIn(Box<CopyIn>),
-    CopyOut(CopyOut),
-}
-
-/// The command tag is `COPY` and the count of lines, less the header.
-pub struct CopyOut {
-    pub columns: usize,
-    pub header: Option<Bytes>,
-    /// One row each, with its line end.
-    pub lines: BoxStream<'static, Result<Bytes>>,
+    /// The rows are to be sent as `COPY` sends them.
+    CopyOut(Rows, CopyOptions),
 }
 
 /// What a client may know of a statement before it runs.
 #[derive(Clone, Debug, Default)]
 pub struct Description {
     pub parameters: Vec<Type>,
+    /// The places of those that are arrays of their type.
+    pub arrays: Vec<usize>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }

@@ -2,19 +2,24 @@
 //!
 //! They can still be in three places: the older versions that captures pin, the statistics of the current one, and the
 //! captures' own terms. One commit sees to the first two, and bars any capture that is being made from an older version.
-//! Then each capture of the table is refreshed.
+//! Then each capture of the table is refreshed. That is done afresh, since a refresh from what has changed may only mask
+//! the deleted terms, and keeps their ranges.
 
 use std::sync::Arc;
 
 use algebra::Distribution;
 use capture::build;
 use exact::{Code, Error, Expr, Function, Result, Value};
+use futures::FutureExt;
 use language::Name;
 use load::Loader;
 use statement::{Call, Scope};
-use tables::{Entry, Kind, Transaction};
+use tables::{CONFLICT, Entry, Kind, Transaction};
 
 use crate::outcome::Outcome;
+
+/// A capture may be refreshing itself meanwhile.
+const REFRESH_ATTEMPTS: u32 = 5;
 
 pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[Name]) -> Result<Outcome> {
     let mut purged = vec![];
@@ -34,8 +39,17 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
         if pinned.any(|pinned| purged.iter().any(|(id, number)| pinned.id == *id && pinned.number < *number)) {
             let name = &entry.table.name;
             call.notice(format!("refreshing capture \"{name}\""));
-            let refreshed = refresh(&Call { transaction: Arc::new(now()), ..call.clone() }, name).await;
-            call.interrupt.return_from_commit();
+            let attempt = async || {
+                let refreshed = refresh(&Call { transaction: Arc::new(now()), ..call.clone() }, name).boxed().await;
+                call.interrupt.return_from_commit();
+                refreshed
+            };
+            let mut refreshed = attempt().await;
+            for _ in 1..REFRESH_ATTEMPTS {
+                if refreshed.as_ref().is_err_and(|error| error.code == CONFLICT) {
+                    refreshed = attempt().await;
+                }
+            }
             match refreshed.map_err(|error| not_refreshed(&format!("capture \"{name}\""), error)) {
                 Err(error) if error.code == Code::CANCELED => return Err(error),
                 refreshed => first_failure = first_failure.or(refreshed.err()),
@@ -66,7 +80,7 @@ async fn refresh(call: &Call, capture: &str) -> Result<()> {
     if !scope.is_capture(capture) {
         return Ok(());
     }
-    build::refresh(call, &scope, &Name { text: capture.to_owned(), position: 1 }).await
+    build::refresh(call, &scope, &Name { text: capture.to_owned(), position: 1 }).boxed().await
 }
 
 fn not_refreshed(what: &str, error: Error) -> Error {

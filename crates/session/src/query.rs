@@ -1,17 +1,12 @@
-//! Queries, and results as `COPY` sends them.
+//! Queries.
 
 use algebra::Plan;
-use bytes::Bytes;
 use capture::ask;
 use dataflow::{Batches, Executor, statistics};
-use exact::{Error, Result};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use language::{CopyOptions, Select, WhatIf};
-use load::Dialect;
+use exact::Result;
+use futures::FutureExt;
+use language::{Select, WhatIf};
 use statement::{Call, Rows, Scope};
-use term_executor::Batch;
-
-use crate::outcome::CopyOut;
 
 /// The rows of any `SELECT`, or with `explain` how they would come about.
 pub(crate) async fn rows(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
@@ -41,32 +36,4 @@ pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batche
     let inputs = scope.inputs();
     let plan = algebra::optimize(plan, &statistics(&inputs))?;
     Ok(call.dataflow.run(plan, inputs, Executor::Tables).await?.batches)
-}
-
-pub(crate) fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
-    let dialect = Dialect::new(options).ok_or_else(|| Error::unsupported("Parquet to STDOUT"))?;
-    let columns = rows.fields.len();
-    let header = dialect.header.then(|| {
-        let mut line = vec![];
-        for (position, field) in rows.fields.iter().enumerate() {
-            dialect.write(Some(field.name.as_bytes()), position + 1 == columns, &mut line);
-        }
-        line.into()
-    });
-    let lines = rows.batches.map_ok(move |batch| stream::iter(lines(&batch, &dialect)).map(Ok));
-    Ok(CopyOut { columns, header, lines: lines.try_flatten().boxed() })
-}
-
-fn lines(batch: &Batch, dialect: &Dialect) -> Vec<Bytes> {
-    let (mut text, mut value, mut ends) = (vec![], vec![], vec![0]);
-    for row in 0..batch.rows {
-        for (position, column) in batch.columns.iter().enumerate() {
-            value.clear();
-            let is_value = column.write_text(row, &mut value);
-            dialect.write(is_value.then_some(&value), position + 1 == batch.columns.len(), &mut text);
-        }
-        ends.push(text.len());
-    }
-    let text = Bytes::from(text);
-    ends.windows(2).map(|line| text.slice(line[0]..line[1])).collect()
 }

@@ -24,6 +24,11 @@ impl Resolved<'_> {
         self.over_tables.as_ref().unwrap_or(&self.qualified)
     }
 
+    /// Whether it names any view.
+    pub fn has_views(&self) -> bool {
+        self.over_tables.is_some()
+    }
+
     /// An error in [`Resolved::statement`], as one in what the client sent.
     pub fn blame(&self, error: Error) -> Error {
         if self.steps.is_empty() {

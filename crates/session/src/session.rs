@@ -7,53 +7,98 @@ use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
 use language::{Argument, Command, Field, Statement, Transaction as Control};
-use load::{Loader, Loads};
+use load::Loader;
 use nix::time::{ClockId, clock_gettime};
-use statement::{Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
-use tables::{CONFLICT, Kind, Temporary, Transaction};
+use statement::{Call, Canceller, Interrupt, Notices, Quotas, Reads, Rows, Settings, User};
+use tables::{CONFLICT, Entry, Temporary, Transaction};
 
-use crate::access::Writes;
+use crate::access::{annotate, home};
 use crate::dispatch::{describe, run};
-use crate::engine::Listed;
+use crate::engine::Engine;
 use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
 use crate::transaction::{BlockStatus, State};
+use crate::writes::Writes;
 
 /// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
 const MAX_ATTEMPTS: u32 = 50;
 
 /// One client's settings and transaction block.
 pub struct Session {
-    dataflow: Dataflow,
-    loads: Arc<Loads>,
-    reruns: Arc<Reruns>,
+    engine: Engine,
+    signed_in: Arc<User>,
+    /// Whose rights it has: the same, unless `SET ROLE` has chosen another.
     user: Arc<User>,
     state: State,
     temporary: Arc<Temporary>,
     canceller: Canceller,
+    reads: Reads,
 }
 
 impl Session {
-    pub(crate) fn new(dataflow: Dataflow, loads: Arc<Loads>, reruns: Arc<Reruns>, user: User) -> Session {
+    pub(crate) fn new(engine: Engine, user: User) -> Session {
+        let user = Arc::new(user);
         Session {
-            dataflow,
-            loads,
-            reruns,
-            user: Arc::new(user),
+            engine,
+            signed_in: user.clone(),
+            user,
             state: State::default(),
             temporary: Arc::default(),
             canceller: Canceller::default(),
+            reads: Reads::default(),
         }
     }
 
-    pub fn user(&self) -> &User {
-        &self.user
+    /// Who has signed in.
+    pub fn signed_in(&self) -> &User {
+        &self.signed_in
+    }
+
+    /// Whose rights the next statement has.
+    pub async fn current_user(&self) -> Result<Arc<User>> {
+        let Some(role) = self.state.settings().role() else { return Ok(self.signed_in.clone()) };
+        self.assumed(role).boxed().await
+    }
+
+    async fn assumed(&self, role: &str) -> Result<Arc<User>> {
+        let role = User::get(self.engine.cluster(), role).await?;
+        if self.signed_in.can_act_as(&role.name) {
+            return Ok(Arc::new(role));
+        }
+        Err(Error::new(Code::NOT_PERMITTED, format!("permission denied to set role \"{}\"", role.name)))
     }
 
     /// Gives the session the rights that its user has now.
-    pub fn set_rights(&mut self, role: Role, quotas: Quotas) {
-        Arc::make_mut(&mut self.user).role = role;
+    pub fn set_rights(&mut self, user: User, quotas: Quotas) {
+        self.signed_in = Arc::new(user);
         self.state.set_quotas(&quotas);
+    }
+
+    /// Where the next statement will note what it reads.
+    pub fn track_reads(&mut self) -> Reads {
+        self.reads = Reads::default();
+        self.reads.clone()
+    }
+
+    /// Takes a role out of every grant, and leaves what it owned to the administrators. It commits by itself.
+    pub async fn forget_role(&self, role: &str) -> Result<()> {
+        let mut call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
+        for _ in 0..MAX_ATTEMPTS {
+            call.transaction = Arc::new(Transaction::new(self.dataflow().cluster, &self.user.name, Arc::default()));
+            call.transaction.open_fresh().await?;
+            annotate::forget_role(&call.transaction, role).await?;
+            match load::commit(&call, &self.loader(&call)).await {
+                Err(error) if error.code == CONFLICT => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::new(CONFLICT, format!("what was granted to \"{role}\" keeps being changed")))
+    }
+
+    /// Has a capture store what it needs of a dropped table, in place of that table's files.
+    pub(crate) async fn release_files(&self, capture: &str) -> Result<()> {
+        let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
+        call.interrupt.guard(capture::build::release_files(&call, capture).boxed()).await
     }
 
     /// How long a statement may take, within the user's quota.
@@ -100,13 +145,15 @@ impl Session {
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
         let settings = self.state.settings();
         if let Command::Show(name) = &statement.command {
-            return Ok(Description { parameters: vec![], fields: Some(self.show(name.as_deref())?.fields) });
+            return Ok(Description { fields: Some(self.show(name.as_deref())?.fields), ..Description::default() });
         }
+        let user = self.current_user().await?;
         let resolver = Resolver {
+            user: &user,
             cluster: &self.dataflow().cluster,
             transaction: &self.transaction(),
             arguments: &arguments,
-            search_path: &self.search_path(),
+            search_path: &settings.search_path(&user.name),
             scenario: settings.scenario(),
         };
         describe(resolver, statement, 0).await
@@ -134,6 +181,10 @@ impl Session {
                 self.commit().await.map(|()| "COMMIT")?
             }
             Command::Transaction(control) => self.state.control(control, notices)?,
+            Command::Set { name, value: Some(role), local } if name == "role" && role != "none" => {
+                self.assumed(role).boxed().await?;
+                self.state.set(name, Some(role), *local).map(|()| "SET")?
+            }
             Command::Set { name, value, local } => self.state.set(name, value.as_deref(), *local).map(|()| "SET")?,
             Command::SetTransaction { modes, for_session } => {
                 self.state.set_modes(modes, *for_session).map(|()| "SET")?
@@ -157,10 +208,8 @@ impl Session {
                 }
                 if *all { "DISCARD ALL" } else { "DISCARD" }
             }
-            Command::Needless(tag) => {
-                notices(format!(
-                    "{tag} has nothing to do here: every file has its statistics, and old ones go by themselves"
-                ));
+            Command::Needless { tag, reason } => {
+                reason.iter().for_each(|reason| notices(format!("{tag} has nothing to do here: {reason}")));
                 tag
             }
             Command::Deallocate(Some(_)) => "DEALLOCATE",
@@ -169,6 +218,7 @@ impl Session {
             command => {
                 // With what `SET LOCAL` did in a block that ends here.
                 let settings = self.state.settings().clone();
+                self.user = self.current_user().await?;
                 if Writes::of(command) == Writes::Alone {
                     self.end_implicit_block().await?;
                 }
@@ -181,12 +231,29 @@ impl Session {
 
     /// Runs a statement, and commits it unless it is part of a block.
     async fn run_in_transaction(&self, mut call: Call, statement: &Statement) -> Result<Outcome> {
-        let loader = self.loader();
+        if !call.user.is_administrator && Writes::of(&statement.command) != Writes::Nothing {
+            self.provide_home(&mut call, statement).boxed().await?;
+        }
         let mut attempts = 1;
         loop {
-            let outcome = match run(&call, &loader, statement, call.settings.scenario(), 0).await {
+            let loader = self.loader(&call);
+            let outcome = run(&call, &loader, statement, call.settings.scenario(), 0).await;
+            let is_done_write =
+                matches!(outcome, Ok(Outcome::Done(_))) && Writes::of(&statement.command) != Writes::Nothing;
+            // In a block, changes to temporary tables may be those of an earlier statement.
+            let has_changes =
+                call.transaction.has_shared_changes() || (call.is_autocommit && call.transaction.has_changes());
+            if is_done_write && !has_changes && !call.interrupt.has_committed() {
+                // It may have found nothing to do because of another write, and then vouches for that one.
+                call.dataflow.cluster.await_announcements().boxed().await;
+            }
+            let outcome = match outcome {
                 Ok(outcome) if call.is_autocommit && call.transaction.has_changes() => {
                     load::commit(&call, &loader).boxed().await.map(|()| outcome)
+                }
+                // It may have met a refresh that the capture made of itself.
+                outcome if matches!(statement.command, Command::RefreshCapture(_) | Command::AlterCapture(_)) => {
+                    outcome
                 }
                 // Such a statement has committed by itself, or is listed as failed.
                 outcome if Writes::of(&statement.command) == Writes::Alone => return outcome,
@@ -198,24 +265,56 @@ impl Session {
                 outcome => return outcome,
             }
             call.interrupt.return_from_commit();
-            call.transaction = self.transaction();
+            self.begin_anew(&mut call);
         }
+    }
+
+    /// Also gives back the space of temporary tables that never came to be, which counts against the user's quota.
+    async fn provide_home(&self, call: &mut Call, statement: &Statement) -> Result<()> {
+        // Or each of an analyst's groups would give them another quota.
+        if self.signed_in.is_administrator || self.signed_in.name == call.user.name {
+            home::provide(call, statement).await?;
+        }
+        if !call.is_autocommit {
+            return Ok(());
+        }
+        self.temporary.tidy().await;
+        match load::commit(call, &self.loader(call)).await {
+            // Another of the user's sessions was quicker.
+            Err(error) if error.code == CONFLICT => {}
+            outcome => outcome?,
+        }
+        call.interrupt.return_from_commit();
+        self.begin_anew(call);
+        Ok(())
     }
 
     async fn discard_temporary(&self) -> Result<()> {
         let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
         call.transaction.remove_temporary();
-        if call.is_autocommit { load::commit(&call, &self.loader()).await } else { Ok(()) }
+        if call.is_autocommit { load::commit(&call, &self.loader(&call)).await } else { Ok(()) }
     }
 
-    /// The schemas in which bare names are looked for. Some may not exist.
-    pub fn search_path(&self) -> Vec<String> {
-        self.state.settings().search_path(&self.user.name)
+    /// The schemas in which a user's bare names are looked for. Some may not exist.
+    pub fn search_path(&self, user: &User) -> Vec<String> {
+        self.state.settings().search_path(&user.name)
     }
 
     /// Has the next statement be part of a block, which lasts until [`Session::end_implicit_block`] if there is none.
     pub fn begin_implicit_block(&mut self) {
         self.state.begin_implicit();
+    }
+
+    /// The same, if the command is a write that a block could undo.
+    pub fn begin_implicit_block_for(&mut self, command: &Command) {
+        if Writes::of(command) == Writes::Tables {
+            self.begin_implicit_block();
+        }
+    }
+
+    /// Whether there is a block, and no `BEGIN` opened it.
+    pub fn is_in_implicit_block(&self) -> bool {
+        self.state.is_implicit()
     }
 
     /// Commits the block, unless `BEGIN` opened it.
@@ -227,19 +326,16 @@ impl Session {
     async fn commit(&mut self) -> Result<()> {
         if self.state.has_changes() {
             let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
-            let committed = call.interrupt.guard(load::commit(&call, &self.loader()).boxed()).await;
+            let committed = call.interrupt.guard(load::commit(&call, &self.loader(&call)).boxed()).await;
             committed.inspect_err(|_| self.state.roll_back())?;
         }
         self.state.end();
         Ok(())
     }
 
-    /// All schemas, tables, views and committed captures, by name.
-    pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = self.transaction().entries().await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
-        let listed =
-            entries.map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() });
-        Ok(listed.collect())
+    /// All schemas, tables, views, scenarios and committed captures, by name.
+    pub async fn entries(&self) -> Result<Vec<Arc<Entry>>> {
+        self.transaction().entries().await
     }
 
     /// The block's transaction, or else a new one.
@@ -249,9 +345,10 @@ impl Session {
     }
 
     fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
+        let transaction = self.transaction();
         Call {
-            dataflow: self.dataflow(),
-            transaction: self.transaction(),
+            dataflow: self.dataflow_of(&transaction),
+            transaction,
             is_autocommit: self.block_status() == BlockStatus::Idle,
             user: self.user.clone(),
             interrupt: Interrupt::new(&self.canceller, settings.statement_timeout()),
@@ -259,23 +356,37 @@ impl Session {
             arguments: arguments.into(),
             point: Arc::default(),
             notices: notices.clone(),
-            reruns: self.reruns.clone(),
+            reruns: self.engine.reruns.clone(),
+            staged_bytes: self.engine.staged_bytes.clone(),
+            reads: self.reads.clone(),
         }
     }
 
-    fn loader(&self) -> Loader {
-        Loader { dataflow: self.dataflow(), loads: self.loads.clone() }
+    /// Gives a statement that is a transaction of its own a new one.
+    fn begin_anew(&self, call: &mut Call) {
+        call.transaction = self.transaction();
+        call.dataflow = self.dataflow_of(&call.transaction);
+    }
+
+    fn dataflow_of(&self, transaction: &Transaction) -> Dataflow {
+        let dataflow = self.dataflow();
+        Dataflow { cluster: dataflow.cluster.with_fixed_shards(transaction.shard_count()), ..dataflow }
+    }
+
+    fn loader(&self, call: &Call) -> Loader {
+        Loader { dataflow: call.dataflow.clone(), loads: self.engine.loads.clone() }
     }
 
     /// The dataflow, with this session's timeout for nodes that are out of reach, and its bound on gathering.
     fn dataflow(&self) -> Dataflow {
         let settings = self.state.settings();
-        let shared = &self.dataflow;
+        let shared = &self.engine.dataflow;
         let cluster = shared.cluster.with_timeout(settings.unreachable_timeout());
         Dataflow {
             cluster,
             node: shared.node.clone(),
             gather_limit_rows: settings.gather_limit_rows(),
+            hops: settings.exchange_hops(),
             thresholds: settings.thresholds(),
         }
     }
@@ -308,8 +419,12 @@ impl Session {
         let field = |name: &str| Field { name: name.to_owned(), ty: Type::Text };
         let text = |text: &str| Value::Text(text.into());
         let rows = match name {
-            Some(name @ "cpu_seconds") => Rows::of_values(vec![field(name)], &[vec![text(&cpu_seconds()?)]]),
-            Some(name @ "heap_mib") => Rows::of_values(vec![field(name)], &[vec![text(&heap_mib()?)]]),
+            Some(name @ "cpu_seconds") if cfg!(feature = "measuring") => {
+                Rows::of_values(vec![field(name)], &[vec![text(&cpu_seconds()?)]])
+            }
+            Some(name @ "heap_mib") if cfg!(feature = "measuring") => {
+                Rows::of_values(vec![field(name)], &[vec![text(&heap_mib()?)]])
+            }
             Some(name) => Rows::of_values(vec![field(name)], &[vec![text(settings.get(name)?)]]),
             None => {
                 let rows: Vec<_> = settings.all().map(|(name, value)| vec![text(name), text(value)]).collect();

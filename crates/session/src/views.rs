@@ -1,14 +1,17 @@
 //! The system views, in the schema `whatif`.
 
-use std::time::UNIX_EPOCH;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use algebra::Distribution;
-use cluster::Cluster;
+use cluster::{Cluster, Loss, Segment};
 use dataflow::Input;
-use exact::{Numeric, Result, Type, Value};
+use exact::{Interval, Numeric, Result, Type, Value};
 use language::{Table, TableColumn};
-use statement::{MissingLine, Reruns};
-use tables::{Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster};
+use statement::{MissingLine, Reruns, User};
+use tables::{Entry, External, Format, Kind, Note, Relation, Transaction, capture_of, decode, from_cluster};
+
+use crate::upkeep::Lag;
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -25,6 +28,9 @@ const CAPTURES: Columns = &[
     ("definition", Type::Text),
     ("captured_at", Type::Timestamp),
     ("stale", Type::Bool),
+    ("behind", Type::Interval),
+    ("behind_rows", Type::Int8),
+    ("refresh_every", Type::Interval),
 ];
 const RERUNS: Columns = &[
     ("capture", Type::Text),
@@ -36,6 +42,14 @@ const RERUNS: Columns = &[
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const UNREADABLE: Columns = &[("name", Type::Text), ("reason", Type::Text)];
+const LOST: Columns = &[
+    ("name", Type::Text),
+    ("kind", Type::Text),
+    ("pinned_by", Type::Text),
+    ("files", Type::Int8),
+    ("bytes", Type::Int8),
+    ("rows", Type::Int8),
+];
 const TABLES: Columns = &[
     ("name", Type::Text),
     ("distribution", Type::Text),
@@ -46,6 +60,8 @@ const TABLES: Columns = &[
     ("largest_shard_rows", Type::Int8),
     ("version", Type::Int8),
     ("pinned_bytes", Type::Int8),
+    ("stored_as", Type::Text),
+    ("location", Type::Text),
 ];
 const NODES: Columns = &[
     ("id", Type::Int4),
@@ -58,6 +74,7 @@ const NODES: Columns = &[
     ("stored_bytes", Type::Int8),
     ("free_bytes", Type::Int8),
     ("missing_copies", Type::Int8),
+    ("zone", Type::Text),
 ];
 const HEALTH: Columns = &[
     ("under_replicated", Type::Int4),
@@ -66,12 +83,15 @@ const HEALTH: Columns = &[
     ("nodes", Type::Int4),
     ("nodes_up", Type::Int4),
     ("losses_survived", Type::Int4),
+    ("shards", Type::Int4),
+    ("survives_a_zone", Type::Bool),
 ];
 
-/// The system views of one cluster.
+/// The system views of one cluster. They list only what the user has some privilege on.
 pub(crate) struct Views<'a> {
     pub cluster: &'a Cluster,
     pub transaction: &'a Transaction,
+    pub user: &'a User,
 }
 
 impl Views<'_> {
@@ -83,6 +103,7 @@ impl Views<'_> {
             "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
             "whatif.unreadable" => (UNREADABLE, self.unreadable().await?),
+            "whatif.lost" => (LOST, self.lost().await?),
             "whatif.nodes" => (NODES, self.nodes().await?),
             "whatif.health" => (HEALTH, vec![self.health().await?]),
             _ => return Ok(None),
@@ -92,13 +113,17 @@ impl Views<'_> {
         Ok(Some((Table { name: name.to_owned(), columns }, Input::of_values(&types, &rows))))
     }
 
+    async fn visible(&self, transaction: &Transaction) -> Result<Vec<Arc<Entry>>> {
+        Ok(transaction.entries().await?.into_iter().filter(|entry| self.user.may_see(entry)).collect())
+    }
+
     async fn captures(&self) -> Result<Vec<Vec<Value>>> {
         // In this order, a capture that commits meanwhile is listed twice rather than not at all.
         let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
         // Like the writes, these are as of now, whatever snapshot the client reads.
         let now = Transaction::reading(self.cluster);
-        for entry in now.entries().await? {
+        for entry in self.visible(&now).await? {
             let Some(origin) = entry.origin() else { continue };
             // The files of a table that it keeps for its variables take no more room than they did.
             let own = || entry.relations.iter().filter(|relation| relation.format == Format::Terms);
@@ -106,15 +131,16 @@ impl Views<'_> {
             let mut row =
                 vec![text(&entry.table.name), text("committed"), text(&entry.owner), Value::Null, fraction(1.0)];
             row.extend([terms, Relation::bytes_of(own())].map(count));
-            row.extend([
-                text(&origin.definition),
-                origin.captured_at.clone(),
-                Value::Bool(now.is_stale(origin).await?),
-            ]);
+            let lag = Lag::of(&now, &entry).await?;
+            row.extend([text(&origin.definition), origin.captured_at.clone(), Value::Bool(!lag.time.is_zero())]);
+            row.extend([interval(lag.time), lag.rows.map_or(Value::Null, count)]);
+            row.push(entry.annotations.refresh_period.map_or(Value::Null, interval));
             rows.push(row);
         }
         for write in writes {
-            if let Ok(Note { kind: Kind::Capture, owner }) = decode(&write.note) {
+            if let Ok(Note { kind: Kind::Capture, owner }) = decode(&write.note)
+                && self.user.can_act_as(&owner)
+            {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });
                 let reason = write.failure.as_deref().map_or(Value::Null, text);
                 let progress = fraction(write.progress);
@@ -129,7 +155,7 @@ impl Views<'_> {
     async fn reruns(&self) -> Result<Vec<Vec<Value>>> {
         let mut rows = vec![];
         for (MissingLine { capture, definition, line }, demand) in Reruns::survey(self.cluster).await {
-            let found = self.transaction.find(&capture).await?;
+            let found = self.transaction.find(&capture).await?.filter(|found| self.user.may_see(&found.entry));
             if found.as_ref().and_then(|found| found.entry.origin()).is_none_or(|now| now.definition != definition) {
                 continue;
             }
@@ -145,22 +171,30 @@ impl Views<'_> {
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {
         let row = |entry: &Entry| Some([&entry.table.name, &entry.owner, entry.scenario_text()?].map(text).to_vec());
-        Ok(self.transaction.entries().await?.iter().filter_map(|entry| row(entry)).collect())
+        Ok(self.visible(self.transaction).await?.iter().filter_map(|entry| row(entry)).collect())
     }
 
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
         let mut rows = vec![];
-        for entry in self.transaction.entries().await? {
+        for entry in self.visible(self.transaction).await? {
             let Some(version) = entry.version() else { continue };
             let table = &entry.table;
             let relation = &entry.relations[0];
+            let by = |key: usize| format!("by ({})", language::quote(&table.columns[key].name));
             let (distribution, split_keys) = match &relation.statistics.distribution {
                 Distribution::Replicated => ("replicated".to_owned(), 0),
                 Distribution::Sharded { key: None, .. } => ("randomly".to_owned(), 0),
-                Distribution::Sharded { key: Some(key), split } => {
-                    (format!("by ({})", language::quote(&table.columns[*key].name)), split.len() as u64)
-                }
+                Distribution::Sharded { key: Some(key), split } => (by(*key), split.len() as u64),
+                Distribution::Scattered { home } => (by(*home), 0),
             };
+            if let Some(External { location, .. }) = entry.external() {
+                // Only the lake knows its size.
+                let mut row = vec![text(&table.name), text(&distribution)];
+                row.resize(TABLES.len() - 2, Value::Null);
+                row.extend([&location.stored_as.to_string().to_lowercase(), &location.path].map(|it| text(it)));
+                rows.push(row);
+                continue;
+            }
             let shards = relation.files().chunk_by(|a, b| a.shard() == b.shard());
             let largest = shards.map(|files| files.iter().map(|file| file.rows).sum()).max().unwrap_or(0);
             let counts =
@@ -171,6 +205,7 @@ impl Views<'_> {
             let mut row = vec![text(&table.name), text(&distribution)];
             row.extend(counts.map(count));
             row.extend([version.number, all_bytes - Relation::bytes_of([relation])].map(count));
+            row.resize(TABLES.len(), Value::Null);
             rows.push(row);
         }
         Ok(rows)
@@ -181,11 +216,39 @@ impl Views<'_> {
         Ok(unreadable.iter().map(|(name, error)| vec![text(name), text(&error.message)]).collect())
     }
 
+    async fn lost(&self) -> Result<Vec<Vec<Value>>> {
+        let mut rows = vec![];
+        // It takes a search of the whole cluster.
+        if !self.user.is_administrator {
+            return Err(exact::Error::new(exact::Code::NOT_PERMITTED, "only an administrator can read whatif.lost"));
+        }
+        for Loss { name, segments } in self.cluster.losses().await.map_err(from_cluster)? {
+            // If its manifest is what is lost, nothing more is known of it.
+            let snapshot = self.cluster.with_timeout(Duration::ZERO).lookup(&name).await.ok().flatten();
+            let entry = snapshot.and_then(|snapshot| Entry::of(&snapshot).ok());
+            let mut row = vec![
+                text(entry.as_ref().map_or(&name, |entry| &entry.table.name)),
+                entry.as_ref().map_or(Value::Null, |entry| text(&entry.kind().to_string())),
+                capture_of(&name).map_or(Value::Null, text),
+                count(segments.len() as u64),
+                count(segments.iter().map(Segment::bytes).sum()),
+            ];
+            let table = entry.filter(|entry| entry.kind() == Kind::Table);
+            row.push(table.map_or(Value::Null, |table| {
+                let files = table.relations[0].files().iter().filter(|file| segments.contains(&file.segment));
+                count(files.map(|file| file.rows).sum())
+            }));
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
     async fn nodes(&self) -> Result<Vec<Vec<Value>>> {
         let row = |node: cluster::NodeStatus| {
             let mut row = vec![count(node.id.into()), text(&node.address), text(&node.label), text(node.state)];
             row.extend([count(node.placement_group.into()), Value::Bool(node.voter)]);
             row.extend([node.shards, node.stored_bytes, node.free_bytes, node.missing_copies].map(count));
+            row.push(node.zone.as_deref().map_or(Value::Null, text));
             row
         };
         Ok(self.cluster.nodes().await.map_err(from_cluster)?.into_iter().map(row).collect())
@@ -195,9 +258,16 @@ impl Views<'_> {
         let health = self.cluster.health().await.map_err(from_cluster)?;
         let under_replicated = health.under_replicated.min(i32::MAX as u64);
         let survived = self.cluster.losses_survived() as u64;
-        let counts =
-            [under_replicated, health.missing_copies, health.missing_voters, health.nodes, health.nodes_up, survived];
-        Ok(counts.map(count).to_vec())
+        let counts = [
+            under_replicated,
+            health.missing_copies,
+            health.missing_voters,
+            health.nodes,
+            health.nodes_up,
+            survived,
+            self.cluster.shard_count().into(),
+        ];
+        Ok(counts.map(count).into_iter().chain([Value::Bool(health.survives_a_zone)]).collect())
     }
 }
 
@@ -207,6 +277,12 @@ fn text(text: &str) -> Value {
 
 fn count(count: u64) -> Value {
     Value::Int(count.try_into().unwrap_or(i64::MAX))
+}
+
+fn interval(time: Duration) -> Value {
+    const DAY_US: u128 = 86_400_000_000;
+    let (days, micros) = ((time.as_micros() / DAY_US) as i32, (time.as_micros() % DAY_US) as i64);
+    Value::Interval(Interval { months: 0, days, micros })
 }
 
 fn fraction(fraction: f32) -> Value {

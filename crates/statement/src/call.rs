@@ -13,8 +13,10 @@ use scheduler::{Account, Canceller};
 use tables::{Entry, Found, Kind, Transaction};
 
 use crate::reruns::Reruns;
+use crate::rights::Reads;
 use crate::rows::Notices;
 use crate::settings::Settings;
+use crate::space::StagedBytes;
 use crate::user::User;
 
 #[derive(Clone)]
@@ -32,6 +34,8 @@ pub struct Call {
     pub notices: Notices,
     pub interrupt: Interrupt,
     pub reruns: Arc<Reruns>,
+    pub staged_bytes: Arc<StagedBytes>,
+    pub reads: Reads,
 }
 
 impl Call {
@@ -85,6 +89,11 @@ impl Interrupt {
     /// An error from a write means that it takes no effect. So once a commit has begun, nothing interrupts it.
     pub fn pass_point_of_no_return(&self) -> Result<()> {
         self.0.begin_commit()
+    }
+
+    /// Whether the statement has passed that point.
+    pub fn has_committed(&self) -> bool {
+        self.0.is_committing()
     }
 
     /// The commit has certainly failed, so the statement can be stopped again.

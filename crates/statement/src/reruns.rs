@@ -27,7 +27,7 @@ pub struct MissingLine {
 
 /// How much a line was missed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Demand {
+pub struct Misses {
     pub reruns: u64,
     pub last: SystemTime,
     /// The terms and bytes that the line would add to the capture, by estimate.
@@ -36,7 +36,7 @@ pub struct Demand {
 
 /// What one node remembers.
 #[derive(Default)]
-pub struct Reruns(Mutex<BTreeMap<MissingLine, Demand>>);
+pub struct Reruns(Mutex<BTreeMap<MissingLine, Misses>>);
 
 impl Reruns {
     /// This node's, which from now on answers other nodes' surveys.
@@ -55,7 +55,7 @@ impl Reruns {
             None => estimate.await,
         };
         let mut lines = self.0.lock();
-        add(&mut lines, missing, Demand { reruns: 1, last: SystemTime::now(), cost });
+        add(&mut lines, missing, Misses { reruns: 1, last: SystemTime::now(), cost });
         if lines.len() > LINES_MAX {
             let oldest = lines.values().map(|demand| demand.last).min();
             lines.retain(|_, demand| Some(demand.last) != oldest);
@@ -63,7 +63,7 @@ impl Reruns {
     }
 
     /// The whole cluster's.
-    pub async fn survey(cluster: &Cluster) -> BTreeMap<MissingLine, Demand> {
+    pub async fn survey(cluster: &Cluster) -> BTreeMap<MissingLine, Misses> {
         let mut lines = BTreeMap::new();
         for reply in cluster.broadcast(TOPIC, Default::default()).await.into_iter().filter_map(|(_, reply)| reply) {
             for (missing, demand) in decode::<Vec<_>>(&reply).unwrap_or_default() {
@@ -74,8 +74,8 @@ impl Reruns {
     }
 }
 
-fn add(lines: &mut BTreeMap<MissingLine, Demand>, missing: MissingLine, more: Demand) {
-    let known = lines.entry(missing).or_insert(Demand { reruns: 0, ..more });
+fn add(lines: &mut BTreeMap<MissingLine, Misses>, missing: MissingLine, more: Misses) {
+    let known = lines.entry(missing).or_insert(Misses { reruns: 0, ..more });
     let latest = if more.last > known.last { more } else { *known };
-    *known = Demand { reruns: known.reruns + more.reruns, ..latest };
+    *known = Misses { reruns: known.reruns + more.reruns, ..latest };
 }

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::Source;
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
-use language::{Answer, Name, Table};
+use language::{Answer, Name, Privilege, Table};
 use tables::{Found, Kind, Transaction, unknown};
+
+use crate::user::User;
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
 #[derive(Default)]
@@ -23,6 +25,34 @@ pub struct Scope {
 impl Scope {
     /// Looks up those of these tables and captures that it lacks.
     pub async fn add(&mut self, transaction: &Transaction, names: impl IntoIterator<Item = String>) -> Result<()> {
+        let names: BTreeSet<_> = names.into_iter().filter(|name| !self.stored.contains_key(name)).collect();
+        self.add_entries(transaction, names.clone()).await?;
+        for (_, found) in self.stored.iter_mut().filter(|(name, _)| names.contains(*name)).collect::<Vec<_>>() {
+            *found = transaction.with_rows(found.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks each external table's lake what it holds. Its errors name paths, which only those who may read the table see.
+    pub async fn ask_lakes(&mut self, transaction: &Transaction, user: &User) -> Result<()> {
+        for (name, found) in &mut self.stored {
+            if found.entry.external().is_some() {
+                let may_read = user.may(Privilege::Select, &found.entry);
+                let withheld =
+                    |error: Error| Error::new(error.code, format!("external table \"{name}\" cannot be read"));
+                let asked = Box::pin(transaction.with_rows(found.clone())).await;
+                *found = asked.map_err(|error| if may_read { error } else { withheld(error) })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Scope::add`], but leaves [`Scope::ask_lakes`] until the user's rights have been checked.
+    pub async fn add_entries(
+        &mut self,
+        transaction: &Transaction,
+        names: impl IntoIterator<Item = String>,
+    ) -> Result<()> {
         let is_new = |name: &String| !self.stored.contains_key(name) && !self.views.contains_key(name);
         let names: BTreeSet<_> = names.into_iter().filter(is_new).collect();
         if !names.is_empty() {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use dataflow::Hops;
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -45,9 +46,11 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("client_min_messages", "notice", Accepts::OneOf(MESSAGE_LEVELS)),
     ("count_changes", "off", Accepts::Switch),
     ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy"])),
+    ("default_table_access_method", "heap", Accepts::Nothing),
     ("default_transaction_deferrable", "off", Accepts::Switch),
     ("default_transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
     ("default_transaction_read_only", "off", Accepts::Switch),
+    ("exchange_hops", "auto", Accepts::OneOf(&["auto", "1", "2"])),
     // All of these print the shortest digits that read back the same. Lower ones would round.
     ("extra_float_digits", "1", Accepts::OneOf(&["1", "2", "3"])),
     ("fast_paths", "on", Accepts::Switch),
@@ -61,7 +64,9 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("lock_timeout", "0", Accepts::Milliseconds),
     ("long_scan_terms", "500000", Accepts::Count),
     ("max_identifier_length", "63", Accepts::Nothing),
+    ("max_index_keys", "32", Accepts::Nothing),
     ("merge_limit_terms", "400000", Accepts::Count),
+    ("role", "none", Accepts::Anything),
     ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
     ("search_path", "\"$user\", public", Accepts::SearchPath),
@@ -88,6 +93,9 @@ const SIZE_UNITS: &[(&str, u64)] = &[("B", 1), ("kB", 1 << 10), ("MB", 1 << 20),
 /// The settings of which an administrator can give a user a quota, with their units. In each, 0 means no limit.
 const LIMITABLE: [(&str, &[(&str, u64)]); 2] = [("capture_budget", SIZE_UNITS), ("statement_timeout", TIME_UNITS)];
 
+const STORAGE_QUOTA: &str = "storage_quota";
+const STORAGE_BYTES_DEFAULT: u64 = 1 << 30;
+
 /// The most that a user may have of some settings, by name. It is also what they have unless they ask for less.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Quotas(BTreeMap<String, String>);
@@ -95,9 +103,11 @@ pub struct Quotas(BTreeMap<String, String>);
 impl Quotas {
     /// Without a value, or with 0, takes the quota away.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
-        if !LIMITABLE.iter().any(|(limitable, _)| *limitable == name) {
+        if name == STORAGE_QUOTA {
+            return self.set_storage(value);
+        } else if !LIMITABLE.iter().any(|(limitable, _)| *limitable == name) {
             return Err(Error::unsupported(format_args!("setting {name} for a user"))
-                .with_hint("A user can be given a statement_timeout and a capture_budget."));
+                .with_hint("A user can be given a statement_timeout, a capture_budget and a storage_quota."));
         }
         let mut checked = Settings::default();
         checked.set(name, value.unwrap_or("0"))?;
@@ -106,6 +116,25 @@ impl Quotas {
             shown => self.0.insert(name.to_owned(), shown.to_owned()),
         };
         Ok(())
+    }
+
+    /// Unlike the others, this one has a default, so 0 has to be kept.
+    fn set_storage(&mut self, value: Option<&str>) -> Result<()> {
+        let invalid = |value| Error::new(Code::BAD_ARGUMENT, format!("invalid value for {STORAGE_QUOTA}: \"{value}\""));
+        match value {
+            Some(value) => {
+                let bytes = amount(value, SIZE_UNITS).ok_or_else(|| invalid(value))?;
+                self.0.insert(STORAGE_QUOTA.to_owned(), show_bytes(bytes))
+            }
+            None => self.0.remove(STORAGE_QUOTA),
+        };
+        Ok(())
+    }
+
+    /// What the role's tables may take. Absent if there is no limit.
+    pub fn storage_bytes(&self) -> Option<u64> {
+        let set = self.0.get(STORAGE_QUOTA).and_then(|quota| amount(quota, SIZE_UNITS));
+        Some(set.unwrap_or(STORAGE_BYTES_DEFAULT)).filter(|bytes| *bytes > 0)
     }
 
     /// The quota, if there is one and the value is above it.
@@ -136,7 +165,9 @@ impl Settings {
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&str, &str)> {
-        KNOWN.iter().map(|(name, default, _)| (*name, self.get(name).unwrap_or(default)))
+        let custom = self.changed.iter().filter(|(name, _)| name.contains('.'));
+        let known = KNOWN.iter().map(|(name, default, _)| (*name, self.get(name).unwrap_or(default)));
+        known.chain(custom.map(|(name, value)| (name.as_str(), value.as_str())))
     }
 
     /// Gives a setting the value that it has in `initial`.
@@ -207,6 +238,11 @@ impl Settings {
         self.changed.get("scenario").map(String::as_str).filter(|name| !name.is_empty())
     }
 
+    /// The role that `SET ROLE` has chosen.
+    pub fn role(&self) -> Option<&str> {
+        self.changed.get("role").map(String::as_str).filter(|name| *name != "none")
+    }
+
     /// The schemas in which a user's bare names are looked for. Some may not exist.
     pub fn search_path(&self, user: &str) -> Vec<String> {
         schemas_in(self.get("search_path").expect("it is known")).map(|schema| schema.replace("$user", user)).collect()
@@ -262,6 +298,15 @@ impl Settings {
         self.amount("gather_limit_rows", COUNT_UNITS)
     }
 
+    /// How often an exchange sends a row on its way to its shard.
+    pub fn exchange_hops(&self) -> Hops {
+        match self.get("exchange_hops") {
+            Ok("1") => Hops::One,
+            Ok("2") => Hops::Two,
+            _ => Hops::Auto,
+        }
+    }
+
     /// The sizes at which plans change their ways. Only tests shrink them.
     pub fn thresholds(&self) -> algebra::Thresholds {
         algebra::Thresholds::shrunk_by(self.amount("shrink_thresholds", COUNT_UNITS))
@@ -312,6 +357,10 @@ fn amount(text: &str, units: &[(&str, u64)]) -> Option<u64> {
     };
     let amount = number.trim().parse::<f64>().ok()? * factor as f64;
     (0.0..=MAX).contains(&amount).then(|| amount.round() as u64)
+}
+
+pub(crate) fn show_bytes(bytes: u64) -> String {
+    show(bytes, SIZE_UNITS)
 }
 
 /// In the largest unit that divides it.

@@ -26,6 +26,16 @@ impl SegmentId {
         SegmentId { owner, tag, bytes: content.len() as u64, hash: blake3::hash(content).into() }
     }
 
+    /// Whether this is the segment's content.
+    pub fn names(&self, content: &[u8]) -> bool {
+        SegmentId::of(self.owner, self.tag, content) == *self
+    }
+
+    /// The same under any labels.
+    pub fn content_hash(&self) -> impl fmt::Display + use<> {
+        blake3::Hash::from(self.hash)
+    }
+
     /// A number that is spread evenly over segments.
     pub fn scatter(&self) -> u32 {
         u32::from_le_bytes([self.hash[0], self.hash[1], self.hash[2], self.hash[3]])
@@ -45,7 +55,7 @@ impl SegmentId {
 /// The name of the segment's file.
 impl fmt::Display for SegmentId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:x}-{}-{}", self.owner, self.tag, self.bytes, blake3::Hash::from(self.hash))
+        write!(f, "{}-{:x}-{}-{}", self.owner, self.tag, self.bytes, self.content_hash())
     }
 }
 

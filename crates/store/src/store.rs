@@ -85,7 +85,7 @@ impl Store {
             unfinished,
             quarantine,
             checksums,
-            ballast: Ballast(folder.join("ballast")),
+            ballast: Ballast::new(folder.join("ballast")),
             verified: Mutex::default(),
             unsaved_checksums: Mutex::default(),
             readers: Arc::default(),
@@ -204,6 +204,11 @@ impl Store {
     pub fn tend_space(&self) -> io::Result<Space> {
         let space = self.space()?;
         self.0.ballast.adjust(space).map(|()| space)
+    }
+
+    /// Whether [`Store::tend_space`] has found the disk full in the last few seconds.
+    pub fn was_full_lately(&self) -> bool {
+        self.0.ballast.was_full_lately()
     }
 
     /// Fails unless so many more bytes would leave the reserve alone.

@@ -13,7 +13,7 @@ use crate::compute::{Chain, Link};
 use crate::group::Group;
 use crate::lower::{Demand, Lowering, Rows, one_partition, reference, repartition};
 use crate::scan::RowTests;
-use crate::step::{StepExec, partitions};
+use crate::transform::{TransformExec, partitions};
 
 /// Each core aggregates for itself first if that should leave it one group for this many rows, or fewer.
 const ROWS_A_PARTIAL_GROUP_MIN: f64 = 2.0;
@@ -96,10 +96,14 @@ impl Lowering<'_> {
         let guards = rows.pending.guards(&arguments, &mut self.fresh);
         let reads = arguments.into_iter().flat_map(Expr::columns).chain(guards.iter().flatten().chain(&keys).copied());
         let chain = Chain::new(rows.columns, rows.pending.links, reads);
-        let group = Group::new(chain, &keys, &aggregates, additive, self.options.thresholds).guarded(guards);
+        // An estimate of filters may be far too low, which would make the group give up far too soon.
+        let scanned = self.options.statistics.values().map(|source| source.rows).max().unwrap_or(0) as usize;
+        let rows_max = scanned.max(estimate as usize) / partitions(&rows.operator);
+        let group = Group::new(chain, &keys, &aggregates, additive, self.options.thresholds);
+        let group = group.guarded(guards).of_at_most(rows_max);
         let columns = group.outputs.clone();
         let schema = group.schema.clone();
-        let mut groups = Rows::new(StepExec::operator(Arc::new(group), vec![rows.operator], schema), columns);
+        let mut groups = Rows::new(TransformExec::operator(Arc::new(group), vec![rows.operator], schema), columns);
         numbered.into_iter().for_each(|lookup| groups.pending.look_up(lookup, &mut self.fresh));
         groups
     }

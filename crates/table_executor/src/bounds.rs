@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::Batches;
-use crate::step::{Operator, Step, StepExec};
+use crate::transform::{Operator, Transform, TransformExec};
 
 /// What the texts and long numbers of a batch may take together, unless it has a single row.
 pub const BATCH_BYTES_MAX: usize = 8 << 20;
@@ -42,6 +42,12 @@ fn pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     })
 }
 
+/// About what a copy of the rows would take, whatever larger buffers they were cut from.
+pub(crate) fn shown_bytes(batch: &RecordBatch) -> usize {
+    let width = |array: &ArrayRef| array.data_type().primitive_width().unwrap_or(size_of::<u128>());
+    batch.columns().iter().map(|array| width(array) * array.len() + long_bytes(array)).sum()
+}
+
 fn long_bytes(array: &ArrayRef) -> usize {
     match array.data_type() {
         DataType::Utf8View if !array.as_string_view().data_buffers().is_empty() => {
@@ -62,11 +68,11 @@ pub(crate) struct Pause;
 impl Pause {
     pub fn after(operator: Operator) -> Operator {
         let schema = operator.schema();
-        StepExec::operator(Arc::new(Pause), vec![operator], schema)
+        TransformExec::operator(Arc::new(Pause), vec![operator], schema)
     }
 }
 
-impl Step for Pause {
+impl Transform for Pause {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
         let pause = |rows| async {
             tokio::task::yield_now().await;

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use crate::frame::Frame;
 use crate::join::Finder;
 use crate::scan::RowTest;
-use crate::step::Step;
+use crate::transform::Transform;
 use crate::{Batches, batch, schema};
 
 #[derive(Clone, Debug)]
@@ -154,7 +154,7 @@ impl Compute {
     }
 }
 
-impl Step for Compute {
+impl Transform for Compute {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
         Ok(inputs.remove(0).try_filter_map(move |rows| future::ready(self.apply(&rows))).boxed())
     }

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::failure::ours;
 use crate::scan::TableFile;
-use crate::step::Step;
+use crate::transform::Transform;
 use crate::{Batches, batch};
 
 /// Starts a scan of the columns at these positions, which ascend. Without columns, batches still count rows.
@@ -53,7 +53,7 @@ impl fmt::Debug for Read {
     }
 }
 
-impl Step for Read {
+impl Transform for Read {
     fn start(self: Arc<Self>, _: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
         let batch_rows = context.session_config().batch_size();
         let batches = self.input.scan(self.positions.clone())?;

@@ -6,7 +6,7 @@
 //! It is already part of running the plan, because a join reads its right side before it chooses how to join, and before
 //! its left side is lowered (see [`crate::join`]).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::{Estimate, Fresh, Plan, Source};
@@ -28,7 +28,7 @@ use crate::failure::ours;
 use crate::input::Read;
 use crate::join::Links;
 use crate::scan::{RowTest, RowTests, TableScan};
-use crate::step::{Operator, StepExec, partitions};
+use crate::transform::{Operator, TransformExec, partitions};
 use crate::{Input, Inputs, Options, batch, schema};
 
 /// Fewer rows are not worth a further core.
@@ -91,7 +91,7 @@ impl Rows {
         }
         let compute = Compute::new(self.columns, self.pending.links, columns.to_vec());
         let schema = compute.schema.clone();
-        StepExec::operator(Arc::new(compute), vec![self.operator], schema)
+        TransformExec::operator(Arc::new(compute), vec![self.operator], schema)
     }
 }
 
@@ -210,9 +210,7 @@ impl<'a> Lowering<'a> {
         value: &Expr,
         mut demand: Demand,
     ) -> Result<Rows> {
-        if let Expr::Column(original) = value {
-            demand.tests = demand.tests.renamed(&HashMap::from([(column, *original)]));
-        }
+        demand.tests.substitute(column, value);
         let mut rows = self.lower(input, demand.through(plan, input)).await?;
         rows.pending.extend(column, value.clone(), &mut self.fresh);
         Ok(rows)
@@ -279,7 +277,7 @@ pub(crate) fn repartition(operator: Operator, partitioning: Partitioning) -> Res
 
 fn read(input: Input, positions: Vec<usize>, columns: &[Column]) -> Operator {
     let schema = schema(columns.iter().map(|column| column.ty));
-    StepExec::operator(Arc::new(Read { input, positions, schema: schema.clone() }), vec![], schema)
+    TransformExec::operator(Arc::new(Read { input, positions, schema: schema.clone() }), vec![], schema)
 }
 
 fn values(columns: &[Column], rows: &[Vec<Expr>]) -> Result<Rows> {

@@ -10,7 +10,7 @@ use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMerge
 use exact::{Column, Result};
 
 use crate::lower::{Demand, Lowering, Rows, among, canonical, one_partition, reference};
-use crate::step::Operator;
+use crate::transform::Operator;
 
 /// The most rows that a sort under a limit keeps in a heap, which cannot spill.
 const TOP_ROWS_MAX: usize = 100_000;

@@ -18,7 +18,7 @@ use crate::failure::ours;
 use crate::frame::Frame;
 use crate::input::slices;
 use crate::lower::{Demand, Lowering, Rows, Wanted, among};
-use crate::step::{Step, StepExec};
+use crate::transform::{Transform, TransformExec};
 use crate::{BATCH_ROWS, Batches, batch, schema};
 
 /// What a call needs for each row while it is evaluated: its frame, its partial folds and its result.
@@ -32,7 +32,7 @@ impl Lowering<'_> {
         let outputs: Vec<_> = inputs.iter().copied().chain(window.calls.iter().map(|(column, _)| *column)).collect();
         let schema = schema(outputs.iter().map(|column| column.ty));
         let step = WindowStep { window: window.clone(), inputs, schema: schema.clone() };
-        Ok(Rows::new(StepExec::operator(Arc::new(step), vec![sorted], schema), outputs))
+        Ok(Rows::new(TransformExec::operator(Arc::new(step), vec![sorted], schema), outputs))
     }
 
     /// As [`Lowering::window`].
@@ -48,7 +48,7 @@ impl Lowering<'_> {
         let outputs = [&inputs[..], &[column]].concat();
         let schema = schema(outputs.iter().map(|column| column.ty));
         let step = SeriesStep { series: series.clone(), inputs, schema: schema.clone() };
-        Ok(Rows::new(StepExec::operator(Arc::new(step), vec![rows], schema), outputs))
+        Ok(Rows::new(TransformExec::operator(Arc::new(step), vec![rows], schema), outputs))
     }
 }
 
@@ -100,7 +100,7 @@ impl WindowStep {
     }
 }
 
-impl Step for WindowStep {
+impl Transform for WindowStep {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
         let memory = MemoryConsumer::new("window").register(context.memory_pool());
         let partitions = Partitions { sorted: inputs.remove(0).fuse(), unfinished: Vec::new(), memory };
@@ -139,7 +139,7 @@ impl SeriesStep {
     }
 }
 
-impl Step for SeriesStep {
+impl Transform for SeriesStep {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
         Ok(inputs.remove(0).map(move |rows| self.clone().expand(rows?)).try_flatten().boxed())
     }

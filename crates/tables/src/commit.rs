@@ -9,21 +9,25 @@
 //! | **we rewrote** | ours | ours, and their new rows | `40001` |
 //!
 //! That is snapshot isolation with a table as the unit of conflict, except that appends commute with everything but a
-//! change of columns. Any other name must still stand for what it stood for. A serializable transaction also needs
-//! whatever it read to be unchanged, so that it could as well have run at the instant of its commit.
+//! change of columns, and a load of the same new files (see `loaded`). Any other name must still stand for what it
+//! stood for. A serializable transaction also needs whatever it read to be unchanged, so that it could as well have run
+//! at the instant of its commit.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
 use cluster::{Change, Decision, Names, WriteId};
-use exact::{Error, Result};
+use exact::{Error, Result, Type};
 use language::{Kind, is_temporary};
 
+use crate::annotations::Annotations;
 use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
 use crate::pins::{pins_of_capture, pins_of_table};
 use crate::records::{PinnedTable, TableId, Version};
+use crate::schemas::depend_on_schema;
 use crate::transaction::{Changes, State, Transaction};
 use crate::version::{NewFiles, Tail};
 
@@ -47,13 +51,18 @@ impl Transaction {
         let temporary = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
         state.read.retain(|name| !is_temporary(name));
         let written = self.commit_to_cluster(state, statement).await?;
+        self.write.staged_bytes.store(0, Ordering::Relaxed);
         self.temporary.apply(temporary).await;
         Ok(written)
     }
 
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
-        let State { changes, mut staged, read } = state;
+        let State { changes, mut staged, read, .. } = state;
         let Some(first) = changes.keys().next() else { return Ok(vec![]) };
+        let mut types = changes.values().flatten().flat_map(|entry| &entry.table.columns).map(|column| column.ty);
+        if let Some(ty) = types.find(|ty| ty.is_character() || matches!(ty, Type::Time | Type::Uuid)) {
+            crate::require_upgrade(&self.cluster, &format!("a column of type {ty}"))?;
+        }
         let base = &self.snapshot().await?;
         let write = match self.write.take().await {
             Some(write) => write,
@@ -92,13 +101,25 @@ impl Merge<'_> {
         }
         // The tables that had the changed names. One may have moved to another of them.
         let mut tables = vec![];
+        let mut merged_views = BTreeSet::new();
         for name in self.changes.keys() {
+            if let Some(change) = self.merge_view(name).await? {
+                self.decision.changes.insert(name.clone(), change);
+                merged_views.insert(name);
+                continue;
+            }
             tables.extend(self.claim(name).await?);
-            self.decision.changes.extend(pins_of_capture(self.now, name).map(|pin| (pin, Change::Remove)));
+            if !self.is_annotated_capture(name) {
+                self.decision.changes.extend(pins_of_capture(self.now, name).map(|pin| (pin, Change::Remove)));
+            }
         }
         for (name, ours) in self.changes {
+            if merged_views.contains(name) {
+                continue;
+            }
             let change = match ours {
                 None => Change::Remove,
+                Some(ours) if self.is_annotated_capture(name) => ours.manifest(&Found::among(self.now, name).await?)?,
                 Some(ours) => match tables.iter().position(|(base, _)| table_id(&base.entry) == table_id(ours)) {
                     None => ours.manifest([])?,
                     Some(place) => {
@@ -106,7 +127,9 @@ impl Merge<'_> {
                         if ours.table_version().purged_in > base.entry.table_version().number {
                             self.remove_pins_of(ours);
                         }
-                        self.merge_table(&base.entry, ours, &theirs.entry).await?.manifest([&theirs, &base])?
+                        let annotations = merge_annotations(&base.entry, ours, &theirs.entry)?;
+                        let merged = self.merge_table(&base.entry, ours, &theirs.entry).await?;
+                        Entry { owner: ours.owner.clone(), annotations, ..merged }.manifest([&theirs, &base])?
                     }
                 },
             };
@@ -115,7 +138,62 @@ impl Merge<'_> {
         for (dropped, _) in tables {
             self.remove_pins_of(&dropped.entry);
         }
+        self.check_schemas()?;
         self.statement.pass_point_of_no_return().map(|()| self.decision)
+    }
+
+    /// For a view that each side has either dropped or told of an input's new name. PostgreSQL sees no conflict there, and
+    /// dbt does it all the time: it swaps in several models at once, and those have readers in common.
+    async fn merge_view(&self, name: &str) -> Result<Option<Change>> {
+        let Ok(Some(base)) = Found::among(self.base, name).await else { return Ok(None) };
+        let Ok(theirs) = Found::among(self.now, name).await else { return Ok(None) };
+        if theirs.as_ref().is_some_and(|theirs| theirs.is(&base)) {
+            return Ok(None);
+        }
+        let sides = [self.changes[name].clone(), theirs.map(|found| found.entry)];
+        let query = |entry: &Entry| entry.view().map(|view| view.query.clone());
+        let is_renamed =
+            sides[0].is_none() && self.changes.values().flatten().any(|ours| query(ours) == query(&base.entry));
+        if base.entry.view().is_none()
+            || is_renamed
+            || !sides.iter().flatten().all(|side| side.is_same_view(&base.entry))
+        {
+            return Ok(None);
+        }
+        match sides {
+            [Some(ours), Some(theirs)] => theirs.with_renames(&base.entry, &ours).manifest([]).map(Some),
+            [_, None] if self.have_they_renamed(&base.entry).await? => Ok(None),
+            _ => Ok(Some(Change::Remove)),
+        }
+    }
+
+    /// Whether a view that has lost its name lives on under another.
+    async fn have_they_renamed(&self, view: &Entry) -> Result<bool> {
+        for name in self.now.starting_with("") {
+            let Ok(Some(now)) = Found::among(self.now, name).await else { continue };
+            if now.entry.view().zip(view.view()).is_some_and(|(now, old)| now.query == old.query) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails if a name would be left in a schema that is gone.
+    fn check_schemas(&mut self) -> Result<()> {
+        for (name, ours) in self.changes {
+            if ours.is_some() && !self.now.contains(name) {
+                depend_on_schema(&mut self.decision, self.now, name)?;
+            } else if ours.is_none() && name.ends_with('.') {
+                let mut left = self.now.starting_with(name).filter(|inside| !self.changes.contains_key(*inside));
+                left.next().map_or(Ok(()), |inside| Err(conflict(inside, "created")))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Captures commit by themselves, so a transaction can have changed only one's owner or annotations.
+    fn is_annotated_capture(&self, name: &str) -> bool {
+        self.changes[name].as_ref().is_some_and(|ours| ours.kind() == Kind::Capture)
     }
 
     fn remove_pins_of(&mut self, table: &Entry) {
@@ -125,12 +203,13 @@ impl Merge<'_> {
 
     /// Fails unless the name stands for what it stood for. If that is a table, gives it as it was and as it is.
     async fn claim(&self, name: &str) -> Result<Option<(Found, Found)>> {
-        let base = self.base.get(name).await.map_err(from_cluster)?;
-        let now = self.now.get(name).await.map_err(from_cluster)?;
-        let is_same = base.as_ref().map(|base| base.id()) == now.as_ref().map(|now| now.id());
         // What cannot be read is no table that we could have written to, but it can be dropped.
-        let table = |snapshot| Found::new(snapshot).ok().filter(|found| found.entry.kind() == Kind::Table);
+        let base = Found::readable_among(self.base, name).await?;
+        let now = Found::readable_among(self.now, name).await?;
+        let is_same = self.base.manifest_id(name) == self.now.manifest_id(name);
+        let table = |found: Found| Some(found).filter(|found| found.entry.kind() == Kind::Table);
         match (base.and_then(table), now.and_then(table)) {
+            (Some(base), Some(now)) if base.entry.owner != now.entry.owner => Err(conflict(name, "given away")),
             (Some(base), Some(now)) if table_id(&base.entry) == table_id(&now.entry) => Ok(Some((base, now))),
             _ if is_same => Ok(None),
             _ => Err(conflict(name, "created, replaced or dropped")),
@@ -155,17 +234,29 @@ impl Merge<'_> {
             return Err(conflict(name, "altered"));
         } else if since_base(our_version.altered_in) && since_base(their_version.number) {
             return Err(conflict(name, "written to"));
+        } else if our_version.loaded.collides_with(&their_version.loaded, &base_version.loaded) {
+            return Err(conflict(name, "loaded from the same files"));
+        }
+        if ours.external().is_some() {
+            // Its definition never changes.
+            return Ok(ours.clone());
         }
         let number = their_version.number + (our_version.number - base_version.number);
         if let Some(appended) = ours.appended_since(base) {
             let new = self.files_of(ours, appended).await?;
-            let version = Version { number, ..their_version.clone() };
+            let loaded = their_version.loaded.merged(&our_version.loaded, &base_version.loaded);
+            let version = Version { number, loaded, ..their_version.clone() };
             let merged = theirs.with_files(version, theirs.relations[0].files().to_vec(), &new);
             return Ok(Entry { table: ours.table.clone(), ..merged });
         }
+        // Or their new rows, which lie anywhere, would count as placed by our key.
+        if base.has_keys() != theirs.has_keys() {
+            return Err(conflict(name, "prepared for more shards"));
+        }
         let appended = theirs.appended_since(base).ok_or_else(|| conflict(name, "updated"))?;
         let new = self.files_of(theirs, appended).await?;
-        let version = Version { number, rewritten_in: number, ..our_version.clone() };
+        let loaded = our_version.loaded.merged(&their_version.loaded, &base_version.loaded);
+        let version = Version { number, rewritten_in: number, loaded, ..our_version.clone() };
         Ok(ours.with_files(version, ours.relations[0].files().to_vec(), &new))
     }
 
@@ -189,11 +280,20 @@ impl Merge<'_> {
     }
 }
 
+/// Those of whichever side has changed them, so that a load neither undoes a `REVOKE` nor fails for it.
+fn merge_annotations(base: &Entry, ours: &Entry, theirs: &Entry) -> Result<Annotations> {
+    match [ours, theirs].map(|side| side.annotations == base.annotations) {
+        [true, _] => Ok(theirs.annotations.clone()),
+        [_, true] => Ok(ours.annotations.clone()),
+        _ => Err(conflict(&base.table.name, "granted or commented on")),
+    }
+}
+
 fn table_id(entry: &Entry) -> Option<TableId> {
     entry.version().map(|version| version.table)
 }
 
-fn conflict(name: &str, how: &str) -> Error {
+pub(crate) fn conflict(name: &str, how: &str) -> Error {
     Error::new(CONFLICT, format!("could not serialize access: \"{name}\" was {how} by another transaction"))
         .with_hint("Nothing was changed. It is safe to try again.")
 }

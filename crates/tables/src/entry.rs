@@ -8,10 +8,14 @@ use exact::{Code, Error, Result};
 use language::{Kind, Name, Table};
 use serde::{Deserialize, Serialize};
 
+use crate::annotations::Annotations;
 use crate::encoded::Encoded;
-use crate::errors::{decode, encode, from_cluster};
-use crate::records::{Origin, Version, View};
+use crate::errors::{UNREADABLE, decode, encode, from_cluster};
+use crate::records::{CaptureOrigin, Version, View};
 use crate::relation::Relation;
+
+/// The user that every cluster has.
+pub const ADMINISTRATOR: &str = "whatif";
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
 /// one may have this much, besides an allowance for each file that it lists.
@@ -26,6 +30,8 @@ pub struct Entry {
     /// A table has one. A capture's are its `Source::Terms`, by number.
     pub relations: Vec<Arc<Relation>>,
     pub body: Body,
+    #[serde(default)]
+    pub annotations: Annotations,
 }
 
 /// What only one kind of entry has.
@@ -33,7 +39,7 @@ pub struct Entry {
 pub enum Body {
     Table(Version),
     /// What it was made from, and its polynomials.
-    Capture(Origin, Encoded),
+    Capture(CaptureOrigin, Encoded),
     /// Its statements, as written.
     Scenario(String),
     View(View),
@@ -48,6 +54,16 @@ pub struct Note {
 }
 
 impl Entry {
+    /// One on which nothing has been granted.
+    pub fn new(owner: String, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
+        Entry { owner, table, relations, body, annotations: Annotations::default() }
+    }
+
+    /// Its name as users know it. A schema's entry has a dot more.
+    pub fn shown_name(&self) -> &str {
+        self.table.name.trim_end_matches('.')
+    }
+
     /// Decoded once for each manifest.
     pub fn of(snapshot: &Snapshot) -> Result<Arc<Entry>> {
         let hint =
@@ -68,7 +84,7 @@ impl Entry {
     /// Fails if it is too large for every node to keep. What grows with the rows that are stored does not count.
     fn check_size(&self, encoded_bytes: usize) -> Result<()> {
         let counted_bytes = || match self.kind() {
-            Kind::Table => encode(&self.table).len(),
+            Kind::Table => encode(&self.table).len() + encode(&self.annotations).len(),
             _ => {
                 encoded_bytes
                     - self
@@ -113,7 +129,7 @@ impl Entry {
     }
 
     /// Absent unless it is a capture's.
-    pub fn origin(&self) -> Option<&Origin> {
+    pub fn origin(&self) -> Option<&CaptureOrigin> {
         if let Body::Capture(origin, _) = &self.body { Some(origin) } else { None }
     }
 
@@ -163,16 +179,31 @@ impl Found {
         names.get(name).await.map_err(from_cluster)?.map(Found::new).transpose()
     }
 
+    /// The same, but that what is lost or not understood counts as nothing.
+    pub(crate) async fn readable_among(names: &Names, name: &str) -> Result<Option<Found>> {
+        match Found::among(names, name).await {
+            Err(error) if error.code == UNREADABLE => Ok(None),
+            found => found,
+        }
+    }
+
     /// Whether both are the same committed manifest.
     pub fn is(&self, other: &Found) -> bool {
         self.snapshot.as_ref().zip(other.snapshot.as_ref()).is_some_and(|(ours, theirs)| ours.id() == theirs.id())
     }
 }
 
-/// The names whose entries this program does not understand, and why.
+/// The names whose entries are lost, or not understood by this program, and why.
 pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
-    let snapshots = cluster.list().await.map_err(from_cluster)?;
-    Ok(snapshots.into_iter().filter_map(|(name, snapshot)| Some((name, Entry::of(&snapshot).err()?))).collect())
+    let names = cluster.names(|_| true).await.map_err(from_cluster)?;
+    let mut unreadable = vec![];
+    for name in names.starting_with("") {
+        match Found::among(&names, name).await {
+            Err(error) if error.code == UNREADABLE => unreadable.push((name.to_owned(), error)),
+            found => _ = found?,
+        }
+    }
+    Ok(unreadable)
 }
 
 /// Registers a write with the cluster. It fails if it is dropped.

@@ -20,6 +20,9 @@ pub fn from_cluster(error: cluster::Error) -> Error {
         TooLarge(reason) => Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps."),
         DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
         Io(reason) => Error::new(Code::IO, reason),
+        Lost(reason) => Error::new(UNREADABLE, format!("a record cannot be read: {reason}"))
+            .with_hint("whatif.unreadable lists it. An administrator can drop it."),
+        Archive(reason) => Error::new(Code::new(b"58P01"), format!("the backups cannot be used: {reason}")),
         Invalid(reason) => Error::internal(reason),
         Task { reason, detail } => decode(&detail).unwrap_or_else(|_| Error::internal(reason)),
     }
@@ -34,6 +37,15 @@ pub fn to_cluster(error: Error) -> cluster::Error {
         Code::IO | UNREADABLE => cluster::Error::Io(error.message),
         _ => cluster::Error::Task { detail: encode(&error), reason: error.message },
     }
+}
+
+/// Fails during a rolling upgrade. For a feature whose records an earlier version would not understand.
+pub fn require_upgrade(cluster: &cluster::Cluster, feature: &str) -> Result<()> {
+    if cluster.is_upgraded() {
+        return Ok(());
+    }
+    Err(Error::new(Code::new(b"55000"), format!("{feature} needs every node to run this version of whatif"))
+        .with_hint("Upgrade the other nodes, and retire those that are gone for good."))
 }
 
 pub fn from_io(error: std::io::Error) -> Error {

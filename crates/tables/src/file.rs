@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cluster::{Place, Segment, Shard};
 use exact::{Bounds, Value};
 use serde::{Deserialize, Serialize};
-use term_executor::Summary;
+use term_executor::{Mask, Summary};
 
 /// A longer text is no bound. Every node holds every file's bounds.
 const MAX_BOUND_BYTES: usize = 64;
@@ -21,6 +21,23 @@ pub struct File {
     pub columns: Arc<[ColumnBounds]>,
     /// The values of the columns after those, which were added to the table later.
     pub constants: Vec<Value>,
+    /// Its place among the layers of its relation.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub layer: u16,
+    /// In a file of terms: those that no longer count, with at most one mask for a column. They are among its `rows`.
+    /// Version 0.2 would ignore them, so none is written until that can no longer serve.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub masks: Vec<Mask>,
+    /// About how many those are.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub masked_rows: u64,
+    /// How many rows the segment has before these. Only a refresh reads such a file, and no manifest lists one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skipped_rows: u64,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Certain bounds on one column of one file. They need not be tight.
@@ -34,7 +51,17 @@ pub struct ColumnBounds {
 impl File {
     /// A file of which only the length is known.
     pub fn new(segment: Segment, rows: u64) -> File {
-        File { segment, rows, partition: Value::Null, columns: Arc::default(), constants: vec![] }
+        File {
+            segment,
+            rows,
+            partition: Value::Null,
+            columns: Arc::default(),
+            constants: vec![],
+            layer: 0,
+            masks: vec![],
+            masked_rows: 0,
+            skipped_rows: 0,
+        }
     }
 
     /// Absent for a file of a replicated relation.

@@ -17,7 +17,8 @@ use exact::{Code, Error, Result};
 
 use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
-use crate::records::{Origin, PinnedTable, TableId};
+use crate::records::{CaptureOrigin, PinnedTable, TableId};
+use crate::schemas::depend_on_schema;
 use crate::transaction::Transaction;
 
 /// Nothing can be created in the schema `whatif`.
@@ -43,7 +44,11 @@ impl Transaction {
         let table =
             tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
         let capture = &capture.table.name;
-        Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await?.ok_or_else(|| {
+        let version = match Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await? {
+            Some(found) if found.entry.external().is_some() => self.unless_expired(&found.entry).await?,
+            version => version,
+        };
+        version.ok_or_else(|| {
             let message = format!("the version of \"{}\" that capture \"{capture}\" was made from is gone", table.name);
             Error::new(Code::UNDECLARED, message).with_hint(
                 "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
@@ -51,20 +56,30 @@ impl Transaction {
         })
     }
 
+    /// The committed table with this id, which most likely still has this name.
+    pub async fn find_table(&self, likely_name: &str, id: TableId) -> Result<Option<Found>> {
+        find_table(&self.snapshot().await?, likely_name, id).await
+    }
+
     /// The versions of a table that captures pin.
     pub async fn pinned_versions(&self, table: TableId) -> Result<Vec<Found>> {
         let names = &self.snapshot().await?;
         let mut versions = vec![];
         for pin in pins_of_table(names, table) {
-            versions.extend(Found::among(names, &pin).await?);
+            versions.extend(Found::readable_among(names, &pin).await?);
         }
         Ok(versions)
     }
 
     /// Whether one of a capture's tables has changed since it was made.
-    pub async fn is_stale(&self, origin: &Origin) -> Result<bool> {
+    pub async fn is_stale(&self, origin: &CaptureOrigin) -> Result<bool> {
         for table in &origin.tables {
             match self.find(&table.name).await {
+                Ok(Some(found)) if found.entry.external().is_some() => {
+                    if !self.is_current_in_lake(table, &found.entry).await {
+                        return Ok(true);
+                    }
+                }
                 Ok(Some(found)) if table.is(&found.entry) => {}
                 Err(error) if error.code != UNREADABLE => return Err(error),
                 _ => return Ok(true),
@@ -72,10 +87,25 @@ impl Transaction {
         }
         Ok(false)
     }
+
+    /// How many rows have been added to a capture's tables or removed from them since it was made, by whole files. None if
+    /// that is not known without asking a lake, or if a table is not the one that it was.
+    pub async fn rows_changed_since(&self, capture: &Entry) -> Result<Option<u64>> {
+        let (names, mut rows) = (self.snapshot().await?, 0);
+        for table in capture.origin().into_iter().flat_map(|origin| &origin.tables) {
+            let then = Found::among(&names, &pin_name(table.id, &capture.table.name)).await.ok().flatten();
+            let now = self.find(&table.name).await.ok().flatten().filter(|now| now.entry.external().is_none());
+            let Some(parts) = now.zip(then).and_then(|(now, then)| now.entry.changes_since(&then.entry)) else {
+                return Ok(None);
+            };
+            rows += parts.iter().map(|part| part.statistics.rows).sum::<u64>();
+        }
+        Ok(Some(rows))
+    }
 }
 
 /// Commits a capture or a scenario, and pins the versions of `tables`. Its files are those that were staged, and any of
-/// `tables` or of what it replaces.
+/// `tables` or of what it replaces, whose owner, grants and comments it takes over.
 ///
 /// `may_replace` sees what the name stands for now, just before each attempt to commit.
 pub async fn publish(
@@ -88,7 +118,15 @@ pub async fn publish(
     let name = &entry.table.name;
     let decide = async |names: Names| {
         let current = Found::among(&names, name).await?;
+        let mut entry = entry.clone();
+        if let Some(current) = &current {
+            entry.owner.clone_from(&current.entry.owner);
+            entry.annotations.clone_from(&current.entry.annotations);
+        }
         let mut decision = Decision::of(name, entry.manifest(tables.iter().chain(&current))?);
+        if current.is_none() {
+            depend_on_schema(&mut decision, &names, name)?;
+        }
         decision.changes.extend(pins_of_capture(&names, name).map(|pin| (pin, Change::Remove)));
         for table in tables {
             let id = table.entry.table_version().table;
@@ -99,9 +137,12 @@ pub async fn publish(
                         Error::new(CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
                     );
                 }
-                let version = table.snapshot.clone().expect("a capture reads only what is committed");
+                let pin = match table.entry.external() {
+                    Some(_) => table.entry.manifest([])?,
+                    None => Change::Alias(table.snapshot.clone().expect("a capture reads only what is committed")),
+                };
                 decision.changes.insert(now.entry.table.name.clone(), Change::Keep);
-                decision.changes.insert(pin_name(id, name), Change::Alias(version));
+                decision.changes.insert(pin_name(id, name), pin);
             }
         }
         may_replace(current.as_ref()).map(|()| decision)
@@ -113,8 +154,7 @@ pub async fn publish(
 async fn find_table(names: &Names, likely_name: &str, id: TableId) -> Result<Option<Found>> {
     let others: Vec<_> = names.starting_with("").filter(|name| !is_pin(name)).collect();
     for name in [likely_name].into_iter().chain(others) {
-        let snapshot = names.get(name).await.map_err(from_cluster)?;
-        let found = snapshot.and_then(|snapshot| Found::new(snapshot).ok());
+        let found = Found::readable_among(names, name).await?;
         if let Some(found) = found.filter(|found| found.entry.version().is_some_and(|version| version.table == id)) {
             return Ok(Some(found));
         }
@@ -131,7 +171,7 @@ fn pin_name(table: TableId, capture: &str) -> String {
 }
 
 /// The name of the capture that a pin is for.
-pub(crate) fn capture_of(pin: &str) -> Option<&str> {
+pub fn capture_of(pin: &str) -> Option<&str> {
     Some(pin.strip_prefix(PINS)?.split_once('.')?.1)
 }
 

@@ -7,6 +7,8 @@ use language::Argument;
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
+use crate::loaded::Loaded;
+
 /// Tells a table from all others that have had, or will have, its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableId(pub(crate) u64);
@@ -25,15 +27,24 @@ pub struct Version {
     pub restructured_in: u64,
     /// The number of the last version that was made to be rid of all before it.
     pub purged_in: u64,
+    /// The distribution key, while the rows are not yet placed by it again after a change in the number of shards.
+    #[serde(default)]
+    pub suspended_key: Option<usize>,
+    /// The numbers of the last version that was written anew to have its key again, and of the one that this made.
+    #[serde(default)]
+    pub rekeyed: Option<(u64, u64)>,
     /// `PARTITION BY`. Rows that differ in it never share a file.
     pub partition_by: Option<Expr>,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
     pub summary: Summary,
+    /// The files that `COPY` has taken rows from.
+    #[serde(default, skip_serializing_if = "Loaded::is_empty")]
+    pub loaded: Loaded,
 }
 
 /// What a capture was made from.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Origin {
+pub struct CaptureOrigin {
     /// The `CREATE CAPTURE` statement that would make it again.
     pub definition: String,
     /// The same with the views that it reads written out, as they were then.

@@ -9,6 +9,7 @@ use exact::{Type, Value};
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
+use crate::external::External;
 use crate::file::File;
 
 /// A table's rows, or one of a capture's tables of terms.
@@ -21,12 +22,20 @@ pub struct Relation {
     pub positions: Option<Arc<[usize]>>,
     /// By shard and partition, and then in the order written.
     files: Vec<File>,
+    /// Where its rows are, in the format `External`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub external: Option<External>,
+    /// What is known of the columns in each of its layers, unless it has only ever had one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) layers: Vec<Vec<ColumnStatistics>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Format {
     Parquet,
     Terms,
+    /// It has no files of ours.
+    External,
 }
 
 impl Relation {
@@ -43,7 +52,35 @@ impl Relation {
         files.sort_by(File::compare_groups);
         let mut columns = summary.columns();
         columns.resize(types.len(), ColumnStatistics { distinct: 0, nullable: true, range: None });
-        Relation { types, format, statistics: Statistics { rows, distribution, columns }, positions: None, files }
+        Relation {
+            types,
+            format,
+            statistics: Statistics { rows, distribution, columns },
+            positions: None,
+            files,
+            external: None,
+            layers: vec![],
+        }
+    }
+
+    pub(crate) fn of_external(types: Vec<Type>, statistics: Statistics, external: External) -> Relation {
+        Relation {
+            types,
+            format: Format::External,
+            statistics,
+            positions: None,
+            files: vec![],
+            external: Some(external),
+            layers: vec![],
+        }
+    }
+
+    /// Rows that lie in the nodes' memory, of which only the statistics are recorded.
+    pub fn without_files(types: Vec<Type>, distribution: Distribution, summary: &Summary) -> Relation {
+        let mut empty = Relation::new(types, Format::Terms, distribution, vec![], &Summary::default());
+        empty.statistics.rows = summary.rows;
+        empty.statistics.columns.iter_mut().zip(summary.columns()).for_each(|(unknown, known)| *unknown = known);
+        empty
     }
 
     /// Only the columns at these positions.
@@ -74,8 +111,15 @@ impl Relation {
         &self.files
     }
 
+    /// The same rows, in other files.
+    pub(crate) fn set_files(&mut self, files: Vec<File>) {
+        self.files = files;
+        self.files.sort_by(File::compare_groups);
+    }
+
     /// Only these of its files. What is known of its columns still holds.
     pub fn with_files(&self, files: Vec<File>) -> Relation {
+        assert!(self.external.is_none(), "an external table has no files of ours");
         let rows = files.iter().map(|file| file.rows).sum();
         let mut statistics = Statistics { rows, ..self.statistics.clone() };
         statistics.columns.iter_mut().for_each(|column| column.distinct = column.distinct.min(rows));
@@ -85,6 +129,8 @@ impl Relation {
             statistics,
             positions: self.positions.clone(),
             files,
+            external: None,
+            layers: self.layers.clone(),
         }
     }
 

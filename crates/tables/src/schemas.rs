@@ -4,20 +4,43 @@
 //! `sales.`, so a table can be called `sales` too.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
 
-use cluster::Names;
+use cluster::{Change, Decision, Names};
 use exact::{Code, Error, Result};
-use language::{Kind, Mention, Name, Role, TEMPORARY_SCHEMA, Table, in_schema, is_temporary};
+use language::{Kind, Mention, Name, Privilege, Role, TEMPORARY_SCHEMA, Table, in_schema, is_temporary};
 
-use crate::entry::{Body, Entry, unknown};
+use crate::annotations::Grant;
+use crate::commit::conflict;
+use crate::entry::{ADMINISTRATOR, Body, Entry, unknown};
 use crate::errors::from_cluster;
 use crate::transaction::Transaction;
 
 const PUBLIC: &str = "public";
 
+/// What `public` is until something is granted or revoked on it: as in PostgreSQL, all may use it and none create in it.
+static DEFAULT_PUBLIC: LazyLock<Arc<Entry>> = LazyLock::new(|| {
+    let mut public = Entry::new_schema(ADMINISTRATOR.to_owned(), PUBLIC);
+    public.annotations.grants.add(Grant::to_public(Privilege::Usage));
+    Arc::new(public)
+});
+
 /// The name of a schema's entry, with which the names of all its relations start.
 pub fn schema_entry(schema: &str) -> String {
     format!("{schema}.")
+}
+
+/// Makes a commit that creates a name fail if its schema is gone, and makes one that drops the schema learn of it.
+pub(crate) fn depend_on_schema(decision: &mut Decision, now: &Names, name: &str) -> Result<()> {
+    let Some((schema, _)) = name.split_once('.').filter(|(_, own)| !own.is_empty()) else { return Ok(()) };
+    let entry = schema_entry(schema);
+    if decision.changes.contains_key(&entry) {
+        return Ok(());
+    } else if !now.contains(&entry) {
+        return Err(conflict(schema, "dropped"));
+    }
+    decision.changes.insert(entry, Change::Keep);
+    Ok(())
 }
 
 /// Whether nobody can create this schema, or anything in it.
@@ -28,11 +51,26 @@ fn is_reserved(schema: &str) -> bool {
 impl Entry {
     /// A schema's entry.
     pub fn new_schema(owner: String, schema: &str) -> Entry {
-        Entry { owner, table: Table::of_fields(&schema_entry(schema), &[]), relations: vec![], body: Body::Schema }
+        Entry::new(owner, Table::of_fields(&schema_entry(schema), &[]), vec![], Body::Schema)
     }
 }
 
 impl Transaction {
+    /// The entry of the schema that a name is in. The temporary schema and the system's have none.
+    pub async fn schema_of(&self, name: &str) -> Result<Option<Arc<Entry>>> {
+        let schema = name.split_once('.').map_or(PUBLIC, |(schema, _)| schema);
+        let found = self.find(&schema_entry(schema)).await?.map(|found| found.entry);
+        Ok(found.or_else(|| (schema == PUBLIC).then(|| DEFAULT_PUBLIC.clone())))
+    }
+
+    /// Fails unless a new schema can have this name.
+    pub async fn check_free_for_schema(&self, schema: &str) -> Result<()> {
+        match self.find(schema).await?.filter(|found| found.entry.kind() == Kind::Scenario) {
+            Some(found) => Err(found.entry.already_exists().with_hint("A named scenario shows as a schema.")),
+            None => self.check_no_schema(schema).await,
+        }
+    }
+
     /// Fails unless a relation of this kind can be in the schema that the name has.
     pub async fn check_schema_of(&self, kind: Kind, name: &str) -> Result<()> {
         let Some((schema, _)) = name.rsplit_once('.') else { return Ok(()) };
@@ -100,7 +138,9 @@ impl SearchPath {
             Some((scenario, capture))
                 if self.exists(scenario) && !self.exists(&schema_entry(scenario)) && !is_reserved(scenario) =>
             {
-                in_schema(scenario, &if capture.contains('.') { capture.to_owned() } else { self.find(capture) })
+                // Or else in `public`, for tools such as postgres_fdw, which empty the path.
+                let found = Some(self.find(capture)).filter(|found| !capture.contains('.') && self.exists(found));
+                in_schema(scenario, found.as_deref().unwrap_or(capture))
             }
             _ => return Ok(None),
         };

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use cluster::{Cluster, Write, WriteId};
 use exact::Result;
@@ -19,9 +20,23 @@ use crate::entry::{Entry, begin};
 pub struct Temporary {
     pub(crate) entries: Mutex<BTreeMap<String, Arc<Entry>>>,
     pub(crate) write: LazyWrite,
+    /// The number that the entries are placed for.
+    shard_count: AtomicU32,
 }
 
 impl Temporary {
+    /// Tables that outlive a change in the number of shards do without their keys.
+    pub(crate) fn adapt_to(&self, shard_count: u32) {
+        if self.shard_count.swap(shard_count, Ordering::Relaxed) != shard_count {
+            self.entries.lock().values_mut().for_each(|entry| *entry = Arc::new(entry.without_keys()));
+        }
+    }
+
+    /// Gives back what failed statements have staged, if there is no table to keep it for. Not for use inside a transaction.
+    pub async fn tidy(&self) {
+        self.apply(BTreeMap::new()).await;
+    }
+
     /// Makes a transaction's changes. Space is given back only when nothing is left.
     pub(crate) async fn apply(&self, changes: BTreeMap<String, Option<Arc<Entry>>>) {
         let is_empty = {
@@ -36,17 +51,22 @@ impl Temporary {
         };
         if is_empty && let Some(write) = self.write.take().await {
             write.discard().await;
+            self.write.staged_bytes.store(0, Ordering::Relaxed);
         }
     }
 }
 
 /// A write that is begun when the first file is to be staged, and discarded if it is dropped.
 #[derive(Default)]
-pub(crate) struct LazyWrite(tokio::sync::Mutex<Option<Write>>);
+pub(crate) struct LazyWrite {
+    begun: tokio::sync::Mutex<Option<Write>>,
+    /// Those that count against a quota.
+    pub staged_bytes: Arc<AtomicU64>,
+}
 
 impl LazyWrite {
     pub async fn id(&self, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
-        let mut write = self.0.lock().await;
+        let mut write = self.begun.lock().await;
         if write.is_none() {
             *write = Some(begin(cluster, Kind::Table, table, user).await?);
         }
@@ -54,14 +74,14 @@ impl LazyWrite {
     }
 
     pub async fn take(&self) -> Option<Write> {
-        self.0.lock().await.take()
+        self.begun.lock().await.take()
     }
 }
 
 impl Drop for LazyWrite {
     fn drop(&mut self) {
         // Otherwise it would be listed as a failure, in the place of one that somebody wants to read.
-        if let Some(write) = self.0.get_mut().take()
+        if let Some(write) = self.begun.get_mut().take()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
             runtime.spawn(write.discard());

@@ -6,12 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::SystemTime;
 
 use cluster::{Cluster, Names, Staged, WriteId};
 use exact::Result;
 use futures::TryFutureExt;
 use futures::future::join_all;
+use lake::Location;
 use language::is_temporary;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -43,6 +45,10 @@ pub(crate) struct State {
     pub staged: Vec<Staged>,
     /// The names whose rows were read.
     pub read: BTreeSet<String>,
+    /// Of each external table that it has read. It goes on seeing that one.
+    pub lake_snapshots: Vec<(Location, Arc<lake::Snapshot>)>,
+    /// Of each that it has only asked for its state. Absent if the lake did not answer.
+    pub lake_fingerprints: Vec<(Location, Option<u64>)>,
 }
 
 /// The changes that a transaction had made at some time.
@@ -52,8 +58,10 @@ pub struct Savepoint(Changes);
 impl Transaction {
     /// Costs nothing until it is used.
     pub fn new(cluster: Cluster, user: &str, temporary: Arc<Temporary>) -> Transaction {
+        let shard_count = cluster.shard_count();
+        temporary.adapt_to(shard_count);
         Transaction {
-            cluster,
+            cluster: cluster.with_fixed_shards(shard_count),
             user: user.to_owned(),
             began_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
             snapshot: OnceCell::new(),
@@ -89,6 +97,11 @@ impl Transaction {
             .await
             .map(drop)
             .map_err(from_cluster)
+    }
+
+    /// The number of shards that all its work is planned for.
+    pub fn shard_count(&self) -> u32 {
+        self.cluster.shard_count()
     }
 
     /// Whether the snapshot has been taken.
@@ -148,8 +161,16 @@ impl Transaction {
 
     /// The write under which a table's new files are to be staged.
     pub async fn write_id(&self, table: &str) -> Result<WriteId> {
-        let write = if is_temporary(table) { &self.temporary.write } else { &self.write };
-        write.id(&self.cluster, table, &self.user).await
+        self.write_for(table).id(&self.cluster, table, &self.user).await
+    }
+
+    /// Where to count the bytes that are staged under that write. It goes back to 0 when they are committed or discarded.
+    pub fn staged_bytes(&self, table: &str) -> Arc<AtomicU64> {
+        self.write_for(table).staged_bytes.clone()
+    }
+
+    fn write_for(&self, table: &str) -> &LazyWrite {
+        if is_temporary(table) { &self.temporary.write } else { &self.write }
     }
 
     /// Removes all of the session's own tables and views.
@@ -180,9 +201,19 @@ impl Transaction {
         !self.state.lock().changes.is_empty()
     }
 
+    /// What each name that it has changed is to stand for, if anything.
+    pub fn changes(&self) -> Changes {
+        self.state.lock().changes.clone()
+    }
+
+    /// Whether any of that is for other sessions to see.
+    pub fn has_shared_changes(&self) -> bool {
+        self.state.lock().changes.keys().any(|name| !is_temporary(name))
+    }
+
     /// The changes so far.
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint(self.state.lock().changes.clone())
+        Savepoint(self.changes())
     }
 
     /// Forgets the changes since.

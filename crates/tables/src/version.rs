@@ -6,6 +6,7 @@
 //! Appending and merging both keep the order of the rows within a group of files. So as long as nothing was rewritten,
 //! the rows that are new since an older version are those past its count in each group ([`Entry::appended_since`]).
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use algebra::Distribution;
@@ -66,10 +67,13 @@ impl Entry {
             altered_in: 0,
             restructured_in: 0,
             purged_in: 0,
+            suspended_key: None,
+            rekeyed: None,
             partition_by,
             summary,
+            loaded: Default::default(),
         };
-        Entry { owner, table, relations: vec![Arc::new(relation)], body: Body::Table(version) }
+        Entry::new(owner, table, vec![Arc::new(relation)], Body::Table(version))
     }
 
     /// The next version, with more files.
@@ -111,8 +115,15 @@ impl Entry {
     /// The next version, with other columns and as yet no rows.
     pub fn restructured(&self, table: Table, distribution: Distribution, partition_by: Option<Expr>) -> Entry {
         let next = self.next_alteration();
-        let version = Version { restructured_in: next.number, partition_by, summary: Summary::default(), ..next };
-        Entry { body: Body::Table(version), ..Entry::new_table(self.owner.clone(), table, distribution, None) }
+        let version = Version {
+            restructured_in: next.number,
+            suspended_key: None,
+            partition_by,
+            summary: Summary::default(),
+            ..next
+        };
+        let empty = Entry::new_table(self.owner.clone(), table, distribution, None);
+        Entry { body: Body::Table(version), annotations: self.annotations.clone(), ..empty }
     }
 
     /// The next version, which has the same rows and remembers no others. Of its split keys, only these still have rows.
@@ -130,7 +141,7 @@ impl Entry {
         Entry { relations: vec![Arc::new(relation)], ..self.clone() }.with_files(version, files, &NewFiles::default())
     }
 
-    fn next_alteration(&self) -> Version {
+    pub(crate) fn next_alteration(&self) -> Version {
         let number = self.table_version().number + 1;
         Version { number, rewritten_in: number, altered_in: number, ..self.table_version().clone() }
     }
@@ -144,7 +155,10 @@ impl Entry {
     pub fn appended_since(&self, older: &Entry) -> Option<Vec<Tail>> {
         let version = self.table_version();
         let older_version = older.version()?;
-        if version.table != older_version.table || version.rewritten_in > older_version.number {
+        if self.external().is_some()
+            || version.table != older_version.table
+            || version.rewritten_in > older_version.number
+        {
             return None;
         }
         let mut older_groups = older.relations[0].groups().peekable();
@@ -162,6 +176,27 @@ impl Entry {
         Some(tails)
     }
 
+    /// The rows that it has gained since an older version, and those that it has lost. A row whose file was rewritten is
+    /// among both. None if that is another table's, or if the table has been altered or purged since.
+    pub fn changes_since(&self, older: &Entry) -> Option<[Relation; 2]> {
+        let (version, older_version) = (self.version()?, older.version()?);
+        if version.table != older_version.table || version.altered_in != older_version.altered_in {
+            return None;
+        }
+        let (ours, theirs) = (&self.relations[0], &older.relations[0]);
+        if self.external().is_some() {
+            return ours.external_changes_since(theirs).map(Into::into);
+        }
+        let [added, removed] = match self.appended_since(older) {
+            Some(tails) => {
+                let cut = |Tail { file, skipped_rows }| File { rows: file.rows - skipped_rows, skipped_rows, ..file };
+                [tails.into_iter().map(cut).collect(), vec![]]
+            }
+            None => [files_only_in(ours, theirs), files_only_in(theirs, ours)],
+        };
+        Some([ours.subset(added), theirs.subset(removed)])
+    }
+
     pub(crate) fn table_version(&self) -> &Version {
         self.version().expect("the entry is a table's")
     }
@@ -170,11 +205,12 @@ impl Entry {
     pub(crate) fn split_keys(&self) -> &[Value] {
         match &self.relations[0].statistics.distribution {
             Distribution::Sharded { split, .. } => split,
-            Distribution::Replicated => &[],
+            Distribution::Replicated | Distribution::Scattered { .. } => &[],
         }
     }
 
     pub(crate) fn with_files(&self, mut version: Version, mut files: Vec<File>, new: &NewFiles) -> Entry {
+        assert!(self.external().is_none(), "an external table is not written to");
         let old = &self.relations[0];
         let mut distribution = old.statistics.distribution.clone();
         if let Distribution::Sharded { split, .. } = &mut distribution {
@@ -188,8 +224,18 @@ impl Entry {
         version.summary.rows = files.iter().map(|file| file.rows).sum();
         let relation = Relation::new(old.types.clone(), Format::Parquet, distribution, files, &version.summary);
         let relations = vec![Arc::new(relation)];
-        Entry { owner: self.owner.clone(), table: self.table.clone(), relations, body: Body::Table(version) }
+        let next = Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version));
+        Entry { annotations: self.annotations.clone(), ..next }
     }
+}
+
+/// One write may give the same segment twice, so they are counted.
+fn files_only_in(ours: &Relation, theirs: &Relation) -> Vec<File> {
+    let mut unmatched = HashMap::<_, usize>::new();
+    theirs.files().iter().for_each(|file| *unmatched.entry(file.segment).or_default() += 1);
+    let is_ours_alone =
+        |file: &&File| unmatched.get_mut(&file.segment).filter(|count| **count > 0).map(|count| *count -= 1).is_none();
+    ours.files().iter().filter(is_ours_alone).cloned().collect()
 }
 
 fn add_missing(values: &mut Vec<Value>, more: &[Value]) {

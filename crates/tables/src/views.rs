@@ -120,6 +120,31 @@ impl Transaction {
     }
 }
 
+impl Entry {
+    /// Whether both are the same view, but for the present names of its inputs.
+    pub(crate) fn is_same_view(&self, other: &Entry) -> bool {
+        self.view().zip(other.view()).is_some_and(|(ours, theirs)| {
+            let mut inputs = ours.inputs.iter().zip(&theirs.inputs);
+            ours.query == theirs.query
+                && inputs.all(|(ours, theirs)| ours.structure == theirs.structure && ours.columns == theirs.columns)
+                && (&self.owner, &self.table, &self.annotations) == (&other.owner, &other.table, &other.annotations)
+        })
+    }
+
+    /// This view, with those names of its inputs that changed from `before` to `after`.
+    pub(crate) fn with_renames(&self, before: &Entry, after: &Entry) -> Entry {
+        let mut merged = self.clone();
+        if let (Body::View(view), Some(before), Some(after)) = (&mut merged.body, before.view(), after.view()) {
+            for (input, (before, after)) in view.inputs.iter_mut().zip(before.inputs.iter().zip(&after.inputs)) {
+                if before.name != after.name {
+                    input.name.clone_from(&after.name);
+                }
+            }
+        }
+        merged
+    }
+}
+
 fn structure(entry: &Entry) -> Option<(TableId, u64)> {
     entry.version().map(|version| (version.table, version.restructured_in))
 }

@@ -8,7 +8,7 @@ use algebra::{Fresh, JoinKind, Plan, Source};
 use exact::Function::*;
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, Vector};
 use rand::prelude::*;
-use term_executor::{Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, Terms};
+use term_executor::{Batch, Encoder, Inputs, Layout, Limits, Outcome, SourcePiece, Terms};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -72,7 +72,11 @@ impl Bench {
         let (mut spent, mut rows, mut bytes) = (Duration::ZERO, 0, 0);
         for shard in shards {
             let started = Instant::now();
-            let mut encoder = Encoder::new(&shard.columns.iter().map(|vector| vector.ty).collect::<Vec<_>>(), layout);
+            let mut encoder = Encoder::new(
+                &shard.columns.iter().map(|vector| vector.ty).collect::<Vec<_>>(),
+                layout,
+                term_executor::Readers::Upgraded,
+            );
             let mut segments = vec![];
             for start in (0..shard.rows).step_by(BATCH_ROWS) {
                 let rows = BATCH_ROWS.min(shard.rows - start);
@@ -84,7 +88,7 @@ impl Bench {
             segments.extend(encoder.finish().0);
             (spent, rows) = (spent + started.elapsed(), rows + shard.rows);
             bytes += segments.iter().map(|segment| segment.len()).sum::<usize>();
-            let parts = segments.into_iter().map(|segment| Part::Terms(Terms::open(segment).unwrap()));
+            let parts = segments.into_iter().map(|segment| SourcePiece::Terms(Terms::open(segment).unwrap()));
             self.inputs.entry(Source::Terms(id)).or_default().extend(parts);
         }
         println!("terms {id}: {rows} rows, {:.2} bytes each, encoded in {spent:.0?}", bytes as f64 / rows as f64);
@@ -180,7 +184,7 @@ impl Bench {
     }
 
     fn scan(&mut self, id: u32) -> Plan {
-        let Part::Terms(terms) = &self.inputs[&Source::Terms(id)][0] else { unreachable!() };
+        let SourcePiece::Terms(terms) = &self.inputs[&Source::Terms(id)][0] else { unreachable!() };
         let columns = terms.types().iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
         Plan::Scan { source: Source::Terms(id), columns }
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Trace;
 use crate::frame::{Frame, Scan};
 use crate::run::Run;
-use crate::{Batch, Inputs, Part};
+use crate::{Batch, Inputs, SourcePiece};
 
 /// Why an operator was left to the table executor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,11 +113,11 @@ impl Run<'_> {
 
         let all = self.inputs.to_mut();
         let read = plan.sources();
-        all.retain(|source, parts| !(read.contains(source) && matches!(parts[..], [Part::Computed(_)])));
+        all.retain(|source, parts| !(read.contains(source) && matches!(parts[..], [SourcePiece::Computed(_)])));
         let source = (0..=u32::MAX).rev().map(Source::Stage).find(|source| !all.contains_key(source));
         let source = source.expect("a plan has fewer sources");
         let computed = Computed { frames: frames.into(), columns: columns.as_slice().into() };
-        all.insert(source.clone(), vec![Part::Computed(computed)]);
+        all.insert(source.clone(), vec![SourcePiece::Computed(computed)]);
         Ok(Plan::Scan { source, columns: columns.into_iter().enumerate().collect() })
     }
 }

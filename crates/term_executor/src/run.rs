@@ -33,7 +33,7 @@ const SERIES_ROWS_A_FRAME: usize = 1 << 16;
 
 /// A piece of a source.
 #[derive(Clone, Debug)]
-pub enum Part {
+pub enum SourcePiece {
     Terms(Terms),
     Rows(Batch),
     /// Only in a [`Remainder`], whose plan reads it under its own columns.
@@ -41,7 +41,7 @@ pub enum Part {
 }
 
 /// The parts of each source that a plan reads.
-pub type Inputs = BTreeMap<Source, Vec<Part>>;
+pub type Inputs = BTreeMap<Source, Vec<SourcePiece>>;
 
 /// A plan's rows, and how they were found.
 #[derive(Clone, Debug)]
@@ -82,6 +82,12 @@ fn within(columns: &Columns, plan: &Plan) -> Columns {
 fn with_columns(mut table: Table, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
     table.merge(Table::flat(table.rows, columns));
     table
+}
+
+/// A limit, a series and a window may refuse the values of expressions that do not fail themselves.
+fn can_fail(operator: &Plan) -> bool {
+    matches!(operator, Plan::Limit { .. } | Plan::Series { .. } | Plan::Window { .. })
+        || operator.exprs().into_iter().any(Expr::can_fail)
 }
 
 fn constant(expr: &Expr) -> Result<Value> {
@@ -202,7 +208,7 @@ impl Run<'_> {
     ) -> Result<()> {
         let mut all = Gathered::default();
         self.frames(input, read, &mut |mut frame, context| match aggregation.key_ranges(&mut frame) {
-            Some(key_ranges) if additive => sink(aggregation.stream(frame, &key_ranges, context), context),
+            Some(key_ranges) if additive => sink(aggregation.stream_parts(frame, &key_ranges, context)?, context),
             Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
             None if additive && aggregation.parts_are_rows() => sink(aggregation.part(frame, context)?.into(), context),
             None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
@@ -256,15 +262,20 @@ impl Run<'_> {
         let mut batches = vec![];
         for part in parts {
             match part {
-                Part::Terms(terms) => {
+                SourcePiece::Terms(terms) => {
                     self.context.trace.terms_read += terms.rows() as u64;
-                    self.context.for_segment(|context| sink(terms.frame(&columns)?, context))?;
+                    self.context.for_segment(|context| {
+                        let (keys, conditions) = terms.mask_conditions(|ty| context.fresh.column(ty));
+                        let mut frame = terms.frame(&[&columns[..], &keys].concat())?;
+                        conditions.iter().for_each(|condition| frame.filter(condition, context));
+                        sink(frame, context)
+                    })?;
                 }
-                Part::Computed(computed) => {
+                SourcePiece::Computed(computed) => {
                     let mut frames = computed.frames.iter().cloned();
                     frames.try_for_each(|frame| self.context.for_segment(|context| sink(frame, context)))?;
                 }
-                Part::Rows(batch) => {
+                SourcePiece::Rows(batch) => {
                     let vectors = columns.iter().map(|(position, column)| (*column, batch.columns[*position].clone()));
                     batches.push(Table::flat(batch.rows, vectors));
                 }
@@ -288,6 +299,10 @@ impl Run<'_> {
         let with = |exprs: &[Expr]| needed.iter().copied().chain(exprs.iter().flat_map(Expr::columns)).collect();
         let (read, kept): (Columns, Columns) = (with(on), with(&rest));
         let table = self.table(right, &within(&read, right))?;
+        let gives_nothing = table.rows == 0 && matches!(kind, JoinKind::Inner | JoinKind::Semi);
+        if gives_nothing && !on.iter().any(Expr::can_fail) && !left.contains(&can_fail) {
+            return sink(Table::concat(vec![], needed).into(), &mut self.context);
+        }
         if kind == JoinKind::Inner && keys.is_empty() && (table.rows == 1 || (on.is_empty() && table.rows > 0)) {
             return self.product(left, &table, &read, &mut |mut frame, context| {
                 on.iter().for_each(|condition| frame.filter(condition, context));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cluster::Cluster;
+use cluster::{Cluster, credentials};
 use server::{Access, Server, Tls};
 use session::Engine;
 use tokio::net::TcpListener;
@@ -35,9 +35,15 @@ pub struct NodeFlags {
     /// A file with the password of the administrator `whatif`, which holds until ALTER USER sets another
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
-    /// A local folder that COPY may read from (repeatable)
+    /// A local folder that COPY and external tables may read from (repeatable)
     #[arg(long = "import-folder", value_name = "DIR")]
     pub import_folders: Vec<PathBuf>,
+    /// A local folder in which COPY may write and replace files (repeatable)
+    #[arg(long = "export-folder", value_name = "DIR")]
+    pub export_folders: Vec<PathBuf>,
+    /// A local folder that BACKUP may write to and RESTORE may read from (repeatable)
+    #[arg(long = "backup-folder", value_name = "DIR")]
+    pub backup_folders: Vec<PathBuf>,
     /// The memory that the node should stay under [default: 3/4 of the machine's, and at most 3 GiB a core]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<usize>,
@@ -66,6 +72,14 @@ impl Node {
         let sql = resolve(Some(&flags.sql)).await?;
         let http = resolve(flags.http.as_ref()).await?;
         let access = access(flags, &[&sql[..], &http].concat())?;
+        if let Some(folder) = &flags.credentials {
+            if credentials::has_authority_key(folder) {
+                tracing::warn!(
+                    "this node has the authority's private key: give it a folder from `whatif cluster issue`"
+                );
+            }
+            tokio::spawn(credentials::watch_expiry(folder));
+        }
         let cluster = Cluster::open(clustering::config(flags)).await?;
         let options = engine_options(flags, larkspur);
         scheduler::limit_memory(options.memory_bytes);
@@ -110,6 +124,8 @@ fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> session::Options {
     let defaults = session::Options::new(flags.data.join("scratch"));
     session::Options {
         import_folders: flags.import_folders.clone(),
+        export_folders: flags.export_folders.clone(),
+        backup_folders: flags.backup_folders.clone(),
         memory_bytes: flags.memory_mib.map_or(defaults.memory_bytes, |mib| mib << 20),
         generators: vec![Arc::new(larkspur)],
         ..defaults
@@ -128,7 +144,7 @@ fn access(flags: &NodeFlags, listeners: &[SocketAddr]) -> Result<Access> {
     let password = password.as_deref().map(|text| text.trim_end_matches(['\r', '\n']));
     ensure!(password != Some(""), "the password file is empty");
     Access::new(listeners, tls, password).context(
-        "clients off loopback need TLS: make credentials with `whatif cluster credentials`, and pass --credentials",
+        "clients off loopback need TLS: make credentials with `whatif cluster credentials` and `issue`, and pass --credentials",
     )
 }
 

@@ -8,6 +8,8 @@ use language::{Field, Operator, OperatorKind, Parameter, string_literal};
 use crate::evidence::{About, Clue};
 use crate::{Findings, Relaxations, Set};
 
+const WITHHELD: &str = "The row and its sources are withheld, since you may not read the capture's tables.";
+
 pub fn fields() -> Vec<Field> {
     let types = [Type::Text, Type::Json, Type::Text, Type::Json, Type::Text];
     let names = ["verdict", "operators", "relaxed_sql", "row", "detail"];
@@ -22,6 +24,8 @@ pub struct Report<'a> {
     pub parameters: &'a [Parameter],
     /// The parameters' values in the scenario.
     pub values: &'a [Value],
+    /// Whether the asker may read the tables. If not, they learn which operators hold a row back, and nothing of that row.
+    pub shows_data: bool,
 }
 
 /// The least and the greatest of some values.
@@ -64,14 +68,17 @@ impl Report<'_> {
         });
         let (verdict, detail) = match set {
             Set::EMPTY => ("present", "The row is in the result.".to_owned()),
+            _ if !self.shows_data => ("explained", WITHHELD.to_owned()),
             _ => ("explained", sentences.collect::<Vec<_>>().join("\n")),
         };
-        Ok([verdict, &format!("[{}]", names.join(", ")), &sql, &self.json(row), &detail].map(text).into())
+        let row = if self.shows_data || set == Set::EMPTY { text(&self.json(row)) } else { Value::Null };
+        Ok(vec![text(verdict), text(&format!("[{}]", names.join(", "))), text(&sql), row, text(&detail)])
     }
 
     /// The row for a question that no set explains. For each of its conjuncts, `found` has the text, and whether some
     /// row of the fully relaxed query meets it. It is None if that query fails.
     pub fn no_source(&self, found: Option<&[(String, bool)]>) -> Vec<Value> {
+        let found = found.filter(|_| self.shows_data);
         let parts = found.unwrap_or_default();
         let list = |met: bool| parts.iter().filter(move |(_, found)| *found == met).map(|(part, _)| part.as_str());
         let (unmet, met) = (list(false).collect::<Vec<_>>(), list(true).collect::<Vec<_>>());

@@ -4,7 +4,7 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 use itertools::Itertools;
 
 use super::Planner;
-use super::part::{Part, heavy_and_light};
+use super::part::{PlacedPlan, heavy_and_light};
 use crate::estimate::Estimate;
 use crate::{Plan, estimate_rows};
 
@@ -12,12 +12,17 @@ type Aggregates = Vec<(Column, Aggregate)>;
 
 impl Planner<'_> {
     /// The aggregate `original` over `input`.
-    pub(super) fn aggregate(&mut self, input: Part, original: &Plan, few_groups: bool) -> Result<Part> {
+    pub(super) fn aggregate(&mut self, input: PlacedPlan, original: &Plan, few_groups: bool) -> Result<PlacedPlan> {
         let Plan::Aggregate { keys, aggregates, additive, .. } = original else { unreachable!("it is an aggregate") };
-        let local = |mut part: Part| {
+        let local = |mut part: PlacedPlan| {
             part.keys.iter_mut().for_each(|spread| spread.retain(|key| keys.contains(&key.column)));
             part.map(|input| grouped(input, keys.clone(), aggregates.clone(), *additive))
         };
+        if let Some(home) = self.home_away(&input, keys) {
+            let phases = self.phases(input, keys, aggregates)?;
+            let parts = self.shuffle(phases.partial(), home);
+            return Ok(parts.map(|parts| grouped(parts, keys.clone(), phases.merges, *additive)));
+        }
         let key = keys.iter().filter_map(|key| input.key(&(*key).into())).min_by_key(|key| key.split.len()).cloned();
         match key {
             _ if input.is_replicated() || *additive => Ok(local(input)),
@@ -39,7 +44,7 @@ impl Planner<'_> {
         }
     }
 
-    fn phases(&mut self, mut input: Part, keys: &[Column], aggregates: &Aggregates) -> Result<Phases> {
+    fn phases(&mut self, mut input: PlacedPlan, keys: &[Column], aggregates: &Aggregates) -> Result<Phases> {
         // No value of a key is in two shards, so the distinct values of one can be counted shard by shard.
         let confined = |value: &Expr| input.key(value).is_some_and(|key| key.split.is_empty());
         let separable = aggregates.iter().all(|(_, aggregate)| !aggregate.distinct || confined(&aggregate.argument));
@@ -84,7 +89,7 @@ impl Planner<'_> {
 
 /// An aggregate as one that each shard makes of its own rows, and one that merges their results.
 struct Phases {
-    input: Part,
+    input: PlacedPlan,
     keys: Vec<Column>,
     /// The arguments of `DISTINCT` aggregates, which travel as further keys.
     values: Vec<(Column, Expr)>,
@@ -99,13 +104,13 @@ impl Phases {
         self.keys.iter().chain(self.values.iter().map(|(column, _)| column)).copied().unique().collect()
     }
 
-    fn partial(&self) -> Part {
+    fn partial(&self) -> PlacedPlan {
         let keys = self.partial_keys();
         let additive = !keys.is_empty() && !self.partials.iter().any(|(_, aggregate)| aggregate.distinct);
         self.input.clone().map(|input| grouped(input, keys, self.partials.clone(), additive))
     }
 
-    fn gathered(&self, planner: &mut Planner) -> Part {
+    fn gathered(&self, planner: &mut Planner) -> PlacedPlan {
         let again = |(part, aggregate): &(Column, Aggregate)| (planner.fresh.column(part.ty), merge(aggregate, *part));
         let again = self.partials.iter().map(again).collect();
         let keys = self.partial_keys();
@@ -114,7 +119,7 @@ impl Phases {
         self.counted(parts.map(|parts| grouped(parts, self.keys.clone(), self.merges.clone(), false)))
     }
 
-    fn shuffled(&self, key: Column, planner: &mut Planner) -> Result<Part> {
+    fn shuffled(&self, key: Column, planner: &mut Planner) -> Result<PlacedPlan> {
         let parts = planner.shuffle(self.partial(), key);
         Ok(self.counted(if self.keys.contains(&key) {
             parts.map(|parts| grouped(parts, self.keys.clone(), self.merges.clone(), false))
@@ -123,7 +128,7 @@ impl Phases {
         }))
     }
 
-    fn counted(&self, merged: Part) -> Part {
+    fn counted(&self, merged: PlacedPlan) -> PlacedPlan {
         self.counts.iter().fold(merged, |part, (column, count)| part.extend(*column, count))
     }
 }

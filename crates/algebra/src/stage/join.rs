@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::aggregate::grouped;
-use super::part::{Key, Part, heavy_and_light, merged, same_value_as};
+use super::part::{Key, PlacedPlan, heavy_and_light, merged, same_value_as};
 use super::{Planner, Wanted, reads_a_stage};
 use crate::estimate::Estimate;
 use crate::{JoinKey, JoinKind, Plan, estimate_rows, join_keys};
@@ -53,14 +53,15 @@ impl Join<'_> {
     }
 
     /// The join of each shard's own rows.
-    fn local(&self, left: Part, right: Part) -> Part {
-        let padded = |part: &Part| part.keys().iter().map(Key::padded).collect::<Vec<_>>();
+    fn local(&self, left: PlacedPlan, right: PlacedPlan) -> PlacedPlan {
+        let padded = |part: &PlacedPlan| part.keys().iter().map(Key::padded).collect::<Vec<_>>();
         let keys = (!left.is_replicated() || !right.is_replicated()).then(|| match self.kind {
             JoinKind::Inner => {
                 let mut keys = [left.keys(), right.keys()].concat();
-                for (known, equal, _) in self.equalities() {
-                    let split = keys.iter().find(|key| key.column == known).map(|key| key.split.clone());
-                    keys.extend(split.map(|split| Key { column: equal, split }));
+                let mut pairs = Vec::from_iter(self.equalities().map(|(known, equal, _)| (known, equal)));
+                pairs.extend([self.left, self.right].into_iter().flat_map(copies));
+                while let Some(key) = pairs.iter().find_map(|pair| carried_over(&keys, *pair)) {
+                    keys.push(key);
                 }
                 keys
             }
@@ -68,11 +69,11 @@ impl Join<'_> {
             JoinKind::Full => [padded(&left), padded(&right)].concat(),
             _ => left.keys().to_vec(),
         });
-        Part { plan: left.plan.join(self.kind, right.plan, self.on.to_vec()), keys }
+        PlacedPlan { plan: left.plan.join(self.kind, right.plan, self.on.to_vec()), keys }
     }
 
     /// Keys of the two sides that it makes equal, with the values that are split on either side and can match.
-    fn shared_key(&self, left: &Part, right: &Part) -> Option<(Key, Key)> {
+    fn shared_key(&self, left: &PlacedPlan, right: &PlacedPlan) -> Option<(Key, Key)> {
         let pairs = self.equalities().filter_map(|(a, b, nulls_equal)| {
             let matching = |key: &Key| {
                 let split = key.split.iter().filter(|value| nulls_equal || **value != Value::Null);
@@ -82,6 +83,24 @@ impl Join<'_> {
         });
         pairs.min_by_key(|(a, b)| a.split.len() + b.split.len())
     }
+}
+
+/// The columns of a plan of which one is a copy of the other, each pair both ways round.
+fn copies(plan: &Plan) -> Vec<(Column, Column)> {
+    let mut pairs = vec![];
+    plan.walk(&mut |node| {
+        if let Plan::Extend { column, value: Expr::Column(original), .. } = node {
+            pairs.extend([(*original, *column), (*column, *original)]);
+        }
+    });
+    pairs
+}
+
+/// The key that a column is by being `equal` to a `known` one, unless it is as good a key already.
+fn carried_over(keys: &[Key], (known, equal): (Column, Column)) -> Option<Key> {
+    let best = |column| keys.iter().filter(|key| key.column == column).min_by_key(|key| key.split.len());
+    let split = &best(known)?.split;
+    best(equal).is_none_or(|own| own.split.len() > split.len()).then(|| Key { column: equal, split: split.clone() })
 }
 
 /// Whether equal values of these types are the same kind of [`Value`], and so hash to the same shard.
@@ -97,7 +116,7 @@ impl Planner<'_> {
         right: &Plan,
         on: &[Expr],
         wanted: &Wanted,
-    ) -> Result<Part> {
+    ) -> Result<PlacedPlan> {
         let join = Join { kind, on, wanted, left, right };
         let needs = join.needs();
         let mut left = self.part(left, &needs, None)?;
@@ -110,6 +129,13 @@ impl Planner<'_> {
             (left, a) = self.spread_by(left, &key.left, &needs);
             (right, b) = self.spread_by(right, &key.right, &needs);
             shared = Some((a, b));
+        }
+        // A full join must see all of a replicated row's matches in one place, to tell that it has none.
+        if kind == JoinKind::Full && shared.is_none() && self.rows(join.left).max(self.rows(join.right)) > self.few_rows
+        {
+            right = self.beside(join, right, &left)?;
+            left = self.beside(join, left, &right)?;
+            shared = join.shared_key(&left, &right);
         }
         match shared {
             Some((a, b)) if a.split.is_empty() && b.split.is_empty() => Ok(join.local(left, right)),
@@ -124,15 +150,28 @@ impl Planner<'_> {
         estimate_rows(plan, self.sources)
     }
 
+    /// A replicated part with each row in the one shard where the `other` side has its matches, if that can be told.
+    fn beside(&mut self, join: Join, part: PlacedPlan, other: &PlacedPlan) -> Result<PlacedPlan> {
+        let own = part.plan.columns();
+        let has_one_shard = |column: Column| other.key(&column.into()).is_some_and(|key| key.split.is_empty());
+        match join.equalities().find(|(ours, theirs, _)| own.contains(ours) && has_one_shard(*theirs)) {
+            Some((column, ..)) if part.is_replicated() && !reads_a_stage(&part.plan) => {
+                self.repeatable(part, &join.needs()).in_own_shards(column, &mut self.fresh)
+            }
+            _ => Ok(part),
+        }
+    }
+
     /// If both sides are too large to gather: the key that moves the fewest rows, and then spreads them best.
-    fn key_to_shuffle_by(&self, join: Join, left: &Part, right: &Part) -> Option<JoinKey> {
+    fn key_to_shuffle_by(&self, join: Join, left: &PlacedPlan, right: &PlacedPlan) -> Option<JoinKey> {
         if left.is_replicated() || right.is_replicated() {
             return None;
         }
         let ours = Estimate::of(join.left, self.sources);
         let theirs = Estimate::of(join.right, self.sources);
-        let moved =
-            |part: &Part, value, estimate: &Estimate| if part.key(value).is_some() { 0 } else { estimate.rows as u64 };
+        let moved = |part: &PlacedPlan, value, estimate: &Estimate| {
+            if part.key(value).is_some() { 0 } else { estimate.rows as u64 }
+        };
         let (keys, _) = join_keys(join.on, &join.left.columns());
         let best = keys.iter().min_by_key(|key| {
             let spread = ours.distinct(&key.left).min(theirs.distinct(&key.right));
@@ -142,7 +181,7 @@ impl Planner<'_> {
     }
 
     /// The part with this value as a key, shuffled unless it is one already.
-    fn spread_by(&mut self, part: Part, value: &Expr, wanted: &Wanted) -> (Part, Key) {
+    fn spread_by(&mut self, part: PlacedPlan, value: &Expr, wanted: &Wanted) -> (PlacedPlan, Key) {
         if let Some(key) = part.key(value).cloned() {
             return (part, key);
         }
@@ -152,7 +191,13 @@ impl Planner<'_> {
     }
 
     /// A join whose sides share a key, but for some heavy values. Only the rows with those are treated as apart.
-    fn with_heavy_values(&mut self, join: Join, left: Part, right: Part, (a, b): (Key, Key)) -> Result<Part> {
+    fn with_heavy_values(
+        &mut self,
+        join: Join,
+        left: PlacedPlan,
+        right: PlacedPlan,
+        (a, b): (Key, Key),
+    ) -> Result<PlacedPlan> {
         let right_is_heavier =
             a.split.is_empty() || (!b.split.is_empty() && self.rows(join.right) > self.rows(join.left));
         if join.kind == JoinKind::Inner && right_is_heavier {
@@ -165,7 +210,7 @@ impl Planner<'_> {
         if join.kind.is_existence_test() || (join.kind != JoinKind::Full && !right_is_heavier) {
             // Every shard gets the right side's heavy rows beside its own light ones, and the left is read once.
             let columns = light_right.columns_among(&join.needs());
-            let everywhere = Part { keys: Some(vec![]), ..self.broadcast(join, heavy_right) };
+            let everywhere = PlacedPlan { keys: Some(vec![]), ..self.broadcast(join, heavy_right) };
             let right = self.together(vec![light_right, everywhere], columns);
             return Ok(join.local(left, right));
         }
@@ -189,9 +234,9 @@ impl Planner<'_> {
     }
 
     /// A join whose matches may be in different shards.
-    fn apart(&mut self, join: Join, mut left: Part, mut right: Part) -> Part {
+    fn apart(&mut self, join: Join, mut left: PlacedPlan, mut right: PlacedPlan) -> PlacedPlan {
         // Rows that were gathered are not sent out again to meet fewer.
-        let outweighs = |part: &Part, own, other| {
+        let outweighs = |part: &PlacedPlan, own, other| {
             part.is_replicated() && reads_a_stage(&part.plan) && self.rows(own) > self.rows(other).max(self.few_rows)
         };
         if outweighs(&left, join.left, join.right) || outweighs(&right, join.right, join.left) {
@@ -214,7 +259,7 @@ impl Planner<'_> {
     }
 
     /// The right side as a replicated part.
-    fn broadcast(&mut self, join: Join, right: Part) -> Part {
+    fn broadcast(&mut self, join: Join, right: PlacedPlan) -> PlacedPlan {
         if right.is_replicated() || !join.kind.is_existence_test() {
             return self.repeatable(right, &join.needs());
         }
@@ -222,7 +267,7 @@ impl Planner<'_> {
     }
 
     /// Enough rows to tell which values these columns take together.
-    fn gather_distinct(&mut self, part: Part, wanted: &Wanted) -> Part {
+    fn gather_distinct(&mut self, part: PlacedPlan, wanted: &Wanted) -> PlacedPlan {
         let keys = part.columns_among(wanted);
         if keys.is_empty() {
             return self.gather_first(part, wanted, Some(1), |any| any);
@@ -233,7 +278,7 @@ impl Planner<'_> {
 
     /// A join other than an inner one of a replicated left side with a sharded right side. No shard can tell alone that a
     /// left row has no match, so the values that do match are gathered.
-    fn replicated_left(&mut self, join: Join, left: Part, right: Part) -> Part {
+    fn replicated_left(&mut self, join: Join, left: PlacedPlan, right: PlacedPlan) -> PlacedPlan {
         if self.rows(join.right) <= self.few_rows || !left.may_be_copied() || !right.may_be_copied() {
             let right = self.broadcast(join, right);
             return join.local(left, right);
@@ -255,6 +300,6 @@ impl Planner<'_> {
         let kind = if join.kind == JoinKind::Full { JoinKind::Left } else { JoinKind::Inner };
         let matched = join.mirrored(kind).local(right, left);
         let parts = vec![matched.renumbered(&columns, &mut self.fresh), unmatched.renumbered(&own, &mut self.fresh)];
-        Part::union(parts, columns)
+        PlacedPlan::union(parts, columns)
     }
 }

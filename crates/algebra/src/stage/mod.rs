@@ -1,12 +1,13 @@
 //! Cutting a plan over sharded sources into stages.
 //!
-//! The plan is walked from its leaves, and each subtree becomes a [`Part`]: a plan that is either *replicated*, or is to
+//! The plan is walked from its leaves, and each subtree becomes a [`PlacedPlan`]: a plan that is either *replicated*, or is to
 //! be run on every shard, where its rows are then spread by some *keys*. Most operators work on each shard alone.
 //! For one that needs rows of several shards, an input is *gathered*: it becomes a stage, whose result is replicated.
 //! All the art is in gathering little: partial aggregates, the smaller side of a join, the rows of one heavy key.
 //! Where even that is too much, the input is *shuffled*: it becomes a stage whose result is sharded by another key.
 
 mod aggregate;
+mod home;
 mod join;
 mod part;
 mod window;
@@ -17,7 +18,7 @@ use exact::{Column, Expr, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::part::same_value_as;
-use self::part::{Key, Part};
+use self::part::{Key, PlacedPlan};
 use crate::{Distribution, Fresh, Plan, Source, Sources, Thresholds};
 
 /// So few rows that gathering them is cheaper than any way around it.
@@ -32,6 +33,8 @@ pub enum Goal {
     Merge,
     /// They are stored, and may stay in the shards that made them.
     Store,
+    /// As `Store`, beside rows that are sharded by the column at this position, or by none. These are put likewise.
+    StoreSharded(Option<usize>),
 }
 
 /// A part of a plan that runs without moving a row between shards.
@@ -39,6 +42,22 @@ pub enum Goal {
 pub struct Stage {
     pub plan: Plan,
     pub runs: Runs,
+}
+
+impl Stage {
+    /// The same stage, but for its own number and those of its columns. If two are then equal, one result serves both.
+    fn canonical(&self) -> Stage {
+        let mut runs = self.runs.clone();
+        if let Runs::PerShard { combine: Some(combine) } = &mut runs {
+            *combine = combine.renumbered(&mut Fresh::default());
+            combine.walk_mut(&mut |node| {
+                if let Plan::Scan { source, .. } = node {
+                    *source = Source::Stage(0);
+                }
+            });
+        }
+        Stage { plan: self.plan.renumbered(&mut Fresh::default()), runs }
+    }
 }
 
 /// Where a stage runs, and where its rows go.
@@ -60,7 +79,7 @@ pub enum Runs {
 
 /// Stages in an order in which they can run. `Source::Stage(n)` is the result of the one at place `n`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Staged {
+pub struct StagedPlan {
     /// The last gives the plan's rows.
     pub stages: Vec<Stage>,
     /// Where those rows are: replicated if the last stage runs once.
@@ -75,13 +94,17 @@ pub fn stage(
     goal: Goal,
     gather_rows_max: u64,
     thresholds: Thresholds,
-) -> Result<Staged> {
-    if goal != Goal::Store {
+) -> Result<StagedPlan> {
+    let is_gathered = matches!(goal, Goal::Answer | Goal::Merge);
+    if is_gathered {
         merge_topmost(&mut plan);
     }
     let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
-    if !plan.contains(&sharded) {
-        return Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Replicated });
+    if !plan.contains(&sharded) && !matches!(goal, Goal::StoreSharded(_)) {
+        return Ok(StagedPlan {
+            stages: vec![Stage { plan, runs: Runs::Once }],
+            distribution: Distribution::Replicated,
+        });
     }
     let columns = plan.columns();
     let wanted = columns.iter().copied().collect();
@@ -90,17 +113,23 @@ pub fn stage(
         gather_rows_max: gather_rows_max as f64,
         few_rows: thresholds.shrink(FEW_ROWS) as f64,
         few_groups: goal == Goal::Merge,
+        homes: if goal == Goal::Store { home::columns(&plan, sources) } else { Wanted::new() },
         fresh: Fresh::after([&plan]),
         stages: vec![],
+        gathered: vec![],
     };
     let mut part = planner.part(&plan, &wanted, None)?;
-    if goal != Goal::Store {
+    if is_gathered {
         part = planner.gather(part, &wanted);
+    } else if let Goal::StoreSharded(key) = goal {
+        part = planner.sharded_by(part, key.map(|position| columns[position]), &wanted)?;
+    } else if let Some(home) = planner.home_away(&part, &columns) {
+        part = planner.shuffle(part.narrowed(&wanted), home);
     }
     let distribution = part.distribution(&columns);
     let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
     planner.stages.push(Stage { plan: part.plan.keep(columns), runs });
-    Ok(Staged { stages: planner.stages, distribution })
+    Ok(StagedPlan { stages: planner.stages, distribution })
 }
 
 fn reads_a_stage(plan: &Plan) -> bool {
@@ -119,6 +148,7 @@ fn distribution<'a>(source: &Source, sources: &'a Sources) -> Option<(Option<usi
     match &sources.get(source)?.distribution {
         Distribution::Replicated => None,
         Distribution::Sharded { key, split } => Some((*key, split)),
+        Distribution::Scattered { .. } => Some((None, &[])),
     }
 }
 
@@ -130,13 +160,17 @@ struct Planner<'a> {
     few_rows: f64,
     /// Whether that is known of the next aggregate down.
     few_groups: bool,
+    /// The columns by which rows that are to be stored should be spread.
+    homes: Wanted,
     fresh: Fresh,
     stages: Vec<Stage>,
+    /// Those whose results are replicated, by number and in their [canonical](Stage::canonical) form.
+    gathered: Vec<(usize, Stage)>,
 }
 
 impl Planner<'_> {
     /// The plan's rows with at least the `wanted` among its columns. Only the `first_rows` will be read.
-    fn part(&mut self, plan: &Plan, wanted: &Wanted, first_rows: Option<i64>) -> Result<Part> {
+    fn part(&mut self, plan: &Plan, wanted: &Wanted, first_rows: Option<i64>) -> Result<PlacedPlan> {
         let with_reads = || wanted | &plan.reads();
         Ok(match plan {
             Plan::Scan { source, columns } => {
@@ -144,9 +178,9 @@ impl Planner<'_> {
                     let keys = columns.iter().filter(|(position, _)| Some(*position) == key);
                     keys.map(|(_, column)| Key { column: *column, split: split.to_vec() }).collect()
                 });
-                Part { plan: plan.clone(), keys }
+                PlacedPlan { plan: plan.clone(), keys }
             }
-            Plan::Values { .. } => Part::replicated(plan.clone()),
+            Plan::Values { .. } => PlacedPlan::replicated(plan.clone()),
             Plan::Keep { input, .. } => self.part(input, wanted, first_rows)?,
             Plan::Extend { input, column, value } => {
                 self.part(input, &with_reads(), first_rows)?.extend(*column, value)
@@ -173,7 +207,7 @@ impl Planner<'_> {
                     Ok((self.part(input, &own.iter().copied().collect(), None)?, own))
                 };
                 let branches = inputs.iter().map(branch).collect::<Result<_>>()?;
-                Part::union(self.keyed_alike(branches)?, columns.clone())
+                PlacedPlan::union(self.keyed_alike(branches)?, columns.clone())
             }
             Plan::Sort { input, keys } => {
                 let sort = |input| Plan::Sort { input: Box::new(input), keys: keys.clone() };
@@ -191,7 +225,7 @@ impl Planner<'_> {
 
     /// A union's branches, each with its own names for the columns. A few replicated rows, such as those that a scenario
     /// inserts, go to the shards where the others have their key. Otherwise the union would have none.
-    fn keyed_alike(&mut self, mut branches: Vec<(Part, Vec<Column>)>) -> Result<Vec<(Part, Vec<Column>)>> {
+    fn keyed_alike(&mut self, mut branches: Vec<(PlacedPlan, Vec<Column>)>) -> Result<Vec<(PlacedPlan, Vec<Column>)>> {
         let sharded = || branches.iter().filter(|(part, _)| !part.is_replicated());
         let is_key = |place: &usize| sharded().all(|(part, own)| part.key(&own[*place].into()).is_some());
         let Some(place) = sharded().next().and_then(|(_, own)| (0..own.len()).find(is_key)) else {
@@ -206,19 +240,32 @@ impl Planner<'_> {
         Ok(branches)
     }
 
+    /// The part as a sharded one, which has this key and no other.
+    fn sharded_by(&mut self, part: PlacedPlan, key: Option<Column>, wanted: &Wanted) -> Result<PlacedPlan> {
+        let Some(column) = key else {
+            let part = if part.is_replicated() { part.in_first_shard(vec![]) } else { part };
+            return Ok(PlacedPlan { keys: Some(vec![]), ..part });
+        };
+        match part.key(&column.into()).cloned() {
+            Some(key) => Ok(PlacedPlan { keys: Some(vec![key]), ..part }),
+            None if part.is_replicated() => self.repeatable(part, wanted).in_own_shards(column, &mut self.fresh),
+            None => Ok(self.shuffle(part.narrowed(wanted), column)),
+        }
+    }
+
     /// The part as a replicated one.
-    fn gather(&mut self, part: Part, wanted: &Wanted) -> Part {
+    fn gather(&mut self, part: PlacedPlan, wanted: &Wanted) -> PlacedPlan {
         if part.is_replicated() { part } else { self.cut(part.narrowed(wanted), |_| None) }
     }
 
     /// As [`Planner::gather`], but each shard sends only its `first_rows` in the `order`.
     fn gather_first(
         &mut self,
-        part: Part,
+        part: PlacedPlan,
         wanted: &Wanted,
         first_rows: Option<i64>,
         order: impl Fn(Plan) -> Plan,
-    ) -> Part {
+    ) -> PlacedPlan {
         let Some(count) = first_rows.filter(|_| !part.is_replicated()) else { return self.gather(part, wanted) };
         let first = |input| Plan::Limit {
             input: Box::new(order(input)),
@@ -229,19 +276,26 @@ impl Planner<'_> {
     }
 
     /// Makes the part a stage, and gives a scan of its result. `combine` gets that scan too.
-    fn cut(&mut self, part: Part, combine: impl FnOnce(&Plan) -> Option<Plan>) -> Part {
+    fn cut(&mut self, part: PlacedPlan, combine: impl FnOnce(&Plan) -> Option<Plan>) -> PlacedPlan {
         let result = self.next_result(&part.plan);
         let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: combine(&result) } };
-        self.stages.push(Stage { plan: part.plan, runs });
-        Part::replicated(result)
+        let stage = Stage { plan: part.plan, runs };
+        let canonical = stage.canonical();
+        let Some(&(twin, _)) = self.gathered.iter().find(|(_, earlier)| *earlier == canonical) else {
+            self.gathered.push((self.stages.len(), canonical));
+            self.stages.push(stage);
+            return PlacedPlan::replicated(result);
+        };
+        let columns = result.columns().into_iter().enumerate().collect();
+        PlacedPlan::replicated(Plan::Scan { source: Source::Stage(twin as u32), columns })
     }
 
     /// The part, spread by one of its columns.
-    fn shuffle(&mut self, part: Part, column: Column) -> Part {
+    fn shuffle(&mut self, part: PlacedPlan, column: Column) -> PlacedPlan {
         let result = self.next_result(&part.plan);
         let key = part.plan.columns().iter().position(|other| *other == column).expect("the part has its key");
         self.stages.push(Stage { plan: part.plan, runs: Runs::Shuffled { key } });
-        Part { plan: result, keys: Some(vec![Key { column, split: vec![] }]) }
+        PlacedPlan { plan: result, keys: Some(vec![Key { column, split: vec![] }]) }
     }
 
     /// A scan of the next stage, which is to have this plan.
@@ -252,7 +306,7 @@ impl Planner<'_> {
 
     /// A replicated part that every shard may compute for itself. A limit might choose other rows each time, and what
     /// merges gathered rows should do so once, before they are sent out again.
-    fn repeatable(&mut self, part: Part, wanted: &Wanted) -> Part {
+    fn repeatable(&mut self, part: PlacedPlan, wanted: &Wanted) -> PlacedPlan {
         let once_only = |plan: &Plan| match plan {
             Plan::Aggregate { additive, .. } => *additive || reads_a_stage(plan),
             Plan::Window { .. } => reads_a_stage(plan),
@@ -266,13 +320,13 @@ impl Planner<'_> {
     }
 
     /// All rows of parts that have the same `columns`, and that may define the same ones.
-    fn together(&mut self, parts: Vec<Part>, columns: Vec<Column>) -> Part {
+    fn together(&mut self, parts: Vec<PlacedPlan>, columns: Vec<Column>) -> PlacedPlan {
         let branches = parts.into_iter().map(|part| part.renumbered(&columns, &mut self.fresh)).collect();
-        Part::union(branches, columns)
+        PlacedPlan::union(branches, columns)
     }
 
     /// The part with a column that holds this value.
-    fn computed(&mut self, part: Part, value: &Expr) -> (Part, Column) {
+    fn computed(&mut self, part: PlacedPlan, value: &Expr) -> (PlacedPlan, Column) {
         if let Expr::Column(column) = value {
             return (part, *column);
         }

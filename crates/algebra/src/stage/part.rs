@@ -24,15 +24,15 @@ impl Key {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Part {
+pub(super) struct PlacedPlan {
     pub plan: Plan,
     /// None if it is replicated.
     pub keys: Option<Vec<Key>>,
 }
 
-impl Part {
-    pub fn replicated(plan: Plan) -> Part {
-        Part { plan, keys: None }
+impl PlacedPlan {
+    pub fn replicated(plan: Plan) -> PlacedPlan {
+        PlacedPlan { plan, keys: None }
     }
 
     pub fn is_replicated(&self) -> bool {
@@ -56,15 +56,15 @@ impl Part {
     }
 
     /// With operators on top that move no row to another shard.
-    pub fn map(self, operators: impl FnOnce(Plan) -> Plan) -> Part {
-        Part { plan: operators(self.plan), keys: self.keys }
+    pub fn map(self, operators: impl FnOnce(Plan) -> Plan) -> PlacedPlan {
+        PlacedPlan { plan: operators(self.plan), keys: self.keys }
     }
 
-    pub fn filter(self, condition: Expr) -> Part {
+    pub fn filter(self, condition: Expr) -> PlacedPlan {
         self.map(|plan| plan.filter(vec![condition]))
     }
 
-    pub fn extend(mut self, column: Column, value: &Expr) -> Part {
+    pub fn extend(mut self, column: Column, value: &Expr) -> PlacedPlan {
         if let Some(split) = self.key(value).map(|key| key.split.clone()) {
             self.keys.get_or_insert_default().push(Key { column, split });
         }
@@ -75,44 +75,44 @@ impl Part {
         self.plan.columns().into_iter().filter(|column| wanted.contains(column)).collect()
     }
 
-    pub fn narrowed(self, wanted: &Wanted) -> Part {
+    pub fn narrowed(self, wanted: &Wanted) -> PlacedPlan {
         let columns = self.columns_among(wanted);
         self.map(|plan| plan.keep(columns))
     }
 
     /// A copy that can stand beside the original, and what it calls these columns.
-    pub fn renumbered(self, columns: &[Column], fresh: &mut Fresh) -> (Part, Vec<Column>) {
+    pub fn renumbered(self, columns: &[Column], fresh: &mut Fresh) -> (PlacedPlan, Vec<Column>) {
         let plan = self.plan.keep(columns.to_vec()).renumbered(fresh);
         let own = plan.columns();
         let renamed = |key: Key| Some(Key { column: own[columns.iter().position(|c| *c == key.column)?], ..key });
         let keys = self.keys.map(|keys| keys.into_iter().filter_map(renamed).collect());
-        (Part { plan, keys }, own)
+        (PlacedPlan { plan, keys }, own)
     }
 
     /// The union of parts, each with its own names for the `columns`. Replicated parts among sharded ones go to the first
     /// shard, or each shard would have their rows.
-    pub fn union(parts: Vec<(Part, Vec<Column>)>, columns: Vec<Column>) -> Part {
+    pub fn union(parts: Vec<(PlacedPlan, Vec<Column>)>, columns: Vec<Column>) -> PlacedPlan {
         let key = |(place, column): (usize, &Column)| {
             let mut splits = parts.iter().map(|(part, own)| part.key(&own[place].into()).map(|key| &key.split));
             Some(Key { column: *column, split: splits.try_fold(vec![], |all, split| Some(merged(&all, split?)))? })
         };
         let sharded = parts.iter().any(|(part, _)| !part.is_replicated());
         let keys = sharded.then(|| columns.iter().enumerate().filter_map(key).collect());
-        let branch = |(part, own): (Part, Vec<Column>)| {
+        let branch = |(part, own): (PlacedPlan, Vec<Column>)| {
             let part = if sharded && part.is_replicated() { part.in_first_shard(vec![]) } else { part };
             part.plan.keep(own)
         };
-        Part { plan: Plan::Union { inputs: parts.into_iter().map(branch).collect(), columns }, keys }
+        PlacedPlan { plan: Plan::Union { inputs: parts.into_iter().map(branch).collect(), columns }, keys }
     }
 
     /// A replicated part as a sharded one. The caller knows which `keys` that makes true.
-    pub fn in_first_shard(self, keys: Vec<Key>) -> Part {
+    pub fn in_first_shard(self, keys: Vec<Key>) -> PlacedPlan {
         let first = Plan::Scan { source: Source::FirstShard, columns: vec![] };
-        Part { plan: self.plan.join(JoinKind::Semi, first, vec![]), keys: Some(keys) }
+        PlacedPlan { plan: self.plan.join(JoinKind::Semi, first, vec![]), keys: Some(keys) }
     }
 
     /// A replicated part as one that is sharded by this column. Every shard computes it, and keeps its own rows.
-    pub fn in_own_shards(self, column: Column, fresh: &mut Fresh) -> Result<Part> {
+    pub fn in_own_shards(self, column: Column, fresh: &mut Fresh) -> Result<PlacedPlan> {
         let [least, greatest] = [(); 2].map(|()| fresh.column(Type::Int8));
         let own = Plan::Scan { source: Source::OwnHashes, columns: vec![(0, least), (1, greatest)] };
         let hash = Expr::Call { function: Function::Hash, args: vec![column.into()], ty: Type::Int8 };
@@ -120,7 +120,10 @@ impl Part {
             Expr::call(Function::GreaterOrEqual, vec![hash.clone(), least.into()])?,
             Expr::call(Function::LessOrEqual, vec![hash, greatest.into()])?,
         ];
-        Ok(Part { plan: self.plan.join(JoinKind::Semi, own, on), keys: Some(vec![Key { column, split: vec![] }]) })
+        Ok(PlacedPlan {
+            plan: self.plan.join(JoinKind::Semi, own, on),
+            keys: Some(vec![Key { column, split: vec![] }]),
+        })
     }
 
     pub fn distribution(&self, columns: &[Column]) -> Distribution {

@@ -2,16 +2,19 @@
 
 use exact::{Column, Result};
 
-use super::part::{Part, heavy_and_light};
+use super::part::{PlacedPlan, heavy_and_light};
 use super::{Planner, Wanted};
 use crate::estimate::Estimate;
 use crate::{Plan, Window};
 
 impl Planner<'_> {
     /// The window over `rows`, of whose columns it reads or hands on those that are `wanted`.
-    pub(super) fn window(&mut self, rows: &Plan, window: &Window, wanted: &Wanted) -> Result<Part> {
+    pub(super) fn window(&mut self, rows: &Plan, window: &Window, wanted: &Wanted) -> Result<PlacedPlan> {
         let input = self.part(rows, wanted, None)?;
-        let local = |part: Part| part.map(|input| input.window(window.clone()));
+        let local = |part: PlacedPlan| part.map(|input| input.window(window.clone()));
+        if let Some(home) = self.home_away(&input, &window.partition) {
+            return Ok(local(self.shuffle(input.narrowed(wanted), home)));
+        }
         let keys = window.partition.iter().filter_map(|key| input.key(&(*key).into()));
         match keys.min_by_key(|key| key.split.len()).cloned() {
             _ if input.is_replicated() => Ok(local(input)),

@@ -7,7 +7,9 @@ use crate::random::Random;
 use crate::sql::{Capture, Form, Query, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
-const CHANGES_A_CASE: usize = 4;
+const CHANGES_A_CASE: usize = 8;
+/// The share of cases with changes whose thresholds are shrunk in any case, so that refreshes follow what changed.
+const SHRUNK_PERCENT: u32 = 80;
 const REQUESTS_BETWEEN_CHANGES: usize = 6;
 const WHY_NOT_PERCENT: u32 = 40;
 
@@ -84,13 +86,13 @@ impl Case {
         Case { tables, capture, why_not, settings, requests, spelling, changes: vec![] }
     }
 
-    /// The same case, with the statements of some of its scenarios as real changes.
-    pub fn with_changes(mut self) -> Case {
-        let later = self.requests.split_off(self.requests.len() - CHANGES_A_CASE);
-        let changes = later
-            .iter()
-            .map(|request| request.statements().iter().filter(|it| it.table().is_some()).cloned().collect());
-        self.changes = changes.filter(|statements: &Vec<_>| !statements.is_empty()).collect();
+    /// The same case, with real changes to its tables, whether or not its capture declares their like.
+    pub fn with_changes(mut self, seed: u64) -> Case {
+        let mut random = Random::new(!seed);
+        self.changes = (0..CHANGES_A_CASE).map(|_| random.changes(&self.tables, &self.capture)).collect();
+        if random.chance(SHRUNK_PERCENT) && !self.settings.iter().any(|setting| setting.contains("shrink")) {
+            self.settings.push(*random.pick(&["SET shrink_thresholds = 1000", "SET shrink_thresholds = 10000"]));
+        }
         self.requests.truncate(REQUESTS_BETWEEN_CHANGES);
         self
     }

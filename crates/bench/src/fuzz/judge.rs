@@ -97,7 +97,9 @@ fn other_trailing_zeros(
         return Ok(Verdict::SameRows);
     }
     let mut unexplained = ours.columns_spelled_otherwise(theirs);
-    for rerun in reference.with_other_plans(case, request)? {
+    let reversed = reference.with_capture_reversed(case, request)?;
+    let reversed = reversed.filter(|rerun| rerun.as_ref().is_ok_and(|rows| rows.equals(theirs, false)));
+    for rerun in reference.with_other_plans(case, request)?.into_iter().chain(reversed) {
         if let Ok(other) = &rerun {
             unexplained = &unexplained - &other.columns_spelled_otherwise(theirs);
         }

@@ -20,7 +20,7 @@ pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;
 use trial::{Check, Trial};
-pub use trial::{Step, WAYS};
+pub use trial::{REFRESH_WAYS, Step, WAYS};
 
 use crate::Campaign;
 
@@ -46,7 +46,7 @@ pub struct Report {
     pub cases: u64,
     /// How often each verdict was given, and the first seed that got it.
     pub verdicts: BTreeMap<(Step, Verdict), (u64, u64)>,
-    /// How many scenarios with the same rows took each of [`WAYS`].
+    /// How many scenarios with the same rows took each of [`WAYS`], and how many refreshes each of [`REFRESH_WAYS`].
     pub ways: BTreeMap<&'static str, u64>,
     shrunk: BTreeMap<(Step, Verdict), usize>,
 }
@@ -58,7 +58,7 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
     campaign.deal(|seeds| {
         let mut trial = Trial::new(&campaign.binary, campaign.nodes, &oracle)?;
         for seed in seeds {
-            let case = if options.with_changes { Case::new(seed).with_changes() } else { Case::new(seed) };
+            let case = if options.with_changes { Case::new(seed).with_changes(seed) } else { Case::new(seed) };
             let checks = trial.run(&case).with_context(|| format!("seed {seed}"))?;
             let shown = report.lock().record(seed, checks, options);
             if let Some(check) = shown {

@@ -73,16 +73,52 @@ pub fn other_plans(tables: &[Table]) -> impl Iterator<Item = String> {
     PLANNER_SETTINGS.iter().map(|settings| settings.to_string()).chain(reorderings)
 }
 
-/// The query with the branches of its unions the other way round, as a parallel plan may read them.
-pub fn with_unions_reversed(mut query: Query) -> Query {
+/// Other ways to write the query, which mean the same.
+pub fn rewritten(query: &Query) -> [Query; 2] {
+    [with_unions_reversed, with_totals_sorted_apart].map(|rewrite| at_every_depth(query.clone(), rewrite))
+}
+
+fn at_every_depth(mut query: Query, rewrite: fn(Query) -> Query) -> Query {
     for (_, definition) in &mut query.with {
-        *definition = with_unions_reversed(std::mem::take(definition));
+        *definition = at_every_depth(std::mem::take(definition), rewrite);
     }
     for relation in query.selects.iter_mut().flat_map(|select| &mut select.from) {
         if let Source::Query(inner) = &mut relation.source {
-            *inner = with_unions_reversed(std::mem::take(inner));
+            *inner = at_every_depth(std::mem::take(inner), rewrite);
         }
     }
+    rewrite(query)
+}
+
+/// PostgreSQL 15 leaves a key out of a sort if a condition makes it constant, or equal to an earlier one. It forgets that
+/// the totals of grouping sets have NULL there. From outside a subquery it cannot see such conditions.
+fn with_totals_sorted_apart(mut query: Query) -> Query {
+    if let [select] = &mut query.selects[..]
+        && select.grouping_sets.is_some()
+        && select.distinct_on.is_empty()
+    {
+        let no_limit = Some(Expr::literal(Kind::Integer, "NULL"));
+        *select = all_of(Query { limit: no_limit, ..Query::of(std::mem::take(select)) });
+    }
+    query
+}
+
+fn all_of(query: Query) -> Select {
+    let items = vec![Item { expr: Expr::literal(Kind::Integer, "*"), alias: None }];
+    Select { items, from: vec![Relation::new(Source::Query(query), "whole".into())], ..Select::default() }
+}
+
+/// The query with the rows of its first `WITH`, which is the capture, the other way round. Their order is no promise to
+/// a `GROUP BY` above, which may sort them again.
+pub fn with_capture_reversed(query: &Query) -> Option<String> {
+    let mut outer = query.clone();
+    let (name, capture) = (!outer.with.is_empty()).then(|| outer.with.remove(0))?;
+    let reversed = format!("SELECT * FROM ({capture}) whole ORDER BY row_number() OVER () DESC");
+    Some(format!("WITH {name} AS MATERIALIZED ({reversed}) ({outer})"))
+}
+
+/// The query with the branches of its union the other way round, as a parallel plan may read them.
+fn with_unions_reversed(mut query: Query) -> Query {
     if query.set_operator.is_none_or(|operator| operator.contains("UNION"))
         && let [first, .., last] = &mut query.selects[..]
     {

@@ -96,15 +96,26 @@ impl Reference {
     pub fn with_other_plans(&mut self, case: &Case, request: &Request) -> Result<Vec<Outcome>> {
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
-        let reversed = (String::new(), plans::with_unions_reversed(query.clone()));
+        let rewritten = plans::rewritten(&query).map(|query| (String::new(), query));
         let mut reruns = vec![];
-        for (preparation, query) in plans::other_plans(&case.tables).map(|sql| (sql, query.clone())).chain([reversed]) {
+        for (preparation, query) in plans::other_plans(&case.tables).map(|sql| (sql, query.clone())).chain(rewritten) {
             self.begin_after(request.statements())?;
             self.connection.execute(&preparation)?;
             reruns.push(self.connection.run(&query.to_string())?);
             self.connection.execute("ROLLBACK")?;
         }
         Ok(reruns)
+    }
+
+    /// What the request gives if the outer query meets the capture's rows last to first. Only its digits may be compared.
+    pub fn with_capture_reversed(&mut self, case: &Case, request: &Request) -> Result<Option<Outcome>> {
+        let mut query = case.rerun(request);
+        case.capture.fill_parameters(&mut query, request.statements());
+        let Some(sql) = plans::with_capture_reversed(&query) else { return Ok(None) };
+        self.begin_after(request.statements())?;
+        let outcome = self.connection.run(&sql)?;
+        self.connection.execute("ROLLBACK")?;
+        Ok(Some(outcome))
     }
 
     /// The codes of the errors that the statement at this place raises on any one row, after those before it.

@@ -57,10 +57,10 @@ struct Walk(usize);
 /// Ends the walk.
 struct Simplified;
 
-type Step = Result<(), Simplified>;
+type Shrunk = Result<(), Simplified>;
 
 impl Walk {
-    fn offer(&mut self, applies: bool, simplify: impl FnOnce()) -> Step {
+    fn offer(&mut self, applies: bool, simplify: impl FnOnce()) -> Shrunk {
         if applies && self.0 == 0 {
             simplify();
             return Err(Simplified);
@@ -69,15 +69,15 @@ impl Walk {
         Ok(())
     }
 
-    fn drop_one<T>(&mut self, list: &mut Vec<T>, min_len: usize) -> Step {
+    fn drop_one<T>(&mut self, list: &mut Vec<T>, min_len: usize) -> Shrunk {
         (0..list.len()).rev().try_for_each(|place| self.offer(list.len() > min_len, || drop(list.remove(place))))
     }
 
-    fn clear<T>(&mut self, option: &mut Option<T>) -> Step {
+    fn clear<T>(&mut self, option: &mut Option<T>) -> Shrunk {
         self.offer(option.is_some(), || *option = None)
     }
 
-    fn case(&mut self, case: &mut Case) -> Step {
+    fn case(&mut self, case: &mut Case) -> Shrunk {
         for request in &mut case.requests {
             if let Request::Scenario { statements, outer } = request {
                 self.drop_one(statements, 0)?;
@@ -126,7 +126,7 @@ impl Walk {
         Ok(())
     }
 
-    fn statement(&mut self, statement: &mut Statement) -> Step {
+    fn statement(&mut self, statement: &mut Statement) -> Shrunk {
         if let Some(filter) = statement.filter_mut() {
             self.drop_one(filter, 0)?;
             filter.iter_mut().try_for_each(|condition| self.expr(condition))?;
@@ -141,7 +141,7 @@ impl Walk {
         }
     }
 
-    fn query(&mut self, query: &mut Query) -> Step {
+    fn query(&mut self, query: &mut Query) -> Shrunk {
         self.drop_one(&mut query.selects, 1)?;
         self.clear(&mut query.set_operator)?;
         self.drop_one(&mut query.with, 0)?;
@@ -166,7 +166,7 @@ impl Walk {
         query.with.iter_mut().try_for_each(|(_, query)| self.query(query))
     }
 
-    fn select(&mut self, select: &mut Select) -> Step {
+    fn select(&mut self, select: &mut Select) -> Shrunk {
         self.drop_one(&mut select.filter, 0)?;
         self.drop_one(&mut select.having, 0)?;
         self.clear(&mut select.grouping_sets)?;
@@ -183,7 +183,7 @@ impl Walk {
         select.exprs_mut().try_for_each(|expr| self.expr(expr))
     }
 
-    fn expr(&mut self, expr: &mut Expr) -> Step {
+    fn expr(&mut self, expr: &mut Expr) -> Shrunk {
         for part in expr.parts().into_iter().skip(1).cloned().collect::<Vec<_>>() {
             // An untyped literal would take its type from where it lands, so only what has its own moves up.
             self.offer(part.kind == expr.kind && !matches!(part.form, Form::Literal(_)), || *expr = part)?;

@@ -17,6 +17,9 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
 pub const WAYS: [&str; 6] = ["Read directly", "Factorised", "Corrected", "rerun", "term executor", "table executor"];
+/// Likewise, what the notices of a refresh say.
+pub const REFRESH_WAYS: [&str; 7] =
+    ["afresh", "from what changed", "extended", "relabelled", "corrected", "swapped", "recomputed"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
@@ -46,7 +49,7 @@ pub struct Check {
     pub got: Outcome,
     pub expected: Expected,
     pub verdict: Verdict,
-    /// Which of [`WAYS`] gave the answer.
+    /// Which of [`WAYS`] gave the answer, or which of [`REFRESH_WAYS`] followed the change.
     pub ways: Vec<&'static str>,
     /// The changes and refreshes that came between the capture and the request.
     pub history: Vec<String>,
@@ -169,7 +172,14 @@ impl Trial {
             }
         }
         let refresh = format!("REFRESH CAPTURE {}", case.capture.name);
+        self.connections.iter_mut().for_each(|connection| connection.notices.clear());
         let refreshed = self.send(&refresh);
+        if let (Ok(_), Some(connection), Some(change)) =
+            (&refreshed, self.connections.first(), checks.iter_mut().rfind(|check| check.step == Step::Change))
+        {
+            let is_told = |way: &&&str| connection.notices.iter().any(|notice| notice.contains(*way));
+            change.ways.extend(REFRESH_WAYS.iter().filter(is_told));
+        }
         self.history.push(refresh);
         if let Err(failure) = &refreshed {
             // As at its creation, it may be only the relaxed query that fails. Then the capture must do without.

@@ -9,10 +9,16 @@ use super::setup::{connect, timed};
 const NAME: &str = "timed";
 
 /// Runs the plain query and the capture without and with `WHY NOT`, in turn, and tells the medians and the extremes.
-pub fn time_captures(target: &Target, runs: usize, only: &[String], mut say: impl FnMut(String)) -> Result<()> {
+pub fn time_captures(
+    target: &Target,
+    workload: &Workload,
+    runs: usize,
+    only: &[String],
+    mut say: impl FnMut(String),
+) -> Result<()> {
     let mut connection = connect(target)?;
     let drop = format!("DROP CAPTURE IF EXISTS {NAME}");
-    for capture in Workload::larkspur().captures.iter().filter(|c| only.is_empty() || only.contains(&c.name)) {
+    for capture in workload.captures.iter().filter(|c| only.is_empty() || only.contains(&c.name)) {
         let without = Capture { questions: vec![], ..capture.clone() };
         let mut statements = vec![capture.rerun(&[]).query, without.create(NAME)];
         statements.extend((!capture.questions.is_empty()).then(|| capture.create(NAME)));

@@ -13,6 +13,8 @@ use crate::{Answer, Connection};
 
 /// The speed-up that marks the scenarios which a small merged level serves.
 const EVERYDAY_SPEEDUP: u32 = 200;
+/// The group of all that is asked of captures that are not Larkspur's own.
+const ADDED: &str = "added";
 const EVERY_TERM: &str = "touch_every_term";
 
 struct Class<'a> {
@@ -54,6 +56,7 @@ impl<'a> Mix<'a> {
         let scenarios = workload.traffic().map(|(capture, scenario)| Class {
             name: format!("{}.{}", capture.name, scenario.name),
             group: match () {
+                _ if capture.is_added => ADDED,
                 _ if scenario.speedup == Some(EVERYDAY_SPEEDUP) => "everyday",
                 _ if scenario.name == EVERY_TERM => "every_term",
                 _ => "others",
@@ -66,7 +69,7 @@ impl<'a> Mix<'a> {
         let questions = workload.captures.iter().flat_map(|capture| {
             capture.questions.iter().map(move |question| Class {
                 name: format!("{}.{}", capture.name, question.name),
-                group: "why_not",
+                group: if capture.is_added { ADDED } else { "why_not" },
                 weight: f64::from(Workload::QUESTIONS_WEIGHT) / question_count as f64,
                 capture,
                 topic: Topic::Question(question),
@@ -82,7 +85,7 @@ impl<'a> Mix<'a> {
 
     pub fn draw(&self, rng: &mut impl Rng) -> Request {
         let Class { name, group, capture, topic, .. } = &self.classes[self.weights.sample(rng)];
-        let copy = copy_name(&capture.name, rng.random_range(0..self.copies));
+        let copy = copy_name(&capture.name, if capture.is_added { 0 } else { rng.random_range(0..self.copies) });
         let (sql, right) = match topic {
             Topic::Scenario(scenario) => {
                 let statements = scenario.draw(&self.generator, rng);

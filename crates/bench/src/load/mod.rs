@@ -36,9 +36,10 @@ const SPARE_CAPTURE: &str = "being_made";
 const CAPTURE_POLL: Duration = Duration::from_millis(500);
 
 pub struct Options {
+    pub workload: Workload,
     /// The data that the tables were filled with.
     pub generator: Generator,
-    /// How many copies of each capture are stored.
+    /// How many copies of each of Larkspur's own captures are stored. An added one has a single copy.
     pub copies: usize,
     pub pattern: Pattern,
     pub duration: Duration,
@@ -56,6 +57,7 @@ pub struct Run {
     /// Of the nodes that could be asked both before and after, and how many those are.
     pub cpu: (Duration, usize),
     pub captures_made: usize,
+    workload: Workload,
     kept: Vec<Kept>,
 }
 
@@ -72,8 +74,8 @@ pub fn run(target: &Target, options: &Options) -> Result<Run> {
 
 /// The same, calling `meanwhile` once every analyst is connected and has begun.
 pub fn run_beside(target: &Target, options: &Options, meanwhile: impl FnOnce()) -> Result<Run> {
-    let workload = Workload::larkspur();
-    let mix = Mix::new(&workload, options)?;
+    let workload = &options.workload;
+    let mix = Mix::new(workload, options)?;
     let pool = (0..options.pattern.connections()).map(|number| Analyst::connect(target, options.seed, number));
     let pool = pool.collect::<Result<Vec<_>>>()?;
     let cpu_before = target.cpu_times();
@@ -106,7 +108,7 @@ pub fn run_beside(target: &Target, options: &Options, meanwhile: impl FnOnce()) 
     };
     let captures_made = std::thread::scope(|scope| {
         pool.into_iter().for_each(|analyst| drop(scope.spawn(|| work(analyst))));
-        let capture = || keep_capturing(target, &workload, options.seed, start + options.duration);
+        let capture = || keep_capturing(target, workload, options.seed, start + options.duration);
         let capturing = options.capturing.then(|| scope.spawn(capture));
         meanwhile();
         capturing.map_or(Ok(0), |capturing| capturing.join().expect("capturing does not panic"))
@@ -116,16 +118,15 @@ pub fn run_beside(target: &Target, options: &Options, meanwhile: impl FnOnce()) 
         cpu_before.into_iter().zip(target.cpu_times()).filter_map(|(before, after)| after?.checked_sub(before?));
     let cpu = spent.fold((Duration::ZERO, 0), |(sum, nodes), spent| (sum + spent, nodes + 1));
     let kept = kept.into_inner().into_values().flatten().collect();
-    Ok(Run { samples: samples.into_inner(), cpu, captures_made, kept })
+    Ok(Run { samples: samples.into_inner(), cpu, captures_made, workload: workload.clone(), kept })
 }
 
 impl Run {
     /// Compares the kept answers with reruns, and returns how many they were. One wrong answer is an error.
     pub fn check(&self, target: &Target) -> Result<usize> {
-        let workload = Workload::larkspur();
         let mut connection = target.connect_any()?;
         for Kept { request, answer, .. } in &self.kept {
-            if let Some(expected) = request.contradiction(answer, &workload, &mut connection)? {
+            if let Some(expected) = request.contradiction(answer, &self.workload, &mut connection)? {
                 bail!("a wrong answer to {}\n{answer}\nexpected:\n{expected}", request.sql);
             }
         }
@@ -158,7 +159,9 @@ fn keep(
 fn keep_capturing(target: &Target, workload: &Workload, seed: u64, end: Instant) -> Result<usize> {
     let mut made = 0;
     let mut analyst = Analyst::connect(target, seed, usize::MAX)?;
-    for capture in workload.captures.iter().cycle().take_while(|_| Instant::now() < end) {
+    for capture in
+        workload.captures.iter().filter(|capture| !capture.is_added).cycle().take_while(|_| Instant::now() < end)
+    {
         let sql = capture.create(SPARE_CAPTURE).replacen("CREATE", "CREATE OR REPLACE", 1);
         match analyst.ask_until(&sql, end).0 {
             Ok(_) => made += 1,

@@ -24,13 +24,19 @@ pub fn fill_tables(target: &Target, generator: &Generator, mut say: impl FnMut(S
 }
 
 /// Replaces the captures named in `only`, or all. Each baseline must equal the plain query's answer.
-pub fn capture_all(target: &Target, copies: usize, only: &[String], mut say: impl FnMut(String)) -> Result<()> {
+pub fn capture_all(
+    target: &Target,
+    workload: &Workload,
+    copies: usize,
+    only: &[String],
+    mut say: impl FnMut(String),
+) -> Result<()> {
     let mut connection = connect(target)?;
-    for capture in Workload::larkspur().captures.iter().filter(|c| only.is_empty() || only.contains(&c.name)) {
+    for capture in workload.captures.iter().filter(|c| only.is_empty() || only.contains(&c.name)) {
         let (plain, heaps) = target.watching_heaps(|| timed(&mut connection, &capture.rerun(&[]).query));
         let (expected, plain_s) = plain?;
         say(format!("plain {:<19}{plain_s:>8.2} s  {} rows  {heaps}", capture.name, expected.rows.len()));
-        for name in (0..copies).map(|copy| copy_name(&capture.name, copy)) {
+        for name in (0..if capture.is_added { 1 } else { copies }).map(|copy| copy_name(&capture.name, copy)) {
             connection.execute(&format!("DROP CAPTURE IF EXISTS {name}"))?;
             let (made, heaps) = target.watching_heaps(|| timed(&mut connection, &capture.create(&name)));
             let (took_s, notice) = (made?.1, connection.notices.pop().unwrap_or_default());

@@ -102,6 +102,9 @@ impl Random {
             (1, Type::Smallint),
             (5, Type::Text),
             (1, Type::Varchar(4)),
+            (1, Type::Char(4)),
+            (1, Type::Uuid),
+            (1, Type::Time),
             (2, Type::Boolean),
             (2, Type::Date),
             (2, Type::Timestamp),
@@ -129,10 +132,12 @@ impl Random {
             }
             Type::Text if self.chance(20) => format!("'w{}'", self.between(0..=400)),
             Type::Text => format!("'{}'", self.pick(WORDS)),
-            Type::Varchar(chars) => {
+            Type::Varchar(chars) | Type::Char(chars) => {
                 let fitting: Vec<_> = WORDS.iter().filter(|word| word.len() <= chars).collect();
                 format!("'{}'", self.pick(&fitting))
             }
+            Type::Uuid => format!("UUID '{}'", format!("{:02X}", self.between(0..=12) * 21).repeat(16)),
+            Type::Time => format!("TIME '{}'", self.pick(TIMES)),
             Type::Date => format!("DATE '{}'", self.pick(DATES)),
             Type::Timestamp => format!("TIMESTAMP '{} {}'", self.pick(DATES), self.pick(TIMES)),
         }

@@ -101,7 +101,7 @@ impl Random {
             Kind::Number => Type::Numeric { precision: 20, scale: 6 },
             Kind::Date => Type::Date,
             Kind::Timestamp => Type::Timestamp,
-            Kind::Boolean | Kind::Text | Kind::Interval => return None,
+            Kind::Boolean | Kind::Text | Kind::Time | Kind::Uuid | Kind::Interval => return None,
         };
         let bound = if self.chance(25) {
             self.bound_with_synonyms(expr.kind, &samples)?
@@ -149,6 +149,8 @@ impl Random {
             Kind::Text => Type::Text,
             Kind::Date => Type::Date,
             Kind::Timestamp => Type::Timestamp,
+            Kind::Time => Type::Time,
+            Kind::Uuid => Type::Uuid,
             Kind::Interval => Type::Interval,
         };
         if self.chance(2) {

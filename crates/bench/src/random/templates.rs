@@ -1,7 +1,7 @@
 //! The operators, functions and aggregates that queries are made of, each with its weight.
 //!
 //! A hole's letter gives its argument's kind: `b`oolean, `i`nteger, `n`umber, `t`ext, `d`ate, time`s`tamp,
-//! inter`v`al, or `x` for the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
+//! inter`v`al, time `o`f day, `u`uid, or `x` for the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
 
 use crate::sql::Kind;
 
@@ -38,6 +38,7 @@ const BOOLEAN: Templates = &[
     (1, "({d} <= {s})"),
     (2, "({i} % 2 = 0)"),
     (1, "({s} - {s} < {v})"),
+    (1, "(CAST({s} AS time) >= {o})"),
     // A quoted literal among values of several types: which of them it is read as decides the outcome.
     (1, "({d} IN ('2024-03-01 08:30', {s}))"),
     (1, "({d} NOT IN ({s}, '2024-01-31 12:00', '2024-02-29 08:30', {d}))"),
@@ -104,6 +105,7 @@ const NUMBER: Templates = &[
     (1, "extract(month FROM {s})"),
     (1, "extract(dow FROM {d})"),
     (1, "extract(second FROM {s})"),
+    (1, "extract(hour FROM {o})"),
 ];
 
 pub(super) const POLYNOMIAL: Templates = &[
@@ -133,6 +135,8 @@ const TEXT: Templates = &[
     (1, "concat({t}, '-', {i})"),
     (1, "split_part({t}, ' ', 1)"),
     (1, "CAST({t} AS varchar(2))"),
+    (1, "CAST({t} AS char(3))"),
+    (1, "CAST({u} AS text)"),
     (1, "CAST({i} AS text)"),
     (1, "CAST({n} AS text)"),
     (1, "CAST({d} AS text)"),
@@ -161,7 +165,12 @@ const TIMESTAMP: Templates = &[
     (1, "({s} AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'America/New_York')"),
     (2, "({s} + {v})"),
     (1, "({d} - {v})"),
+    (1, "({d} + {o})"),
 ];
+
+const TIME: Templates = &[(2, "CAST({s} AS time)"), (1, "({o} + INTERVAL '90 minutes')"), (1, "({o} - {v})")];
+
+const UUID: Templates = &[(1, "CAST(md5({t}) AS uuid)")];
 
 const INTERVAL: Templates = &[(2, "({v} + {v})"), (1, "({v} * 2)"), (1, "(- {v})")];
 
@@ -211,6 +220,7 @@ pub(super) const AGGREGATES: &[(u32, (Kind, &str))] = &[
     (1, (Kind::Text, "max(DISTINCT {t})")),
     (1, (Kind::Date, "max({d})")),
     (1, (Kind::Timestamp, "min({s})")),
+    (1, (Kind::Time, "max({o})")),
     (2, (Kind::Number, "percentile_disc(0.5) WITHIN GROUP (ORDER BY {n})")),
     (1, (Kind::Integer, "percentile_disc(0.9) WITHIN GROUP (ORDER BY {i} DESC)")),
     (1, (Kind::Integer, "mode() WITHIN GROUP (ORDER BY {i})")),
@@ -226,6 +236,8 @@ pub(super) fn returning(kind: Kind) -> Templates {
         Kind::Text => TEXT,
         Kind::Date => DATE,
         Kind::Timestamp => TIMESTAMP,
+        Kind::Time => TIME,
+        Kind::Uuid => UUID,
         Kind::Interval => INTERVAL,
     }
 }
@@ -238,6 +250,8 @@ pub(super) fn kind_of_hole(hole: &str, result: Kind) -> Kind {
         "t" => Kind::Text,
         "d" => Kind::Date,
         "s" => Kind::Timestamp,
+        "o" => Kind::Time,
+        "u" => Kind::Uuid,
         "v" => Kind::Interval,
         _ => result,
     }

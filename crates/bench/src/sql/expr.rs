@@ -18,6 +18,8 @@ pub enum Kind {
     Text,
     Date,
     Timestamp,
+    Time,
+    Uuid,
     /// Only constants and parameters have it.
     Interval,
 }

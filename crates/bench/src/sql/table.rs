@@ -23,6 +23,9 @@ pub enum Type {
     AnyNumeric,
     Text,
     Varchar(usize),
+    Char(usize),
+    Uuid,
+    Time,
     Date,
     Timestamp,
     Interval,
@@ -55,7 +58,9 @@ impl Type {
             Type::Boolean => Kind::Boolean,
             Type::Smallint | Type::Integer | Type::Bigint => Kind::Integer,
             Type::Numeric { .. } | Type::AnyNumeric => Kind::Number,
-            Type::Text | Type::Varchar(_) => Kind::Text,
+            Type::Text | Type::Varchar(_) | Type::Char(_) => Kind::Text,
+            Type::Uuid => Kind::Uuid,
+            Type::Time => Kind::Time,
             Type::Date => Kind::Date,
             Type::Timestamp => Kind::Timestamp,
             Type::Interval => Kind::Interval,
@@ -69,6 +74,7 @@ impl fmt::Display for Type {
             Type::Numeric { precision, scale } => write!(f, "numeric({precision},{scale})"),
             Type::AnyNumeric => f.write_str("numeric"),
             Type::Varchar(chars) => write!(f, "varchar({chars})"),
+            Type::Char(chars) => write!(f, "char({chars})"),
             other => f.write_str(&format!("{other:?}").to_lowercase()),
         }
     }

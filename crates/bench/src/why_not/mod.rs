@@ -20,6 +20,7 @@ use crate::{Answer, Campaign, Connection, Outcome, Service};
 
 /// Further operators are pinned with `EXCEPT`.
 const MAX_FREE_OPERATORS: usize = 6;
+const CHANGES_A_CASE: usize = 2;
 const SCENARIOS_A_CASE: usize = 3;
 /// How the message starts for the one kind of query that can be captured, but not with `WHY NOT`.
 const KNOWN_REFUSAL: &str = "relaxing a group key's subquery";
@@ -43,7 +44,9 @@ pub enum Verdict {
 pub type Tally = BTreeMap<Verdict, [u64; 2]>;
 
 /// Runs every seed, and passes each difference to `found` with its seed, as a script for psql.
-pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<Tally> {
+///
+/// `with_changes`, each capture is made from other rows, and comes to the case's own by a refresh.
+pub fn run(campaign: &Campaign, with_changes: bool, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<Tally> {
     let oracle = Oracle::start()?;
     let tally = Mutex::new(Tally::new());
     campaign.deal(|seeds| {
@@ -52,6 +55,9 @@ pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync
         postgres.execute(SETTINGS)?;
         for seed in seeds {
             let mut trial = Trial::new(seed, service.connect(seed as usize % campaign.nodes)?, &tally);
+            if with_changes {
+                trial.plan_changes();
+            }
             let context = || format!("seed {seed}\n{}", service.log_tail());
             if let Some(difference) = trial.run(&mut postgres).with_context(context)? {
                 found(seed, format!("-- {}\n{};\n", difference.replace('\n', "\n-- "), trial.script.join(";\n")))?;
@@ -69,6 +75,8 @@ struct Trial<'a> {
     names: Vec<String>,
     /// What leads up to the latest question.
     script: Vec<String>,
+    /// Transactions that take the tables away from the case's rows. None unless the capture is to be refreshed.
+    changes: Vec<String>,
     tally: &'a Mutex<Tally>,
 }
 
@@ -81,7 +89,38 @@ impl<'a> Trial<'a> {
             item.alias.get_or_insert(format!("output{place}"));
         }
         let names = operators::operators(&case.capture.query);
-        Trial { case, random: Random::new(!seed), ours, names, script: Vec::new(), tally }
+        Trial { case, random: Random::new(!seed), ours, names, script: Vec::new(), changes: Vec::new(), tally }
+    }
+
+    fn plan_changes(&mut self) {
+        self.case.settings.insert(0, "SET shrink_thresholds = 1000");
+        let Case { tables, capture, .. } = &self.case;
+        self.changes = (0..CHANGES_A_CASE).map(|_| self.random.changes(tables, capture).iter().join("; ")).collect();
+    }
+
+    /// Makes the capture, by way of the changes if there are any.
+    fn create(&mut self, create: String) -> Result<Outcome> {
+        let tables = Vec::from_iter(self.case.tables.iter().map(|table| table.name.clone()));
+        let each = |sql: &dyn Fn(&str) -> String| tables.iter().map(|table| sql(table)).join("; ");
+        if self.changes.is_empty() {
+            return self.send(create);
+        }
+        self.send(each(&|table| format!("CREATE TABLE saved_{table} AS SELECT * FROM {table}")))??;
+        for change in self.changes.clone() {
+            // One that fails changes nothing.
+            _ = self.send(change)?;
+        }
+        let created = self.send(create.clone())?;
+        self.send(each(&|it| {
+            format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM saved_{it}; DROP TABLE saved_{it}")
+        }))??;
+        self.send(if created.is_ok() { format!("REFRESH CAPTURE {}", self.case.capture.name) } else { create })
+    }
+
+    fn send(&mut self, sql: String) -> Result<Outcome> {
+        let outcome = self.ours.run(&sql);
+        self.script.push(sql);
+        outcome
     }
 
     /// The first difference, if there is one.
@@ -116,8 +155,8 @@ impl<'a> Trial<'a> {
         let capture = self.case.capture.clone();
         let allow = capture.allow().into_iter().chain([line]).join("; ");
         let create = format!("CREATE CAPTURE {} AS {}\nALLOW ({allow})", capture.name, capture.query);
-        self.script.push(create.clone());
-        if let Err(failure) = self.ours.run(&create)? {
+        if let Err(failure) = self.create(create)? {
+            self.ours.execute(&format!("DROP CAPTURE IF EXISTS {}", capture.name))?;
             let is_excused = failure.is_about_data() || failure.message.starts_with(KNOWN_REFUSAL);
             let is_its_own = self.ours.run(&capture.create())?.is_ok() && !is_excused;
             self.count(if is_its_own { Verdict::Difference } else { Verdict::Unjudged }, &[]);

@@ -17,6 +17,8 @@ use language::{BoundChange, Change, Declaration, Edit, Relations, Scenario, Step
 use statement::{Call, Scope};
 use tables::{Found, Kind};
 
+use super::progress::Progress;
+use crate::exposure::copies_text;
 use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
@@ -68,6 +70,9 @@ impl<'a> Database<'a> {
             }
             let change = earlier.change(step).await?;
             if self.is_captured(&change.table) {
+                if !self.call.user.is_administrator && copies_text(&change.edit) {
+                    self.check_may_copy(&change.table).boxed().await.map_err(|error| step.blame(error))?;
+                }
                 self.scenario.changes.push(change);
             } else {
                 self.other_changes.push(change);
@@ -76,6 +81,13 @@ impl<'a> Database<'a> {
             }
         }
         Ok(())
+    }
+
+    async fn check_may_copy(&self, table: &str) -> Result<()> {
+        let (found, _) = self.captured.expect("the table is a capture's");
+        let copying =
+            |error: Error| Error { message: format!("{}, whose values the statement copies", error.message), ..error };
+        self.call.check_reads_sources(&found.entry, |source| source == table).await.map_err(copying)
     }
 
     fn declaration(&self) -> Option<&'a Declaration> {
@@ -116,7 +128,7 @@ impl<'a> Database<'a> {
     async fn input(&self, name: &str) -> Result<Option<Input>> {
         match self.captured {
             Some((found, _)) if self.is_captured(name) => {
-                Ok(Some(Input::Committed(self.call.transaction.pinned(&found.entry, name).await?, 0)))
+                Ok(Some(Input::Committed(self.call.pinned(&found.entry, name).await?, 0)))
             }
             _ => Ok(self.scope.input(name)),
         }
@@ -147,8 +159,12 @@ impl<'a> Database<'a> {
     async fn count_changed(&self, edits: &Edits<'_>, place: usize) -> Result<i64> {
         let plan = edits.count_changed(place)?;
         let inputs = self.inputs(&plan).await?;
-        let rows =
-            values(self.call, self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches).await?;
+        let progress = Progress::of(self.call, &plan, &inputs);
+        let counting = async {
+            let flow = self.call.dataflow.run(plan, inputs, Executor::Tables).await?;
+            values(self.call, flow.batches).await
+        };
+        let rows = progress.report(&format!("trying the statement on {}", edits.table.name), counting).await?;
         match rows.first().and_then(|row| row.first()) {
             Some(Value::Int(count)) => Ok(*count),
             _ => Err(Error::internal("a count gave no number")),

@@ -37,11 +37,10 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
         if set.is_empty() && by.is_empty() {
             rows.push(head.iter().cloned().chain(std::iter::repeat(Value::Null)).take(fields().len()).collect());
         }
+        let shows_data = class.action != Action::Insert && call.may_read_source(&found.entry, &class.table).await;
         for (usage, position, domain) in set.into_iter().map(|(position, domain)| ("set", position, domain)).chain(by) {
             let known = match domain {
-                Domain::Any if class.action != Action::Insert => {
-                    captured(call, found, capture, class, position).await?
-                }
+                Domain::Any if shows_data => captured(call, found, capture, class, position).await?,
                 declared => Known::declared(&declared),
             };
             let column = &columns[position];

@@ -17,6 +17,12 @@ pub(super) async fn lines(call: &Call, asked: &[Asked<'_>], answered: Answered) 
     }
     let nodes = flow.report.nodes;
     lines.push(format!("{rows} rows, from {nodes} {}", if nodes == 1 { "node" } else { "nodes" }));
+    for asked in asked {
+        if !call.may_read_sources(&asked.found.entry).await {
+            lines.push("The plan is withheld: it could show values of a table that you may not read".to_owned());
+            return Ok(lines);
+        }
+    }
     for (stage, trace) in flow.report.traces.iter().enumerate() {
         lines.push(match trace {
             Some(trace) => format!("Stage {stage} on the term executor: {trace}"),
@@ -36,6 +42,9 @@ fn method_lines(asked: &Asked<'_>, method: Method) -> Vec<String> {
         Method::Terms { route, declined } => {
             let live = route.live.text(&asked.capture.declaration);
             let how = match route.strategy {
+                Strategy::Direct if route.is_borrowed => {
+                    "Read from the tables' own files, since no terms keep a column that it reads. BY would keep it"
+                }
                 Strategy::Direct => "Read directly",
                 Strategy::Factorised => "Factorised: summed up into a coarser level's terms first",
                 Strategy::Corrected => "Corrected: only the terms that change are applied to a coarser level's answer",

@@ -15,6 +15,7 @@ pub mod describe;
 mod explain;
 mod fault;
 pub mod polynomial;
+mod progress;
 mod push_down;
 mod question;
 mod rerun;
@@ -110,7 +111,9 @@ pub fn scenario_names(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf)
         needed.extend(step.relations());
         // A capture knows its own tables, also once they are dropped.
         let is_known = declarations.iter().any(|declaration| step.is_known_to(declaration));
-        needed.extend(step.table().filter(|_| !is_known).map(|table| table.text.clone()));
+        // A named scenario serves many captures, and its changes to a table matter only if something else names that.
+        let is_needed = !is_known && !step.is_from_named_scenario();
+        needed.extend(step.table().filter(|_| is_needed).map(|table| table.text.clone()));
     }
     Ok(needed)
 }

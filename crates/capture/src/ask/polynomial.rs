@@ -30,6 +30,7 @@ pub async fn show(
     limit: Option<u64>,
 ) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
+    call.check_reads_sources(&found.entry, |_| true).await?;
     let condition = condition(&mut call.binder(scope), scope, name, written)?;
     let polynomials = &capture.polynomials;
     let plan = polynomials.content.spelled(

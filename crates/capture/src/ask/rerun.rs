@@ -15,6 +15,10 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) ->
         Code::UNDECLARED => {
             Error { message: format!("{}, and {}", undeclared.message, gone.message), ..undeclared.clone() }
         }
+        Code::NOT_PERMITTED => {
+            let message = format!("{}, which a rerun would read: {}", gone.message, undeclared.message);
+            Error { code: gone.code, message, ..undeclared.clone() }
+        }
         _ => gone,
     };
     asked.database.inputs(&asked.capture.plan).await.map_err(is_gone)?;

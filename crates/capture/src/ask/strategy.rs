@@ -17,6 +17,7 @@ use statement::Call;
 
 use super::compose::{CapturePlan, compose};
 use super::database::{Database, changed_rows};
+use super::progress::Progress;
 use super::question::Asked;
 use super::rerun;
 use super::validate::validate;
@@ -111,7 +112,8 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
     }
     match asked.capture.admission(&asked.database.scenario) {
         Ok(admission) => {
-            if call.settings.counts_changes() {
+            let capture = &asked.found.entry;
+            if call.settings.counts_changes() && call.may_read_sources(capture).boxed().await {
                 asked.database.run_changes().boxed().await?;
             } else {
                 let changing_no_row = asked
@@ -121,7 +123,11 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
                     .iter()
                     .zip(admission.changing_nothing(&asked.capture.variables.content))
                     .filter(|(_, changes_no_row)| *changes_no_row);
-                changing_no_row.for_each(|(change, _)| call.notice(changed_rows(&change.table, &change.edit, 0)));
+                for (change, _) in changing_no_row.collect::<Vec<_>>() {
+                    if call.may_read_source(capture, &change.table).boxed().await {
+                        call.notice(changed_rows(&change.table, &change.edit, 0));
+                    }
+                }
             }
             let needs_validation = admission.validations().next().is_some();
             Ok(if needs_validation {
@@ -202,7 +208,12 @@ impl BoundSelect<'_> {
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
         let kept = self.keeps_plan.then(|| (plan.clone(), inputs.clone()));
-        let flow = self.run(plan, inputs, strategy).await;
+        let flow = if methods.iter().any(|method| matches!(method, Method::Rerun(_))) {
+            let progress = Progress::of(self.call, &plan, &inputs);
+            progress.report("reading the tables", self.run(plan, inputs, strategy)).boxed().await
+        } else {
+            self.run(plan, inputs, strategy).await
+        };
         Ok((flow.map(|flow| Answered { flow, methods, plan: kept }), strategy))
     }
 
@@ -228,7 +239,7 @@ impl BoundSelect<'_> {
         let is_for_terms =
             !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;
         let executor = if is_for_terms && self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        let flow = self.call.dataflow.run_or_gather(plan, inputs, executor).await?;
+        let flow = self.call.dataflow.run(plan, inputs, executor).await?;
         if plainer(strategy).is_none() {
             return Ok(flow);
         }

@@ -2,12 +2,12 @@
 
 use algebra::{Sources, Statistics};
 use cluster::Write;
-use dataflow::Stored;
+use dataflow::{Input, Stored};
 use exact::Result;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join3, try_join};
 use language::Definition;
-use provenance::{Classes, Draft, Polynomials, Subject, TermQuery, Variables, VariablesDraft};
+use provenance::{Classes, Draft, Polynomials, Subject, TermQuery, TermSink, Variables, VariablesDraft};
 use statement::{Call, Scope};
 use tables::from_cluster;
 use whynot::Purpose;
@@ -53,10 +53,24 @@ impl<'a> Pending<'a> {
 }
 
 /// The query that a definition captures.
-pub(super) fn subject<'a>(call: &Call, definition: &'a Definition, tables: &'a Sources) -> Subject<'a> {
+pub(super) fn subject<'a>(call: &Call, scope: &Scope, definition: &'a Definition, tables: &'a Sources) -> Subject<'a> {
     const NONE: &Classes = &Classes::new();
     let Definition { query, declaration, .. } = definition;
-    Subject { plan: &query.plan, declaration, tables, always: NONE, context: cost_context(call) }
+    // A lake's files are not ours to keep, and the polynomials for `WHY NOT` share the query's terms.
+    let is_ours = |input: &Input| input.relation().is_some_and(|relation| relation.external.is_none());
+    let may_borrow = definition.why_not.is_none() && scope.inputs().values().all(is_ours);
+    Subject { plan: &query.plan, declaration, tables, always: NONE, may_borrow, context: cost_context(call) }
+}
+
+/// The most bytes that the statement may store.
+pub(super) async fn budget_bytes(call: &Call) -> Result<u64> {
+    match call.settings.capture_budget() {
+        Some(bytes) => Ok(bytes),
+        None => match call.dataflow.cluster.available_bytes().await.map_err(from_cluster)? {
+            0 => Err(from_cluster(cluster::Error::DiskFull("the disks have no room for a capture".into()))),
+            bytes => Ok(bytes),
+        },
+    }
 }
 
 /// Computes a capture's artefacts, whose segments are staged under the write.
@@ -67,15 +81,9 @@ pub(super) async fn build(
     definition: &Definition,
     tables: &Sources,
 ) -> Result<Artefacts> {
-    let budget_bytes = match call.settings.capture_budget() {
-        Some(bytes) => bytes,
-        None => match call.dataflow.cluster.available_bytes().await.map_err(from_cluster)? {
-            0 => return Err(from_cluster(cluster::Error::DiskFull("the disks have no room for a capture".into()))),
-            bytes => bytes,
-        },
-    };
+    let budget_bytes = budget_bytes(call).await?;
     let builder = Builder::new(call, write, scope.inputs(), budget_bytes);
-    let subject = subject(call, definition, tables);
+    let subject = subject(call, scope, definition, tables);
     let blame = |in_why_not| move |error| over_budget(subject, error, in_why_not);
 
     let mut query = Pending::new(subject, &builder).await.map_err(blame(false))?;

@@ -2,9 +2,10 @@
 
 use algebra::{Plan, Source, Sources};
 use exact::{Code, Error, Result, Type, Value};
-use language::{Definition, Field, OperatorKind};
-use provenance::{Draft, Size, Subject, VariablesDraft};
-use statement::{Call, Rows};
+use itertools::Itertools;
+use language::{Declaration, Definition, Field, OperatorKind, Table, quote, quote_relation};
+use provenance::{Draft, Size, Subject, TableColumns, VariablesDraft};
+use statement::{Call, Rows, Scope};
 use whynot::Purpose;
 
 use super::artefacts::subject;
@@ -16,19 +17,20 @@ const HOPELESS_EXCESS: u64 = 10;
 const DEAR_FILTER_GAIN: f64 = 2.2;
 
 pub fn size_fields() -> Vec<Field> {
-    let fields = [("class", Type::Text), ("terms", Type::Int8), ("bytes", Type::Int8)];
+    let fields = [("class", Type::Text), ("terms", Type::Int8), ("bytes", Type::Int8), ("columns", Type::Text)];
     fields.into_iter().map(|(name, ty)| Field { name: name.into(), ty }).collect()
 }
 
 /// Estimates for each class if it were the only one, and for all of them. `WHY NOT` comes on top of that.
-pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> Result<Rows> {
-    let query = subject(call, definition, tables);
+pub(super) fn sizes(call: &Call, scope: &Scope, definition: &Definition, tables: &Sources) -> Result<Rows> {
+    let query = subject(call, scope, definition, tables);
     let draft = query.likely_draft()?;
     let by_class = draft.sizes_by_class()?.into_iter().map(|(line, size)| (line.text(query.declaration), size));
     let mut sizes = Vec::from_iter(by_class);
     let mut together = draft.size();
     let variables = VariablesDraft::new(&draft, &mut |_, table| tables.get(&Source::Named(table.into())).cloned())?;
     together.bytes = together.bytes.saturating_add(variables.expected_bytes());
+    together.columns.extend(variables.columns());
     sizes.push(("all together".into(), together));
 
     let relaxed = |purpose| Relaxed::of(definition, tables, purpose);
@@ -37,9 +39,21 @@ pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> R
         sizes.extend(pins(call, definition, &relaxed, query)?);
     }
     let count = |count: u64| Value::Int(count.min(i64::MAX as u64) as i64);
-    let rows =
-        sizes.into_iter().map(|(class, size)| vec![Value::Text(class.into()), count(size.terms), count(size.bytes)]);
+    let rows = sizes.into_iter().map(|(class, Size { terms, bytes, columns })| {
+        let columns = listed(&columns, &definition.declaration);
+        vec![Value::Text(class.into()), count(terms), count(bytes), Value::Text(columns.into())]
+    });
     Ok(Rows { tag: Some("EXPLAIN"), ..Rows::of_values(size_fields(), &rows.collect::<Vec<_>>()) })
+}
+
+/// As in `calls (seconds, kind), plans (rate)`.
+fn listed(columns: &TableColumns, declaration: &Declaration) -> String {
+    let of_table = |table: &Table| {
+        let own = columns.iter().filter(|(name, _)| *name == table.name);
+        let names = own.map(|(_, position)| quote(&table.columns[*position].name)).join(", ");
+        (!names.is_empty()).then(|| format!("{} ({names})", quote_relation(&table.name)))
+    };
+    declaration.tables.values().filter_map(of_table).join(", ")
 }
 
 /// Suggests pinning the filters that let far more rows into the capture when they may be relaxed.

@@ -120,12 +120,6 @@ impl<'a> Builder<'a> {
 }
 
 impl ArtefactSink<'_> {
-    /// Lets a table of terms stand for a table's own files.
-    pub fn borrow(&mut self, id: u32, table: &str) -> Option<Statistics> {
-        let relation = self.builder.tables.get(&Source::Named(table.into()))?.relation()?.clone();
-        Some(self.put(id, Stored { relation, staged: vec![] }, Instant::now()))
-    }
-
     /// Ends the artefact, which has turned out to need so many of the tables that it asked for.
     pub fn close<T>(mut self, tables: usize, content: T) -> Result<Artefact<T>> {
         self.stored.retain(|id, _| (*id as usize) < tables);
@@ -147,6 +141,12 @@ impl ArtefactSink<'_> {
 }
 
 impl TermSink for ArtefactSink<'_> {
+    fn borrow(&mut self, id: u32, table: &str) -> Option<Statistics> {
+        let relation = self.builder.tables.get(&Source::Named(table.into()))?.relation()?.clone();
+        // A capture must answer without the lake.
+        relation.external.is_none().then(|| self.put(id, Stored { relation, staged: vec![] }, Instant::now()))
+    }
+
     async fn store(&mut self, query: TermQuery) -> Result<Statistics> {
         let builder = self.builder;
         let terms = self.stored.iter().map(|(id, stored)| (Source::Terms(*id), Input::Staged(stored.relation.clone())));

@@ -4,31 +4,36 @@
 //! that they do not touch, the `SELECT`'s own sums included, is done once. If few terms are left, as 200 are of the total
 //! of Larkspur's revenue under a price cut, the rest is done for many points at once (see [`super::lift`]).
 //!
+//! If many terms are left but each point changes few, as when the points name one plan each, the corrections of all
+//! points are made in one pass. Each term then finds the points that change it by a join.
+//!
 //! It is a shortcut, and gives no errors of its own: at any doubt the points are asked one by one. Nor may it hide
 //! any. The cut drops rows and keys early, so a plan in which those could still fail is not cut.
 
 use std::sync::Arc;
 
-use algebra::{Fresh, Plan, Source};
+use algebra::{Fresh, Plan, Source, Sources, estimate_rows, join_keys};
 use dataflow::{Executor, Input, Inputs, statistics};
 use exact::{Code, Expr, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Coordinate, Declaration, Domain, Field, Parameter};
-use provenance::{Admission, Line};
+use provenance::{Admission, Line, Strategy};
 use tables::Found;
 use term_executor::Batch;
 
 use super::Subject;
 use super::lift::Lifter;
 use super::roll_up::roll_up;
-use crate::ask;
 use crate::stored::Capture;
+use crate::{ask, cost_context};
 
 /// With fewer points, or more terms, asking one by one is as quick.
 const POINTS_MIN: usize = 8;
 const TERMS_MAX: u64 = 4096;
 /// Points are taken some at a time, so that their pairs with the terms stay few enough for the term executor.
 const PAIRS_AT_ONCE: u64 = 1 << 17;
+/// Likewise the pairs of a point and a term that it changes, which cost far less memory each.
+const CHANGES_AT_ONCE: u64 = 1 << 21;
 /// The most pairs of a point and a variable.
 const PAIRS_MAX: u64 = 16_000_000;
 
@@ -52,7 +57,11 @@ pub(super) async fn answer(
     }
     match (Together { subject, found, capture, points }).answer(Source::Named(name.clone()), fields).await {
         Err(error) if error.code.is_about_data() => Ok(None),
-        Err(error) if [Code::UNDECLARED, Code::UNSUPPORTED, Code::OUT_OF_MEMORY].contains(&error.code) => Ok(None),
+        Err(error)
+            if [Code::UNDECLARED, Code::UNSUPPORTED, Code::OUT_OF_MEMORY, Code::DECLINED].contains(&error.code) =>
+        {
+            Ok(None)
+        }
         answer => answer,
     }
 }
@@ -84,26 +93,58 @@ impl Together<'_> {
         if !fields.ends_with(&query.fields) || !self.is_admitted(&admission).await? {
             return Ok(None);
         }
-        let route = capture.polynomials.content.direct_route(admission.presumed())?;
         let over = |rows: &Plan| {
             let mut plan = query.plan.clone();
             ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan]));
             plan
         };
+        let polynomials = &capture.polynomials.content;
+        let direct = polynomials.direct_route(admission.presumed())?;
+        let corrected = polynomials.route(admission.presumed(), Strategy::Corrected, cost_context(call))?.ok();
         // The residual has none of the scenario's statements, whose errors the trials have shown.
-        if can_fail_midway(&algebra::prune(over(capture.polynomials.content.residual(route.level)))) {
+        if !can_fail_midway(&algebra::prune(over(polynomials.residual(direct.level))))
+            && let Some(answer) = self.by_cut(over(&direct.plan), corrected.is_some()).await?
+        {
+            return Ok(Some(answer));
+        }
+        match corrected {
+            Some(route) => self.by_corrections(over(&route.plan)).await,
+            None => Ok(None),
+        }
+    }
+
+    /// If there is `another_way`, the cut is not even tried unless it promises few terms.
+    async fn by_cut(&self, plan: Plan, another_way: bool) -> Result<Option<Vec<Batch>>> {
+        let polynomials = &self.capture.polynomials;
+        let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
+        let specialised = polynomials.content.specialise(roll_up(plan), &self.declaration(), &open, false)?;
+        if another_way && specialised.expected_terms > TERMS_MAX {
             return Ok(None);
         }
-
-        let plan = roll_up(over(&route.plan));
-        let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
-        let specialised = capture.polynomials.content.specialise(plan, &self.declaration(), &open, false)?;
         let Some(terms) = self.gather(specialised.terms).await? else { return Ok(None) };
         let Some(plan) = self.lifter(&specialised.residual).by_point(specialised.residual) else { return Ok(None) };
-        let at_once = PAIRS_AT_ONCE / rows_of(&terms).max(1);
-        let mut answer = call.dataflow.node.transit.hold();
-        for points in self.points.chunks(at_once as usize) {
-            let Some(batches) = self.run(plan.clone(), terms.clone(), points).await? else { return Ok(None) };
+        self.run_in_slices(&plan, &terms, (PAIRS_AT_ONCE / rows_of(&terms).max(1)) as usize).await
+    }
+
+    async fn by_corrections(&self, plan: Plan) -> Result<Option<Vec<Batch>>> {
+        let terms = self.capture.polynomials.inputs(self.found, plan.sources());
+        let Some(plan) = self.lifter(&plan).by_point(algebra::prune(plan)) else { return Ok(None) };
+        let mut inputs = terms.clone();
+        inputs.insert(points_source(), self.table_of(self.points));
+        let sources = statistics(&inputs);
+        let [tried, found] = pairs_of(&algebra::optimize(plan.clone(), &sources)?, &sources);
+        let fitting = |at_once: u64, pairs: f64| (at_once as f64 * self.points.len() as f64 / pairs.max(1.0)) as usize;
+        match fitting(PAIRS_AT_ONCE, tried).min(fitting(CHANGES_AT_ONCE, found)) {
+            ..POINTS_MIN => Ok(None),
+            at_once => self.run_in_slices(&plan, &terms, at_once).await,
+        }
+    }
+
+    /// Runs a lifted plan for so many points at a time.
+    async fn run_in_slices(&self, plan: &Plan, inputs: &Inputs, at_once: usize) -> Result<Option<Vec<Batch>>> {
+        let mut answer = self.subject.call.dataflow.node.transit.hold();
+        for points in self.points.chunks(at_once) {
+            let Some(batches) = self.run(plan.clone(), inputs.clone(), points).await? else { return Ok(None) };
             batches.into_iter().try_for_each(|batch| answer.push(batch))?;
         }
         Ok(Some(answer.batches().to_vec()))
@@ -114,6 +155,9 @@ impl Together<'_> {
         for trial in admission.validations() {
             let Some(plan) = self.lifter(trial).over_all_points(trial.clone()) else { return Ok(false) };
             let variables = self.capture.variables.inputs(self.found, trial.sources());
+            if rows_of(&variables).saturating_mul(self.points.len() as u64) > PAIRS_MAX {
+                return Ok(false);
+            }
             let Some(batches) = self.run(plan, variables, self.points).await? else { return Ok(false) };
             let row = batches.iter().find(|batch| batch.rows > 0).expect("an aggregate without keys has a row");
             outcomes.push(row.columns.iter().map(|column| column.value(0)).collect());
@@ -126,7 +170,7 @@ impl Together<'_> {
         let (dataflow, mut terms, mut count) = (&self.subject.call.dataflow, Inputs::new(), 0);
         for (id, query) in queries {
             let stored = self.capture.polynomials.inputs(self.found, query.sources());
-            let mut batches = dataflow.run_or_gather(query, stored, Executor::Terms).await?.batches;
+            let mut batches = dataflow.run(query, stored, Executor::Terms).await?.batches;
             let mut held = dataflow.node.transit.hold();
             while let Some(batch) = batches.try_next().await? {
                 count += batch.rows as u64;
@@ -140,25 +184,27 @@ impl Together<'_> {
         Ok(Some(terms))
     }
 
-    /// Runs a lifted plan, unless it would pair too many rows or reads some that are not among the `inputs`.
+    /// Runs a lifted plan, unless it reads rows that are not among the `inputs`.
     async fn run(&self, plan: Plan, mut inputs: Inputs, points: &[Vec<Coordinate>]) -> Result<Option<Vec<Batch>>> {
-        let pairs = rows_of(&inputs).saturating_mul(points.len() as u64);
-        let row = |(point, number): (&Vec<Coordinate>, i64)| {
-            [Value::Int(number)].into_iter().chain(point.iter().map(|input| input.value.clone())).collect()
-        };
-        let rows: Vec<_> = points.iter().zip(0..).map(row).collect();
-        inputs.insert(points_source(), Input::of_values(&self.types(), &rows));
-        if pairs > PAIRS_MAX || plan.sources().iter().any(|source| !inputs.contains_key(source)) {
+        inputs.insert(points_source(), self.table_of(points));
+        if plan.sources().iter().any(|source| !inputs.contains_key(source)) {
             return Ok(None);
         }
         let dataflow = &self.subject.call.dataflow;
         let plan = algebra::optimize(plan, &statistics(&inputs))?;
         let (mut batches, mut held) =
-            (dataflow.run_or_gather(plan, inputs, Executor::Terms).await?.batches, dataflow.node.transit.hold());
+            (dataflow.run(plan, inputs, Executor::Terms).await?.batches, dataflow.node.transit.hold());
         while let Some(batch) = batches.try_next().await? {
             held.push(batch)?;
         }
         Ok(Some(held.batches().to_vec()))
+    }
+
+    fn table_of(&self, points: &[Vec<Coordinate>]) -> Input {
+        let row = |(point, number): (&Vec<Coordinate>, i64)| {
+            [Value::Int(number)].into_iter().chain(point.iter().map(|input| input.value.clone())).collect()
+        };
+        Input::of_values(&self.types(), &Vec::from_iter(points.iter().zip(0..).map(row)))
     }
 
     fn first_parameter(&self) -> usize {
@@ -190,6 +236,23 @@ impl Together<'_> {
 
 fn rows_of(inputs: &Inputs) -> u64 {
     inputs.values().map(Input::rows).sum()
+}
+
+/// Of the joins that read the points, estimates of the most pairs that one without keys tries, and that one with keys finds.
+fn pairs_of(plan: &Plan, sources: &Sources) -> [f64; 2] {
+    let [mut tried, mut found] = [0.0_f64; 2];
+    plan.walk(&mut |node| match node {
+        Plan::Join { left, right, on, .. } if node.sources().contains(&points_source()) => {
+            // A few rows that are written out in the plan would be paired for a single point too.
+            if join_keys(on, &left.columns()).0.is_empty() && !matches!(**right, Plan::Values { .. }) {
+                tried = tried.max(estimate_rows(left, sources) * estimate_rows(right, sources));
+            } else {
+                found = found.max(estimate_rows(node, sources));
+            }
+        }
+        _ => {}
+    });
+    [tried, found]
 }
 
 /// Whether anything can fail but the values that are computed last, for every row of the answer.

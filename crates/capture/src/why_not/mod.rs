@@ -72,6 +72,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         fields: &capture.fields,
         parameters: &declaration.parameters,
         values: valuation.parameters(),
+        shows_data: call.may_read_sources(&found.entry).await,
     };
 
     // An error of the query as it stands is the scenario's own.
@@ -133,7 +134,7 @@ impl<'a> Inquiry<'a> {
             self.kept.polynomials.inputs(self.found, plan.sources().into_iter().filter(|s| !at_hand.contains_key(s)));
         inputs.extend(at_hand.clone());
         let executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        Ok(self.call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
+        Ok(self.call.dataflow.run(plan, inputs, executor).await?.batches)
     }
 
     /// All rows of the query with `set` relaxed, each with its answers to the questions last.

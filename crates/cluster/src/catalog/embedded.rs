@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use redb::{Database, Durability, ReadableTable, Table, TableDefinition};
+use store::Store;
 
 use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
 use crate::disk::blocking;
@@ -18,7 +19,11 @@ const KEYS: TableDefinition<&str, &[u8]> = TableDefinition::new("keys");
 const CACHE_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
-pub(crate) struct Embedded(Arc<Mutex<File>>);
+pub(crate) struct Embedded {
+    file: Arc<Mutex<File>>,
+    /// It has the ballast.
+    store: Store,
+}
 
 struct File {
     /// `None` once the catalog is closed.
@@ -28,7 +33,7 @@ struct File {
 }
 
 impl Embedded {
-    pub fn open(folder: &Path) -> Result<Embedded> {
+    pub fn open(folder: &Path, store: Store) -> Result<Embedded> {
         let path = folder.join(FILE);
         if !path.exists() {
             // A file that a crash left half made would not open again, so it gets its name when it is whole.
@@ -38,15 +43,16 @@ impl Embedded {
             std::fs::rename(&unfinished, &path)?;
         }
         sync_folder(folder)?;
-        Ok(Embedded(Arc::new(Mutex::new(File { database: Some(open(&path)?), path: Some(path) }))))
+        let file = File { database: Some(open(&path)?), path: Some(path) };
+        Ok(Embedded { file: Arc::new(Mutex::new(file)), store })
     }
 
     pub fn close(&self) {
-        *self.0.lock() = File { path: None, database: None };
+        *self.file.lock() = File { path: None, database: None };
     }
 
     fn run(&self, transaction: &Transaction) -> Result<Outcome> {
-        let mut file = self.0.lock();
+        let mut file = self.file.lock();
         let database = match (file.database.take(), &file.path) {
             (Some(database), _) => database,
             (None, Some(path)) => open(path)?,
@@ -72,7 +78,12 @@ fn open(path: &Path) -> Result<Database> {
 impl Catalog for Embedded {
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
         let (catalog, transaction) = (self.clone(), transaction.clone());
-        blocking(move || catalog.run(&transaction)).await
+        blocking(move || match catalog.run(&transaction) {
+            // The disk has filled since it was last looked at, so the ballast may still be there to give up.
+            Err(Error::DiskFull(_)) if catalog.store.tend_space().is_ok() => catalog.run(&transaction),
+            outcome => outcome,
+        })
+        .await
     }
 }
 

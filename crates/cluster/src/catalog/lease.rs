@@ -31,11 +31,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::record::{Fitness, Heartbeat, Revision};
-use super::snapshot::Pins;
+use super::snapshot::HeldManifests;
 use super::view::{Binding, Bindings, KnownProposal, State, View};
 use super::{Catalog, FORGETS_AFTER, Outcome, Read, Stored, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
-use crate::placement::polling_interval;
+use crate::placement::{Map, MapChanges, polling_interval};
 use crate::{Error, Result};
 
 /// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
@@ -46,7 +46,7 @@ pub(crate) struct CatalogClient {
     pub context: Arc<Context>,
     pub backend: Arc<dyn Catalog>,
     /// The manifests that this node's readers hold. Its heartbeats report them.
-    pub pins: Pins,
+    pub holds: HeldManifests,
     /// The keys of the writes that this node coordinates, with their progress. Its heartbeats report them too.
     pub running_writes: Mutex<BTreeMap<String, f32>>,
     /// Keeps a permit when names or the map may have changed. For the engine.
@@ -80,6 +80,20 @@ struct Cache {
     fitness: Fitness,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
     is_waived: bool,
+}
+
+/// What a heartbeat reads besides stamps.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Wanted {
+    state: bool,
+    map_changes: bool,
+    map: bool,
+}
+
+/// None if the map was last written without them.
+fn map_changes(outcome: &Outcome) -> MapChanges {
+    let are_current = outcome.stamp(record::MAP_CHANGES) == outcome.stamp(record::MAP);
+    outcome.get(record::MAP_CHANGES).ok().flatten().filter(|_| are_current).unwrap_or_default()
 }
 
 struct Noticed {
@@ -185,7 +199,7 @@ impl CatalogClient {
         Arc::new(CatalogClient {
             context: context.clone(),
             backend,
-            pins: Pins::default(),
+            holds: HeldManifests::default(),
             running_writes: Mutex::default(),
             changed: Notify::new(),
             reloaded: Notify::new(),
@@ -350,12 +364,14 @@ impl CatalogClient {
         let fitness = self.cache.lock().fitness;
         let heartbeat = Heartbeat {
             label: self.context.settings.label.clone(),
+            zone: self.context.settings.zone.clone(),
+            release: format::RELEASE,
             joining: !self.cache.lock().has_joined,
             votes: self.votes_here(),
             fitness,
             busy_for: (self.context.settings.busy_for)(),
             seen: old.revision,
-            pinned: superseded.filter(|manifest| self.pins.is_pinned(manifest)).collect(),
+            held: superseded.filter(|manifest| self.holds.is_held(manifest)).collect(),
             writes: self.running_writes.lock().clone().into_iter().collect(),
         };
         let key = format!("{}{}", record::HEARTBEATS, self.context.settings.address);
@@ -366,31 +382,14 @@ impl CatalogClient {
             let before = self.backend.transact(&Transaction::default().read(Read::Stamp, &key)).await?;
             transaction = transaction.expect(&key, before.stamp(&key));
         }
-        let (mut with_state, mut with_map) = (false, false);
-        // Until one transaction has read all that differs from the old view. It takes three at most.
-        let outcome = loop {
-            transaction = transaction
-                .read(Read::Key, record::CONTROLLER)
-                .read(Read::Stamp, record::STATE_STAMP)
-                .read(if with_map { Read::Key } else { Read::Stamp }, record::MAP);
-            if with_state {
-                transaction = transaction.read(Read::Prefix, record::STATE);
-            }
-            let outcome = self.backend.transact(&std::mem::take(&mut transaction)).await?;
-            let read = (with_state, with_map);
-            let may_be_forgotten = self.cache.lock().remembered_until().is_none();
-            with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
-            with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
-            if read == (with_state, with_map) {
-                break outcome;
-            }
-        };
+        let (outcome, wanted, map) = self.read_what_differs(transaction, &old).await?;
         let mut view = View { revision: outcome.revision, map_stamp: outcome.stamp(record::MAP), ..old };
-        if with_state {
-            view.state = Arc::new(State::read(&outcome, &self.pins)?);
+        if wanted.state {
+            view.state = Arc::new(State::read(&outcome, &self.holds)?);
         }
-        if with_map && let Some(map) = outcome.get(record::MAP)? {
+        if let Some(map) = map {
             view.map = Arc::new(map);
+            view.map_changes = Arc::new(map_changes(&outcome));
             view.me = view.map.find(&self.context.settings.address);
             self.backend.follow(&view.map);
         }
@@ -400,11 +399,47 @@ impl CatalogClient {
         if has_proposals {
             self.proposed.notify_one();
         }
-        if with_state || with_map {
+        if wanted != Wanted::default() {
             self.reloaded.notify_one();
             self.changed.notify_one();
         }
         Ok(())
+    }
+
+    /// Runs the transaction, and then others until one has read all that differs from the old view. It takes four at most.
+    /// Gives the map too, if that differs.
+    async fn read_what_differs(
+        &self,
+        mut transaction: Transaction,
+        old: &View,
+    ) -> Result<(Outcome, Wanted, Option<Map>)> {
+        let mut wanted = Wanted::default();
+        loop {
+            transaction = transaction
+                .read(Read::Key, record::CONTROLLER)
+                .read(Read::Stamp, record::STATE_STAMP)
+                .read(if wanted.map { Read::Key } else { Read::Stamp }, record::MAP);
+            if wanted.map_changes {
+                transaction = transaction.read(Read::Key, record::MAP_CHANGES);
+            }
+            if wanted.state {
+                transaction = transaction.read(Read::Prefix, record::STATE);
+            }
+            let outcome = self.backend.transact(&std::mem::take(&mut transaction)).await?;
+            let read = wanted;
+            let may_be_forgotten = self.cache.lock().remembered_until().is_none();
+            let map = match read {
+                Wanted { map: true, .. } => outcome.get(record::MAP)?,
+                Wanted { map_changes: true, .. } => map_changes(&outcome).applied_to(old.map_stamp, &old.map),
+                _ => None,
+            };
+            wanted.state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
+            wanted.map_changes |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
+            wanted.map |= may_be_forgotten || (read.map_changes && map.is_none());
+            if read == wanted {
+                return Ok((outcome, wanted, map));
+            }
+        }
     }
 
     fn adopt(&self, view: View, began: Instant, outcome: &Outcome) -> Result<()> {
@@ -432,7 +467,7 @@ impl CatalogClient {
     pub fn take_notice(&self, Notice { revision, keys, names_digest }: Notice) -> Result<()> {
         let mut noticed = Vec::new();
         for (key, stored) in keys {
-            let binding = stored.map(|it| Binding::new(&key, it.stamp, it.value, &self.pins)).transpose()?;
+            let binding = stored.map(|it| Binding::new(&key, it.stamp, it.value, &self.holds)).transpose()?;
             noticed.push((key, Noticed { revision, binding, names_digest, at: Instant::now() }));
         }
         let mut cache = self.cache.lock();

@@ -21,6 +21,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use self::record::Revision;
 use crate::Result;
@@ -67,6 +68,8 @@ pub(crate) trait Catalog: Send + Sync {
 pub(crate) struct Voting {
     pub voters: usize,
     pub votes_here: bool,
+    /// When an operator last recovered the catalog, if this node saw it.
+    pub recovered_at: Option<Instant>,
 }
 
 /// If every key has the stamp expected, makes the changes. Either way it then reads.

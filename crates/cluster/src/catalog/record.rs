@@ -12,6 +12,8 @@ pub type Revision = u64;
 
 /// The [`crate::placement::Map`].
 pub const MAP: &str = "map";
+/// The [`crate::placement::MapChanges`] that led to it, if this has the same stamp.
+pub const MAP_CHANGES: &str = "map-changes";
 /// The controller's address, stamped again at each of its rounds.
 pub const CONTROLLER: &str = "controller";
 /// Written by every transaction.
@@ -33,6 +35,11 @@ pub const VALUES: &str = "state/values/";
 pub const PROPOSALS: &str = "state/proposals/";
 /// A [`WriteRecord`] for each write that is running, being announced, or has lately failed.
 pub const WRITES: &str = "state/writes/";
+/// An empty value, stamped when the number of shards changes.
+pub const SHARDS: &str = "state/shards";
+/// The [`format::RELEASE`] that all nodes have reached. No earlier one may serve again, since it would ignore what it does
+/// not know, such as rights. The key is among the writes because version 0.2 then fails to read the state.
+pub const RELEASE: &str = "state/writes/release";
 /// A [`Superseded`] for each manifest that a reader may still be using.
 pub const SUPERSEDED: &str = "state/superseded/";
 /// An empty value for each address that is to leave.
@@ -46,6 +53,11 @@ pub fn name_key(name: &str) -> String {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub label: String,
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// Its [`format::RELEASE`].
+    #[serde(default)]
+    pub release: u32,
     /// Whether it asks to be let in, which a process that has been a member never does again.
     pub joining: bool,
     pub votes: bool,
@@ -55,7 +67,8 @@ pub struct Heartbeat {
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,
     /// The superseded manifests that its readers hold.
-    pub pinned: Vec<Segment>,
+    #[serde(rename = "pinned")]
+    pub held: Vec<Segment>,
     /// The keys of the writes that it coordinates, with their progress.
     pub writes: Vec<(String, f32)>,
 }

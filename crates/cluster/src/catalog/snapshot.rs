@@ -20,16 +20,16 @@ pub(crate) struct Manifest {
 }
 
 /// A manifest that something on this node uses. While one exists, the node's heartbeats keep its segments alive.
-pub(crate) struct Pin {
+pub(crate) struct Hold {
     pub id: Segment,
     manifest: OnceCell<Manifest>,
     parsed: Mutex<Vec<Arc<dyn Any + Send + Sync>>>,
 }
 
 #[derive(Default)]
-pub(crate) struct Pins(Mutex<BTreeMap<Segment, Weak<Pin>>>);
+pub(crate) struct HeldManifests(Mutex<BTreeMap<Segment, Weak<Hold>>>);
 
-impl Pin {
+impl Hold {
     /// The snapshot of this manifest. `read` is called for its bytes if nobody has done so yet.
     pub async fn load<F: Future<Output = Result<Bytes>>>(
         self: Arc<Self>,
@@ -42,25 +42,25 @@ impl Pin {
     }
 }
 
-impl Pins {
-    pub fn pin(&self, id: Segment) -> Arc<Pin> {
-        let mut pins = self.0.lock();
-        pins.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let pin = Arc::new(Pin { id, manifest: OnceCell::new(), parsed: Mutex::default() });
-            pins.retain(|_, pin| pin.strong_count() > 0);
-            pins.insert(id, Arc::downgrade(&pin));
-            pin
+impl HeldManifests {
+    pub fn hold(&self, id: Segment) -> Arc<Hold> {
+        let mut holds = self.0.lock();
+        holds.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let hold = Arc::new(Hold { id, manifest: OnceCell::new(), parsed: Mutex::default() });
+            holds.retain(|_, hold| hold.strong_count() > 0);
+            holds.insert(id, Arc::downgrade(&hold));
+            hold
         })
     }
 
-    pub fn is_pinned(&self, id: &Segment) -> bool {
-        self.0.lock().get(id).is_some_and(|pin| pin.strong_count() > 0)
+    pub fn is_held(&self, id: &Segment) -> bool {
+        self.0.lock().get(id).is_some_and(|hold| hold.strong_count() > 0)
     }
 }
 
 /// One committed state of a name. Its segments are not collected while it is held.
 #[derive(Clone)]
-pub struct Snapshot(Arc<Pin>);
+pub struct Snapshot(Arc<Hold>);
 
 impl Snapshot {
     /// Names this snapshot on any node.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::record::{Proposal, Revision, Superseded, WriteRecord, WriteState};
-use super::snapshot::{Pin, Pins};
+use super::snapshot::{HeldManifests, Hold};
 use super::{Outcome, Stored, record};
 use crate::encoding::decode;
-use crate::placement::Map;
-use crate::{NodeId, Result, Segment, WriteId};
+use crate::placement::{Map, MapChanges};
+use crate::{Error, NodeId, Result, Segment, WriteId};
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -18,11 +18,18 @@ pub(crate) struct View {
     /// Empty until the cluster is founded.
     pub map: Arc<Map>,
     pub map_stamp: Revision,
+    /// Those that led to the map.
+    pub map_changes: Arc<MapChanges>,
     pub me: Option<NodeId>,
     pub state: Arc<State>,
 }
 
 impl View {
+    /// See [`crate::Cluster::is_upgraded`].
+    pub fn is_upgraded(&self) -> bool {
+        self.state.release == format::RELEASE || self.map.members.len() == 1
+    }
+
     pub fn is_up(&self) -> bool {
         self.me.is_some_and(|me| self.map.members[&me].is_up())
     }
@@ -32,6 +39,10 @@ impl View {
 #[derive(Default)]
 pub(crate) struct State {
     pub stamp: Revision,
+    /// Of [`record::SHARDS`].
+    pub shards_stamp: Revision,
+    /// See [`record::RELEASE`].
+    pub release: u32,
     /// Names and values.
     pub bindings: Arc<Bindings>,
     /// By the first key that they would change.
@@ -50,13 +61,13 @@ pub(crate) struct Binding {
     pub stamp: Revision,
     pub value: Bytes,
     /// What a name's value points at.
-    pub pin: Option<Arc<Pin>>,
+    pub hold: Option<Arc<Hold>>,
 }
 
 impl Binding {
-    pub fn new(key: &str, stamp: Revision, value: Bytes, pins: &Pins) -> Result<Binding> {
-        let pin = if key.starts_with(record::NAMES) { Some(pins.pin(decode(&value)?)) } else { None };
-        Ok(Binding { stamp, value, pin })
+    pub fn new(key: &str, stamp: Revision, value: Bytes, holds: &HeldManifests) -> Result<Binding> {
+        let hold = if key.starts_with(record::NAMES) { Some(holds.hold(decode(&value)?)) } else { None };
+        Ok(Binding { stamp, value, hold })
     }
 }
 
@@ -80,15 +91,24 @@ pub(crate) struct KnownWrite {
 }
 
 impl State {
-    pub fn read(outcome: &Outcome, pins: &Pins) -> Result<State> {
-        let mut state = State { stamp: outcome.stamp(record::STATE_STAMP), ..State::default() };
+    pub fn read(outcome: &Outcome, holds: &HeldManifests) -> Result<State> {
+        let mut state = State {
+            stamp: outcome.stamp(record::STATE_STAMP),
+            shards_stamp: outcome.stamp(record::SHARDS),
+            ..State::default()
+        };
         for (key, stored) in &outcome.found {
             let (key, stamp, value) = (key.clone(), stored.stamp, &stored.value);
             if key.starts_with(record::NAMES) || key.starts_with(record::VALUES) {
-                let binding = Binding::new(&key, stamp, value.clone(), pins)?;
+                let binding = Binding::new(&key, stamp, value.clone(), holds)?;
                 Arc::make_mut(&mut state.bindings).insert(key, binding);
             } else if let Some(changed) = key.strip_prefix(record::PROPOSALS) {
                 state.proposals.insert(changed.into(), KnownProposal::read(stored)?);
+            } else if key == record::RELEASE {
+                state.release = decode(value)?;
+                if state.release > format::RELEASE {
+                    return Err(Error::Invalid("the cluster has been upgraded past this version of whatif".into()));
+                }
             } else if key.starts_with(record::WRITES) {
                 state.writes.insert(key, KnownWrite { id: WriteId(stored.created), stamp, record: decode(value)? });
             } else if key.starts_with(record::SUPERSEDED) {
@@ -115,7 +135,7 @@ impl State {
         manifests.map(|manifest| decode(manifest)).collect()
     }
 
-    pub fn pins(&self) -> Vec<Arc<Pin>> {
-        self.bindings.values().filter_map(|binding| binding.pin.clone()).collect()
+    pub fn holds(&self) -> Vec<Arc<Hold>> {
+        self.bindings.values().filter_map(|binding| binding.hold.clone()).collect()
     }
 }

@@ -93,9 +93,12 @@ impl Swap<'_> {
         };
         let mut transaction = self.transaction.expect(&key, old.map_or(0, |old| old.stamp));
         if let Some(old) = old {
-            let manifest = old.pin.as_ref().expect("a name stands for a manifest").id;
+            let manifest = old.hold.as_ref().expect("a name stands for a manifest").id;
             let carried = match &new {
-                Some(new) => self.names.get(name).await?.is_some_and(|old| lists_all(new, &old)),
+                Some(new) => match self.names.get(name).await {
+                    Err(Error::Lost(_)) => false,
+                    old => old?.is_some_and(|old| lists_all(new, &old)),
+                },
                 None => false,
             };
             let superseded = Superseded { name: name.into(), manifest, carried };
@@ -108,7 +111,7 @@ impl Swap<'_> {
     async fn take_up(&mut self, source: &Snapshot, mut segments: Vec<Segment>) -> Result<()> {
         let state = &self.view.state;
         let mut named = state.bindings.iter();
-        if let Some((key, binding)) = named.find(|(_, it)| it.pin.as_ref().is_some_and(|it| it.id == source.id())) {
+        if let Some((key, binding)) = named.find(|(_, it)| it.hold.as_ref().is_some_and(|it| it.id == source.id())) {
             self.transaction.expected.push((key.clone(), binding.stamp));
             return Ok(());
         }

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::lease::{CatalogClient, Notice};
-use crate::catalog::record::{Heartbeat, WriteRecord, WriteState};
+use crate::catalog::record::{Heartbeat, Revision, WriteRecord, WriteState};
 use crate::catalog::snapshot::{Manifest, Snapshot};
+use crate::catalog::view::View;
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
 use crate::encoding::encode;
@@ -78,16 +79,23 @@ impl Committer {
     /// Returns once no node can answer with older values of these keys than a transaction found. The transaction must
     /// have read them, and what [`Notice::prepare`] adds.
     pub async fn announce(&self, keys: &[String], outcome: &Outcome) {
-        let notice = Notice::of(keys, outcome);
+        if !self.tell_all(Request::Notice(Notice::of(keys, outcome)), outcome.stamp(record::MAP)).await {
+            tracing::info!(?keys, "a change had to wait until a lease had run out");
+        }
+    }
+
+    /// Returns once every node that is up, by a map with this stamp or a later one, has confirmed the request, or a lease has
+    /// passed. Tells whether it was the first.
+    pub(super) async fn tell_all(&self, request: Request, map_stamp: Revision) -> bool {
         let everyone_knows = async {
-            while self.catalog.view().map_stamp < outcome.stamp(record::MAP) && self.catalog.refresh().await.is_err() {
+            while self.catalog.view().map_stamp < map_stamp && self.catalog.refresh().await.is_err() {
                 sleep(RETRY_AFTER).await;
             }
             let mut unaware: Vec<_> = self.catalog.view().map.up().collect();
             loop {
                 let view = self.catalog.view();
                 unaware.retain(|node| view.map.members.get(node).is_some_and(|member| member.is_up()));
-                let notices = unaware.iter().map(|&node| (node, Request::Notice(notice.clone())));
+                let notices = unaware.iter().map(|&node| (node, request.clone()));
                 let replies = self.peers.broadcast(&view, notices.collect(), PingTimeout::Ordinary.duration()).await;
                 unaware.retain(|node| !matches!(replies.get(node), Some(Reply::Done)));
                 if unaware.is_empty() {
@@ -96,15 +104,35 @@ impl Committer {
                 sleep(RETRY_AFTER).await;
             }
         };
-        if timeout(self.catalog.view().map.lease(), everyone_knows).await.is_err() {
-            tracing::info!(?keys, "a change had to wait until a lease had run out");
-        }
+        timeout(self.catalog.view().map.lease(), everyone_knows).await.is_ok()
+    }
+
+    /// Returns once no node can answer as if a write that is committed now had not happened.
+    pub async fn await_announcements(&self) {
+        let unannounced = |view: View| {
+            let writes = view.state.writes.values().filter(|write| write.record.state == WriteState::Committed);
+            BTreeSet::from_iter(writes.map(|write| write.id))
+        };
+        let announced = async {
+            let mut awaited: Option<BTreeSet<WriteId>> = None;
+            loop {
+                if let Ok(now) = self.catalog.refresh().await.map(unannounced) {
+                    let awaited = awaited.get_or_insert_with(|| now.clone());
+                    if awaited.is_disjoint(&now) {
+                        return;
+                    }
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        // After that, any lease began later than they did.
+        _ = timeout(self.catalog.view().map.lease(), announced).await;
     }
 
     /// Gives a manifest its copies. No name stands for it yet.
     pub(super) async fn stage_manifest(&self, write: WriteId, manifest: Manifest) -> Result<Snapshot> {
         let staged = self.replicator.stage_bytes(write, Place::Replicated, encode(&manifest)).await?;
-        self.manifests.load(self.catalog.pins.pin(staged.segment)).await
+        self.manifests.load(self.catalog.holds.hold(staged.segment)).await
     }
 
     /// Sets or removes one of the small values, as `decide` says on seeing the present one.
@@ -181,6 +209,6 @@ pub(super) fn contended(name: &str) -> Error {
 }
 
 /// Where the tests of crashes stop the process.
-pub(super) fn step(name: &str) {
+pub(super) fn crash_point(name: &str) {
     fail::fail_point!(name, |_| std::process::abort());
 }

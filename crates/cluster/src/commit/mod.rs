@@ -17,4 +17,5 @@
 
 pub(crate) mod change;
 pub(crate) mod committer;
+mod growth;
 pub(crate) mod write;

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
 use super::change::Swap;
-use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
+use super::committer::{Committer, SWAPS_MAX, check_size, contended, crash_point, unknown};
 use crate::catalog::lease::Notice;
 use crate::catalog::record::{WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
@@ -25,10 +25,14 @@ const TIDY_FOR: Duration = Duration::from_secs(2);
 /// A running write. If it is dropped, the node's heartbeats stop naming it and the controller fails it.
 pub struct Write {
     committer: Arc<Committer>,
-    key: String,
+    pub(super) key: String,
     id: WriteId,
     record: WriteRecord,
     timeout: Duration,
+    /// The number that its segments are placed for.
+    pub(crate) shard_count: u32,
+    /// Whether it prepares for more shards. See `growth`.
+    pub(crate) passes_barrier: bool,
 }
 
 impl Write {
@@ -79,9 +83,9 @@ impl Write {
                 }
             }
         };
-        step("commit::swapped");
+        crash_point("commit::swapped");
         self.committer.announce(&swapped, &outcome).await;
-        step("commit::announced");
+        crash_point("commit::announced");
         // The segments survive two more losses from now on, and so should the catalog that names them.
         if timeout(self.timeout, self.committer.catalog.backend.at_strength()).await.is_err() {
             tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
@@ -102,13 +106,16 @@ impl Write {
         let committer = &*self.committer;
         staged.sort_by_key(Staged::segment);
         staged.dedup_by_key(|staged| staged.segment);
-        step("commit::staged");
+        crash_point("commit::staged");
         committer.replicator.secure(&staged).await?;
-        step("commit::secured");
+        crash_point("commit::secured");
         // Those before it may all be waiting for voters, and then they had better wait side by side.
-        let _turn = timeout(self.timeout, committer.turn(&self.record.name).lock()).await;
+        let turn = timeout(self.timeout, committer.turn(&self.record.name).lock());
+        // Whoever has the turn may be waiting for this very write.
+        let _turn = if self.passes_barrier { None } else { Some(turn.await) };
         for swaps in 0..SWAPS_MAX {
-            let (view, names) = committer.manifests.fresh_names(|_| true).await?;
+            let (view, names) = committer.names_for(self).await?;
+            view.map.check_shard_count(self.shard_count)?;
             let decision = decide(names.clone()).await?;
             committer.replicator.secure(&decision.staged).await?;
             let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
@@ -116,13 +123,13 @@ impl Write {
                 return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
             }
             let keys = decision.changes.keys().map(|name| record::name_key(name)).collect();
-            let transaction = self.leave_running(WriteState::Committed);
+            let transaction = self.leave_running(WriteState::Committed).expect(record::SHARDS, view.state.shards_stamp);
             let mut swap = Swap { committer, write: self.id, view: &view, names: &names, staged, transaction };
             for (name, change) in decision.changes {
                 check_size(&name, &[])?;
                 swap = swap.add(&name, change).await?;
             }
-            step("commit::manifest");
+            crash_point("commit::manifest");
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
             committer.catalog.await_margin().await?;
             *swapped = keys;
@@ -179,8 +186,15 @@ impl Committer {
         let record = WriteRecord { name: name.into(), note, coordinator, state: WriteState::Running };
         let begin = Transaction::default().expect(&key, 0).put(&key, &record).read(Read::Stamp, &key);
         // Heartbeats name the write before the catalog knows it, so the controller never takes it for abandoned.
-        let mut write =
-            Write { committer: self.clone(), key, id: WriteId(0), record, timeout: self.context.unreachable_timeout() };
+        let mut write = Write {
+            committer: self.clone(),
+            key,
+            id: WriteId(0),
+            record,
+            timeout: self.context.unreachable_timeout(),
+            passes_barrier: false,
+            shard_count: self.catalog.view().map.shard_count(),
+        };
         write.set_progress(0.0);
         let outcome = self.catalog.transact(&begin).await?;
         write.id = WriteId(outcome.found.get(&write.key).ok_or_else(|| contended(name))?.created);

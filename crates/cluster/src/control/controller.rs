@@ -17,7 +17,7 @@ use crate::catalog::view::View;
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::encoding::decode;
-use crate::placement::{Liveness, Map, dedicated_voters, voters_wanted};
+use crate::placement::{Liveness, Map, Member, dedicated_voters, voters_wanted};
 use crate::{NodeId, Result};
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
@@ -147,7 +147,11 @@ impl Controller<'_> {
         }
         let mut change = Transaction::default().expect(record::MAP, view.map_stamp);
         let outage = map.members.values().filter(|member| member.liveness == Liveness::Down).count();
-        let lost_after = if outage > (map.members.len() / 3).max(2) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER };
+        // An operator who recovers the catalog has said that it is no outage.
+        let recovered_at = self.catalog.backend.voting().and_then(|voting| voting.recovered_at);
+        let is_outage = outage > (map.members.len() / 3).max(2)
+            && recovered_at.is_none_or(|at| at.elapsed() > LOST_IN_OUTAGE_AFTER);
+        let lost_after = if is_outage { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER };
         let lease = map.lease();
         let mut unknown: BTreeSet<_> = self.heartbeats.keys().collect();
         let mut moves_shards = false;
@@ -181,12 +185,15 @@ impl Controller<'_> {
             }
             (member.liveness, member.retiring) = (liveness, retiring);
             member.is_limping = liveness == Liveness::Down && heard.heartbeat.fitness == Fitness::Limping;
+            member.is_leaving = liveness == Liveness::Down && heard.heartbeat.fitness == Fitness::Leaving;
             member.label.clone_from(&heard.heartbeat.label);
+            moves_shards |= member.zone != heard.heartbeat.zone;
+            member.zone.clone_from(&heard.heartbeat.zone);
         }
         // One heartbeat may be a late copy from a node that has since retired. Two show a living one.
         for (address, heard) in unknown.into_iter().map(|address| (address, &self.heartbeats[address])) {
             if heard.heartbeat.joining && (heard.has_asked_before || view.map_stamp == 0) {
-                map.admit(address.clone(), heard.heartbeat.label.clone());
+                map.admit(address.clone(), heard.heartbeat.label.clone(), heard.heartbeat.zone.clone());
                 moves_shards = true;
             }
         }
@@ -209,7 +216,14 @@ impl Controller<'_> {
             change = change.set(&heartbeat, None).set(&retiring, None);
             map.members.remove(&id);
         }
-        if map != *view.map {
+        // In the same transaction, so that a new cluster is never taken for one that is being upgraded.
+        let release = |member: &Member| self.heartbeats.get(&member.address).map_or(0, |heard| heard.heartbeat.release);
+        let reached = map.members.values().map(release).min().unwrap_or(0);
+        if reached > view.state.release {
+            change = change.put(record::RELEASE, &reached);
+        }
+        if map != *view.map || reached > view.state.release {
+            let change = change.put(record::MAP_CHANGES, &view.map_changes.and(view.map_stamp, &view.map, &map));
             self.catalog.transact(&change.put(record::MAP, &map)).await?;
             self.catalog.refresh().await?;
         }
@@ -273,16 +287,16 @@ impl Controller<'_> {
     /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
     /// those that is not carried stays too.
     async fn release_manifests(&self, view: &View) -> Result<()> {
-        let mut pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
+        let mut held: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.held).collect();
         // One that has another name is safe, and will be listed as superseded again when it loses that.
-        for pin in view.state.pins() {
-            pinned.remove(&pin.id);
+        for hold in view.state.holds() {
+            held.remove(&hold.id);
         }
         let seen_by_all = self.seen_by_all(view);
         let mut relied_on = BTreeSet::new();
         let mut released = Vec::new();
         for (stamp, key, superseded) in &view.state.superseded {
-            let is_read = *stamp > seen_by_all || pinned.contains(&superseded.manifest);
+            let is_read = *stamp > seen_by_all || held.contains(&superseded.manifest);
             let keeps_earlier = !superseded.carried && relied_on.remove(&superseded.name);
             if is_read && superseded.carried {
                 relied_on.insert(&superseded.name);

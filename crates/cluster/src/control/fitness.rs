@@ -13,9 +13,12 @@ use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::{self, Fitness};
 use crate::catalog::{Read, Transaction};
 use crate::context::RETRY_AFTER;
+use crate::placement::{Map, voters_wanted};
 
 /// A few of the controller's rounds. If the whole cluster is stopping, there may be none.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// For the leader to notice, and a learner to catch up.
+const RELIEVED_WITHIN: Duration = Duration::from_secs(5);
 /// For the notices of writes that were made just before the node was marked down.
 const LAST_NOTICES_WITHIN: Duration = Duration::from_millis(200);
 
@@ -48,6 +51,30 @@ pub(crate) async fn leave(catalog: &CatalogClient) {
         tracing::info!("this node leaves unannounced, so writes may wait until its lease has run out");
     }
     catalog.backend.hand_over().await;
+    let has_successor = || {
+        let map = catalog.view().map;
+        map.up().count() >= voters_wanted(map.node_count())
+    };
+    let began = Instant::now();
+    while catalog.votes_here() && catalog.has_stepped_aside() && has_successor() && began.elapsed() < RELIEVED_WITHIN {
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// For a node that starts. Writes wait for the voter of a node that is up, so one that is down lets its voter catch up first.
+pub(crate) async fn await_voter(catalog: &CatalogClient, is_returning: impl Fn() -> bool) {
+    let caught_up = async {
+        let outcome = catalog.transact(&Transaction::default().read(Read::Key, record::MAP)).await.ok()?;
+        let map: Map = outcome.get(record::MAP).ok()??;
+        let is_down = !map.members[&map.find(&catalog.context.settings.address)?].is_up();
+        while is_down && is_returning() {
+            sleep(RETRY_AFTER).await;
+        }
+        Some(())
+    };
+    if is_returning() {
+        _ = timeout(RELIEVED_WITHIN, caught_up).await;
+    }
 }
 
 /// Has the node step aside for as long as its machine hardly lets it run.

@@ -40,6 +40,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Where clients reach it.
     pub label: String,
+    /// What fails together with it.
+    pub zone: Option<String>,
     /// The set of nodes with which it shares shards.
     pub placement_group: u32,
     /// `up`, `limping`, `down`, `lost` or `draining`.
@@ -101,7 +103,7 @@ impl Monitor {
         let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
         let count = async {
             let names = self.catalog.bindings(record::NAMES).await?;
-            let live = self.manifests.live(names.into_iter().filter_map(|(_, binding)| binding.pin).collect()).await;
+            let live = self.manifests.live(names.into_iter().filter_map(|(_, binding)| binding.hold).collect()).await;
             let mut owed: Vec<_> = live.segments().filter(is_owed).collect();
             owed.sort_unstable_by_key(|segment| Reverse(segment.write()));
             audit.missing_copies = owed.len() as u64 + live.unread;
@@ -163,8 +165,8 @@ impl Monitor {
         let view = view?;
         let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
         // Only what a silent node owes has to be counted here.
-        let pins = if audits.len() < view.map.members.len() { view.state.pins() } else { Vec::new() };
-        let live = timeout(AUDIT_FOR, self.manifests.live(pins)).await;
+        let holds = if audits.len() < view.map.members.len() { view.state.holds() } else { Vec::new() };
+        let live = timeout(AUDIT_FOR, self.manifests.live(holds)).await;
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for node in live.iter().flat_map(|live| live.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
             *owed.entry(*node).or_default() += 1;
@@ -189,6 +191,7 @@ impl Monitor {
                 id,
                 address: member.address.clone(),
                 label: member.label.clone(),
+                zone: member.zone.clone(),
                 placement_group: member.group,
                 state,
                 voter: audit.votes,
@@ -206,7 +209,9 @@ impl Monitor {
         let wanted = self.catalog.backend.voting().map_or(0, |_| voters_wanted(self.catalog.view().map.node_count()));
         let missing_voters = wanted.saturating_sub(nodes.iter().filter(|node| node.voter).count()) as u64;
         let missing_copies = nodes.iter().map(|node| node.missing_copies).sum();
+        let voters = Vec::from_iter(nodes.iter().filter(|node| node.voter).map(|node| node.id));
         Ok(Health {
+            survives_a_zone: missing_copies == 0 && self.catalog.view().map.survives_a_zone(&voters),
             nodes: nodes.len() as u64,
             nodes_up: nodes.iter().filter(|node| matches!(node.state, "up" | "draining")).count() as u64,
             missing_copies,

@@ -32,6 +32,16 @@ pub(crate) fn was_claimed(folder: &Path) -> bool {
     folder.join(CLAIM_FILE).exists()
 }
 
+/// The cluster that the folder belongs to.
+pub(crate) fn claimed_by(folder: &Path) -> Result<Option<u64>> {
+    Ok(read_claim(folder)?.and_then(|claim| u64::from_str_radix(claim.trim_end().rsplit(' ').next()?, 16).ok()))
+}
+
+pub(crate) fn of_another_cluster(folder: &Path) -> Error {
+    let problem = "holds the data of another cluster, or of one whose catalog is lost";
+    Error::Invalid(format!("{} {problem}; use an empty folder", folder.display()))
+}
+
 pub(crate) async fn lock_folder(folder: &Path) -> Result<File> {
     let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK_FILE))?;
     let deadline = Instant::now() + PREDECESSOR_DIES_WITHIN;
@@ -63,10 +73,7 @@ pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
     let claim = format!("format {} cluster {cluster:016x}\n", format::VERSION);
     match read_claim(folder)? {
         Some(claimed) if claimed == claim => Ok(()),
-        Some(_) => Err(Error::Invalid(format!(
-            "{} holds the data of another cluster, or of one whose catalog is lost; use an empty folder",
-            folder.display()
-        ))),
+        Some(_) => Err(of_another_cluster(folder)),
         None => Ok(replace_file(&folder.join(CLAIM_FILE), claim.repeat(2).as_bytes())?),
     }
 }

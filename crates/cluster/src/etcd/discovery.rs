@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::membership::{MEMBERSHIP_FILE, Membership, Question, Report, VoterState};
+use super::membership::{MEMBERSHIP_FILE, Membership, MembershipQuery, Report, VoterState};
 use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter};
 use crate::Result;
 use crate::catalog::{FORGETS_AFTER, record};
@@ -56,11 +56,17 @@ impl Voter {
     pub(super) async fn adopt(&self, membership: Membership) -> Result<()> {
         // Written twice, so that damage shows.
         let content = {
-            let known = &mut self.known.lock().membership;
-            if membership.as_of < known.as_of || std::mem::replace(known, membership).members == known.members {
+            let known = &mut *self.known.lock();
+            if membership.recency() < known.membership.recency() {
                 return Ok(());
             }
-            encode(&(&*known, &*known))
+            let before = std::mem::replace(&mut known.membership, membership);
+            if before.epoch < known.membership.epoch {
+                known.recovered_at = Some(Instant::now());
+            } else if before.members == known.membership.members {
+                return Ok(());
+            }
+            encode(&(&known.membership, &known.membership))
         };
         let path = self.folder.join(MEMBERSHIP_FILE);
         blocking(move || Ok(replace_file(&path, &content)?)).await
@@ -118,8 +124,9 @@ impl Voter {
                 return Ok((membership, reports));
             }
             reports.extend(self.reports(unasked).await);
-            let newest = reports.values().map(|report| &report.membership).max_by_key(|membership| membership.as_of);
-            if let Some(newer) = newest.filter(|newest| newest.as_of > membership.as_of) {
+            let newest =
+                reports.values().map(|report| &report.membership).max_by_key(|membership| membership.recency());
+            if let Some(newer) = newest.filter(|newest| newest.recency() > membership.recency()) {
                 self.adopt(newer.clone()).await?;
             }
         }
@@ -130,13 +137,33 @@ impl Voter {
         let reports = addresses.into_iter().map(async |address| {
             let from = self.peering.address.clone();
             let membership = self.known.lock().membership.clone();
-            let report = self.ask(&address, Question::Report { from, is_new, membership }).await?;
+            let report = self
+                .ask(&address, MembershipQuery::Report { from, is_new, membership, cluster: self.cluster() })
+                .await?;
+            if self.is_foreign(report.cluster) {
+                self.known.lock().foreign.insert(address);
+                return None;
+            }
+            self.known.lock().foreign.remove(&address);
             Some((address, report))
         });
         join_all(reports).await.into_iter().flatten().collect()
     }
 
-    pub(super) async fn ask(&self, address: &str, question: Question) -> Option<Report> {
+    /// Whether a node that names this cluster is of another than ours.
+    pub(super) fn is_foreign(&self, cluster: Option<u64>) -> bool {
+        cluster.zip(self.cluster()).is_some_and(|(theirs, ours)| theirs != ours)
+    }
+
+    /// Returns if most of the other seeds turn out to be of another cluster than this node's folder.
+    pub async fn among_strangers(&self) {
+        let seeds = Vec::from_iter(self.peering.seeds.iter().filter(|seed| **seed != self.peering.address));
+        while seeds.iter().filter(|seed| self.known.lock().foreign.contains(**seed)).count() <= seeds.len() / 2 {
+            sleep(ANNOUNCE_EVERY).await;
+        }
+    }
+
+    pub(super) async fn ask(&self, address: &str, question: MembershipQuery) -> Option<Report> {
         timeout(REPORT_WITHIN, self.connections.invoke(address, VOTER_METHOD, question)).await.ok()?.ok()
     }
 }

@@ -11,6 +11,9 @@ pub(super) const MEMBERSHIP_FILE: &str = "membership";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Membership {
+    /// How often the catalog has been founded anew from one voter's log. See `recover`.
+    #[serde(default)]
+    pub(super) epoch: u32,
     /// The members are at least as new as this index of the log.
     pub(super) as_of: u64,
     pub(super) members: Vec<EtcdMember>,
@@ -36,6 +39,11 @@ impl Membership {
         twice.filter(|(first, second): &(Membership, Membership)| encode(first) == encode(second)).unwrap_or_default().0
     }
 
+    /// Greater for a later membership.
+    pub(super) fn recency(&self) -> (u32, u64) {
+        (self.epoch, self.as_of)
+    }
+
     pub(super) fn voters(&self) -> impl Iterator<Item = &EtcdMember> + Clone {
         self.members.iter().filter(|member| !member.learner)
     }
@@ -54,9 +62,16 @@ pub(super) enum VoterState {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Question {
+pub(crate) enum MembershipQuery {
     /// `is_new` if the node that asks has never heard of a cluster. `membership` is the newest that it knows.
-    Report { from: String, is_new: bool, membership: Membership },
+    Report {
+        from: String,
+        is_new: bool,
+        membership: Membership,
+        /// Its cluster, if it knows. An address may have passed from one to another.
+        #[serde(default)]
+        cluster: Option<u64>,
+    },
     /// Start as the learner that this membership has at your address.
     JoinAsLearner(Membership),
 }
@@ -65,6 +80,8 @@ pub(crate) enum Question {
 pub(crate) struct Report {
     pub(super) state: VoterState,
     pub(super) membership: Membership,
+    #[serde(default)]
+    pub(super) cluster: Option<u64>,
 }
 
 impl Report {
@@ -82,7 +99,12 @@ mod tests {
     fn only_a_voter_can_tell_that_there_is_a_leader() {
         let report = |learner| Report {
             state: VoterState::Running { id: Some(7), has_leader: true },
-            membership: Membership { as_of: 1, members: vec![EtcdMember { id: 7, address: "node".into(), learner }] },
+            membership: Membership {
+                epoch: 0,
+                as_of: 1,
+                members: vec![EtcdMember { id: 7, address: "node".into(), learner }],
+            },
+            cluster: None,
         };
         assert!(report(false).has_leader());
         assert!(!report(true).has_leader());

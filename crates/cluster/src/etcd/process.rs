@@ -19,6 +19,8 @@ use crate::{Error, Result};
 
 const PROGRAM: &str = "etcd";
 const EXIT_CHECK_EVERY: Duration = Duration::from_millis(250);
+/// etcd lengthens its database by leaps, but then fills it page by page. Its log is allocated ahead by etcd itself.
+const DATABASE_AHEAD_BYTES: u64 = 8 << 20;
 const TLS_FILES: [&str; 3] = ["ca.pem", "voter.pem", "voter.key"];
 const FLAGS: [&str; 9] = [
     // A voter that was paused or cut off must not unseat the leader when it returns.
@@ -38,6 +40,8 @@ pub(super) enum Start<'a> {
     Found,
     Join(&'a Membership),
     Resume,
+    /// From its log, as the only member.
+    Refound,
 }
 
 /// Dropping it kills etcd, which is made to survive that.
@@ -52,6 +56,14 @@ impl Process {
         let snapshots = data_folder(folder).join("member/snap");
         DirBuilder::new().recursive(true).mode(0o700).create(&snapshots)?;
         snapshots.ancestors().take_while(|it| it.starts_with(folder)).try_for_each(sync_folder)?;
+
+        // The files that an earlier etcd allocated for its log. This one would allocate another beside them.
+        for file in fs::read_dir(log_folder(folder)).into_iter().flatten() {
+            let path = file?.path();
+            if path.extension().is_some_and(|extension| extension == "tmp") {
+                fs::remove_file(path)?;
+            }
+        }
 
         let mut command = command(folder, address, connections, &start)?;
         let (keep_running, dropped) = mpsc::channel();
@@ -77,6 +89,11 @@ impl Process {
         self.exited.is_cancelled()
     }
 
+    /// Is cancelled when etcd has exited.
+    pub fn exit(&self) -> CancellationToken {
+        self.exited.clone()
+    }
+
     pub async fn stop(self) {
         drop(self.keep_running);
         self.exited.cancelled().await;
@@ -91,7 +108,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
             (membership.members.iter().map(|it| Ok(entry(&it.address.parse()?))).collect::<Result<_>>()?, "existing")
         }
         // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
-        Start::Resume => (vec![entry(address)], "existing"),
+        Start::Resume | Start::Refound => (vec![entry(address)], "existing"),
     };
     let mut command = Command::new(PROGRAM);
     command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
@@ -104,6 +121,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         format!("--initial-cluster={}", members.join(",")),
         format!("--initial-cluster-state={state}"),
     ]);
+    command.args(matches!(start, Start::Refound).then_some("--force-new-cluster"));
     if connections.tls.is_some() {
         for side in ["--", "--peer-"] {
             for (flag, file) in ["trusted-ca-file", "cert-file", "key-file"].into_iter().zip(TLS_FILES) {
@@ -152,6 +170,11 @@ pub(super) fn discard(folder: &Path) -> Result<()> {
         fs::remove_dir_all(&discarded)?;
     }
     Ok(())
+}
+
+/// etcd exits when a write to its database finds no block, so the blocks are taken while there are some.
+pub(super) fn allocate_ahead(folder: &Path) -> Result<()> {
+    Ok(store::allocate_ahead(&data_folder(folder).join("member/snap/db"), DATABASE_AHEAD_BYTES)?)
 }
 
 fn data_folder(folder: &Path) -> PathBuf {

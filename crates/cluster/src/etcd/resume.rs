@@ -55,7 +55,7 @@ mod tests {
 
     fn membership() -> Membership {
         let member = |id| EtcdMember { id, address: format!("voter-{id}"), learner: false };
-        Membership { as_of: 1, members: (0..5).map(member).collect() }
+        Membership { epoch: 0, as_of: 1, members: (0..5).map(member).collect() }
     }
 
     fn stopped(indexes: [u64; 5]) -> BTreeMap<String, VoterState> {

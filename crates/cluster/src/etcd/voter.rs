@@ -1,13 +1,14 @@
 //! This node's voter: its etcd process, and what the node knows of the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use store::Store;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::clients::Clients;
 use super::log::MemberId;
@@ -17,6 +18,7 @@ use super::{log, process};
 use crate::catalog::Voting;
 use crate::config::Peering;
 use crate::disk::blocking;
+use crate::disk::folder::{claimed_by, was_claimed};
 use crate::placement::Map;
 use crate::transport::address::Address;
 use crate::transport::grpc::Connections;
@@ -32,10 +34,14 @@ pub(crate) struct Voter {
     pub(super) peering: Peering,
     pub(super) address: Address,
     pub(super) folder: PathBuf,
+    /// It has the ballast.
+    pub(super) store: Store,
     pub(super) connections: Arc<Connections>,
     pub(super) clients: Clients,
     /// Whether the node's folder has belonged to a cluster.
     pub(super) has_history: bool,
+    /// Which, unless that is damaged.
+    claimed_by: Option<u64>,
     pub(super) known: Mutex<Known>,
     pub(super) process: tokio::sync::Mutex<Option<Process>>,
     pub(super) doubted: Notify,
@@ -48,16 +54,19 @@ pub(super) struct Known {
     pub(super) map: Option<Arc<Map>>,
     /// The nodes that have asked for a report, and whether they were new. Not kept once there is a map.
     pub(super) callers: BTreeMap<String, bool>,
+    /// The addresses that have answered for another cluster.
+    pub(super) foreign: BTreeSet<String>,
+    /// That of the membership which this node's etcd was started under.
+    pub(super) started_in_epoch: u32,
+    /// When this node learnt of the present epoch, unless it started with it.
+    pub(super) recovered_at: Option<Instant>,
     pub(super) failed_starts: u32,
+    /// How far this run of etcd was last seen to have committed, if it has had a leader.
+    pub(super) committed: Option<u64>,
 }
 
 impl Voter {
-    pub fn open(
-        data: &Path,
-        peering: &Peering,
-        connections: Arc<Connections>,
-        has_history: bool,
-    ) -> Result<Arc<Voter>> {
+    pub fn open(data: &Path, store: Store, peering: &Peering, connections: Arc<Connections>) -> Result<Arc<Voter>> {
         let folder = data.join(FOLDER);
         process::prepare(&folder, connections.tls.as_ref())?;
         let (state, membership) = (stopped(&folder), Membership::read(&folder));
@@ -69,8 +78,10 @@ impl Voter {
             process: tokio::sync::Mutex::default(),
             doubted: Notify::new(),
             folder,
+            store,
             connections,
-            has_history,
+            has_history: was_claimed(data),
+            claimed_by: claimed_by(data)?,
         }))
     }
 
@@ -83,7 +94,11 @@ impl Voter {
     pub fn voting(&self) -> Voting {
         let known = self.known.lock();
         let votes = |member: &EtcdMember| member.is_filled_by(known.state);
-        Voting { voters: known.membership.voters().count(), votes_here: known.membership.voters().any(votes) }
+        Voting {
+            voters: known.membership.voters().count(),
+            votes_here: known.membership.voters().any(votes),
+            recovered_at: known.recovered_at,
+        }
     }
 
     pub fn follow(&self, map: &Arc<Map>) {
@@ -118,6 +133,12 @@ impl Voter {
         .await
     }
 
+    /// Whether it has a log, but does not vote yet.
+    pub fn is_returning(&self) -> bool {
+        let state = self.known.lock().state;
+        state != VoterState::Idle && !self.voting().votes_here
+    }
+
     pub async fn stop(&self) {
         if let Some(process) = self.process.lock().await.take() {
             process.stop().await;
@@ -125,13 +146,18 @@ impl Voter {
     }
 
     pub(super) async fn read_membership(&self) -> Result<Membership> {
+        let epoch = self.known.lock().started_in_epoch;
         self.with_own_etcd(REPORT_WITHIN, async |mut etcd| {
             let as_of = etcd.status().await?.raft_applied_index();
             let ours = |member: &etcd_client::Member| {
                 let address = Address::of_raft_url(member.peer_urls().first()?)?.to_string();
                 Some(EtcdMember { id: member.id(), address, learner: member.is_learner() })
             };
-            Ok(Membership { as_of, members: etcd.member_list().await?.members().iter().filter_map(ours).collect() })
+            Ok(Membership {
+                epoch,
+                as_of,
+                members: etcd.member_list().await?.members().iter().filter_map(ours).collect(),
+            })
         })
         .await
     }
@@ -147,13 +173,20 @@ impl Voter {
         called.map_err(|error| failed(error.to_string()))?.map_err(|error| failed(error.to_string()))
     }
 
+    pub(super) fn cluster(&self) -> Option<u64> {
+        self.claimed_by.or_else(|| self.known.lock().map.as_ref().map(|map| map.cluster))
+    }
+
     pub(super) fn is_new(&self) -> bool {
         !self.has_history && self.known.lock().membership.members.is_empty()
     }
 
     pub(super) fn start(&self, process: &mut Option<Process>, start: Start, id: Option<MemberId>) -> Result<()> {
         *process = Some(Process::start(&self.folder, &self.address, &self.connections, start)?);
-        self.known.lock().state = VoterState::Running { id, has_leader: false };
+        let mut known = self.known.lock();
+        known.state = VoterState::Running { id, has_leader: false };
+        known.committed = None;
+        known.started_in_epoch = known.membership.epoch;
         Ok(())
     }
 

@@ -52,7 +52,7 @@ impl Role {
 /// One node's view of one gather.
 pub(super) struct Gather<'a> {
     pub peers: &'a Arc<Peers>,
-    pub admission: &'a Admission,
+    pub admission: &'a ShardGate,
     pub view: View,
     pub task: Arc<dyn AnyTask>,
     pub encoded: OnceLock<Result<Bytes>>,
@@ -64,6 +64,8 @@ pub(super) struct Gather<'a> {
     /// Those of its own request, which it passes on.
     pub suspects: Vec<String>,
     pub retained_for: Option<GatherId>,
+    /// The only node that can run each shard. Empty if any holder can.
+    pub assigned: BTreeMap<Shard, NodeId>,
 }
 
 /// What has happened to some shards so far.
@@ -85,15 +87,15 @@ struct History {
 type Turn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
 
 /// Decides whether this node runs shards that it is asked to.
-pub(super) struct Admission {
+pub(super) struct ShardGate {
     repair: Arc<Repair>,
     /// Held while a hedged request runs.
     hedged_turn: tokio::sync::Mutex<()>,
 }
 
-impl Admission {
-    pub fn new(repair: Arc<Repair>) -> Admission {
-        Admission { repair, hedged_turn: tokio::sync::Mutex::default() }
+impl ShardGate {
+    pub fn new(repair: Arc<Repair>) -> ShardGate {
+        ShardGate { repair, hedged_turn: tokio::sync::Mutex::default() }
     }
 
     /// `None` if the request is declined.
@@ -120,9 +122,10 @@ impl Gather<'_> {
         self.cover(shards, History::default()).await
     }
 
-    pub(super) async fn combine(&self, part: Partial) -> Result<Partial> {
-        let outputs = if part.outputs.len() > 1 { self.task.combine_any(part.outputs).await? } else { part.outputs };
-        Ok(Partial { outputs, ..part })
+    pub(super) async fn combine(&self, partial: Partial) -> Result<Partial> {
+        let outputs =
+            if partial.outputs.len() > 1 { self.task.combine_any(partial.outputs).await? } else { partial.outputs };
+        Ok(Partial { outputs, ..partial })
     }
 
     /// Gets each of the shards run once, by nodes that have not been tried.
@@ -144,12 +147,12 @@ impl Gather<'_> {
                 };
                 match next {
                     Ok(None) => return Ok(whole),
-                    Ok(Some(part)) => {
-                        let part = part?;
-                        whole.receipts.extend(part.receipts);
+                    Ok(Some(partial)) => {
+                        let partial = partial?;
+                        whole.receipts.extend(partial.receipts);
                         // What combining left as many as before must not be combined again and again.
-                        let is_few = part.outputs.len() < OUTPUTS_HELD_MAX;
-                        whole.outputs.extend(part.outputs);
+                        let is_few = partial.outputs.len() < OUTPUTS_HELD_MAX;
+                        whole.outputs.extend(partial.outputs);
                         if self.latency == LatencyClass::Batch && is_few && whole.outputs.len() >= OUTPUTS_HELD_MAX {
                             // Beside the attempts: combining may need what one of them holds until it is polled.
                             attempts.push(self.combine(std::mem::take(&mut whole)).right_future());
@@ -172,8 +175,12 @@ impl Gather<'_> {
         shards.iter().for_each(|&shard| groups.entry(map.group_of(shard)).or_default().push(shard));
         let untried = |node: &NodeId| !history.tried.contains(node);
         let mut requests = BTreeMap::<_, Vec<_>>::new();
-        let likely =
-            |nodes: Vec<NodeId>| nodes.into_iter().find(untried).filter(|&node| self.peers.suspicion(map, node) == 0);
+        // Whoever assigned the shards chose nodes that can reach each other, and knows nothing of the others.
+        let may_relay =
+            |node: &NodeId| self.assigned.is_empty() || self.assigned.values().any(|assigned| assigned == node);
+        let likely = |nodes: Vec<NodeId>| {
+            nodes.into_iter().filter(may_relay).find(untried).filter(|&node| self.peers.suspicion(map, node) == 0)
+        };
         if self.asks == Role::BranchRelay {
             for branch in &self.branches {
                 let is_spanned = branch.iter().filter(|group| groups.contains_key(group)).count() > DIRECT_NODES_MAX;
@@ -192,6 +199,13 @@ impl Gather<'_> {
                 continue;
             }
             for shard in shards {
+                if let Some(&node) = self.assigned.get(&shard) {
+                    if !untried(&node) || !map.members.contains_key(&node) {
+                        return Err(Error::Unreachable(format!("the node that is to run shard {shard} has gone")));
+                    }
+                    requests.entry((node, Role::Anyhow)).or_default().push(shard);
+                    continue;
+                }
                 let holders = map.holders(shard);
                 // In the end any neighbour will do: it may find the copies that substitutes or former holders keep.
                 let neighbours = if history.desperate && history.tried.len() < TRIED_MAX {
@@ -240,14 +254,20 @@ impl Gather<'_> {
         let miss = tokio::select! {
             biased;
             answer = &mut request => match answer {
-                Ok(part) => return Ok(part),
+                Ok(partial) => return Ok(partial),
                 Err(miss) => Some(miss),
             },
             () = self.silence(node) => None,
-            Ok(part) = hedged => return Ok(part),
+            Ok(partial) = hedged => return Ok(partial),
         };
+        // A relay has assigned shards too.
+        let is_the_only_one = !self.assigned.is_empty();
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
+            Some(Miss::Here(error)) if is_the_only_one => Err(error),
+            None if is_the_only_one => {
+                Err(Error::Unreachable(format!("node {} does not answer", self.view.map.address(node))))
+            }
             Some(Miss::Here(error)) => self.replace(node, &shards, history, error).await,
             None => self.race(node, request, &shards, self.without(node, &history)).await,
         }
@@ -300,7 +320,7 @@ impl Gather<'_> {
         let error = tokio::select! {
             biased;
             answer = &mut request => return match answer {
-                Ok(part) => Ok(part),
+                Ok(partial) => Ok(partial),
                 Err(Miss::Anywhere(error @ Error::Task { .. })) => Err(error),
                 Err(_) => hedge.await,
             },
@@ -327,7 +347,7 @@ impl Gather<'_> {
         while matches!(error, Error::Unreachable(_)) && history.deadline.is_some_and(|at| Instant::now() < at) {
             sleep(RETRY_AFTER).await;
             match self.cover(shards, History { desperate: true, ..history.clone() }).await {
-                Ok(part) => return Ok(part),
+                Ok(partial) => return Ok(partial),
                 Err(next) => error = next,
             }
         }
@@ -350,12 +370,14 @@ impl Gather<'_> {
         let request = TaskRequest {
             task,
             shards: shards.to_vec(),
+            shard_count: Some(self.view.map.shard_count()),
             latency: self.latency,
             role,
             timeout: self.peers.context.unreachable_timeout(),
             retained_for: self.retained_for,
             statement: StatementId::current(),
             suspects,
+            assigned: shards.iter().filter_map(|shard| self.assigned.get(shard).copied()).collect(),
         };
         match self.peers.call(address, Request::Run(request)).await.map_err(Miss::Here)? {
             Reply::Ran(TaskResult { receipts, outputs }) => {

@@ -1,11 +1,12 @@
 //! The two ends of a gather: starting one, and serving a request of one.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use tokio::time::Instant;
 
-use super::cover::{Admission, Gather};
+use super::cover::{Gather, ShardGate};
 use super::receipt::Complete;
 use super::retention::Retention;
 use super::task::{Handler, Task, typed};
@@ -24,7 +25,7 @@ pub(crate) struct Gatherer {
     context: Arc<Context>,
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
-    admission: Admission,
+    admission: ShardGate,
     retention: Arc<Retention>,
     pub handler: OnceLock<Arc<dyn Handler>>,
 }
@@ -40,7 +41,7 @@ impl Gatherer {
             context: context.clone(),
             catalog: catalog.clone(),
             peers: peers.clone(),
-            admission: Admission::new(repair.clone()),
+            admission: ShardGate::new(repair.clone()),
             retention: Retention::new(catalog, peers),
             handler: OnceLock::new(),
         })
@@ -58,10 +59,23 @@ impl Gatherer {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
+        self.gather_on(task, shards, &[], latency).await
+    }
+
+    /// The same, on the node that each is `assigned` to, unless that is empty.
+    pub async fn gather_on<T: Task>(
+        self: &Arc<Self>,
+        task: Arc<T>,
+        shards: &[Shard],
+        assigned: &[&str],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
         let view = self.catalog.view();
+        let assigned = BTreeMap::from_iter(shards.iter().copied().zip(view.map.find_all(assigned)?));
         let branches = branches(&view.map, latency);
         let asks = match &branches[..] {
             [only] if only.len() == 1 => Role::IfReady,
+            _ if assigned.len() == 1 => Role::IfReady,
             [_] => Role::Relay,
             _ => Role::BranchRelay,
         };
@@ -78,9 +92,10 @@ impl Gatherer {
             branches,
             suspects: Vec::new(),
             retained_for,
+            assigned,
         };
-        let part = gather.all(shards).await?;
-        Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
+        let partial = gather.all(shards).await?;
+        Complete::check(shards, &partial.receipts, partial.outputs.into_iter().map(typed::<T>).collect())
     }
 
     /// Does this node's part in a gather.
@@ -106,6 +121,9 @@ impl Gatherer {
         for address in request.suspects.iter().filter(|address| **address != self.context.settings.address) {
             self.peers.suspect(address);
         }
+        if request.shard_count > Some(self.catalog.view().map.shard_count()) && self.catalog.refresh().await.is_err() {
+            return Ok(Reply::Declined);
+        }
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
         let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
         let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
@@ -125,7 +143,7 @@ impl Gatherer {
     }
 
     async fn run(self: Arc<Self>, handler: Arc<dyn Handler>, request: TaskRequest) -> Result<TaskResult> {
-        let TaskRequest { task, shards, latency, role, retained_for, suspects, .. } = request;
+        let TaskRequest { task, shards, shard_count, latency, role, retained_for, suspects, assigned, .. } = request;
         let encoded = OnceLock::from(Ok(task.clone()));
         let task = handler.decode(task).await?;
         let gather = Gather {
@@ -139,10 +157,12 @@ impl Gatherer {
             branches: Vec::new(),
             suspects,
             retained_for,
+            assigned: shards.iter().copied().zip(assigned).collect(),
         };
-        let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
-        let part = gather.combine(part).await?;
-        let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
-        Ok(TaskResult { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()? })
+        let partial = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
+        let partial = gather.combine(partial).await?;
+        shard_count.map_or(Ok(()), |planned_for| self.catalog.view().map.check_shard_count(planned_for))?;
+        let outputs = partial.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
+        Ok(TaskResult { receipts: partial.receipts, outputs: outputs.collect::<Result<_>>()? })
     }
 }

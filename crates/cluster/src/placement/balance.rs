@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::zones::Spread;
 use super::{COPIES, GroupId, Liveness, Map, Member};
 use crate::NodeId;
 
@@ -20,21 +21,32 @@ type Slots = [Option<NodeId>; COPIES];
 
 impl Map {
     /// Adds a node, which has no shards until the next [`Map::balance`].
-    pub fn admit(&mut self, address: String, label: String) {
-        let group = smallest(&self.groups()).unwrap_or_default();
+    pub fn admit(&mut self, address: String, label: String, zone: Option<String>) {
+        let in_zone = |nodes: &[NodeId]| nodes.iter().filter(|node| self.members[node].zone == zone).count();
+        let neediest = self.groups().into_iter().min_by_key(|(_, nodes)| (in_zone(nodes), nodes.len()));
+        let group = neediest.map_or(0, |(group, _)| group);
         self.members.insert(
             self.next_id,
             Member {
                 address,
                 label,
+                zone,
                 group,
                 liveness: Liveness::Up,
                 retiring: false,
                 is_limping: false,
+                is_leaving: false,
                 is_dedicated_voter: false,
             },
         );
         self.next_id += 1;
+    }
+
+    /// Adds shards up to this number, and tells whether there were nodes enough to hold them.
+    pub fn grow(&mut self, shard_count: u32) -> bool {
+        self.holders.resize(shard_count as usize, Vec::new());
+        self.balance();
+        self.holders.iter().all(|holders| !holders.is_empty())
     }
 
     pub fn balance(&mut self) {
@@ -60,8 +72,14 @@ impl Map {
             let kept = |shard: usize, rank: usize| self.holders[shard].get(rank).copied().filter(|n| nodes.contains(n));
             let mut slots: Vec<Slots> = shards.iter().map(|&s| std::array::from_fn(|rank| kept(s, rank))).collect();
             let ranks = COPIES.min(nodes.len());
-            (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes));
-            (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes));
+            let spread = self.spread(nodes);
+            for slots in &mut slots {
+                for rank in (0..COPIES).rev() {
+                    slots[rank] = slots[rank].filter(|node| fits(slots, rank, *node, &spread));
+                }
+            }
+            (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes, &spread));
+            (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes, &spread));
             for (shard, slots) in shards.into_iter().zip(slots) {
                 self.holders[shard] = slots[..ranks].iter().flatten().copied().collect();
             }
@@ -84,7 +102,7 @@ impl Map {
             let large = groups.values().find(|nodes| nodes.len() > GROUP_NODES_MAX);
             let (moving, to) = if let Some(nodes) = large {
                 let unused = self.members.values().map(|member| member.group + 1).max();
-                (nodes[nodes.len() / 2..].to_vec(), unused)
+                (self.half_of(nodes), unused)
             } else if let Some(nodes) = small.and_then(|group| groups.remove(&group)) {
                 (nodes, smallest(&groups))
             } else {
@@ -94,6 +112,14 @@ impl Map {
                 member.group = to.expect("there is another group");
             }
         }
+    }
+
+    /// With zones, half of each.
+    fn half_of(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let Some(zones) = self.zones() else { return nodes[nodes.len() / 2..].to_vec() };
+        let mut nodes = nodes.to_vec();
+        nodes.sort_by_key(|node| zones[node]);
+        nodes.into_iter().step_by(2).collect()
     }
 
     /// Gives each group shards in proportion to its nodes. Moving a shard to another group moves all its
@@ -131,11 +157,17 @@ fn loads(slots: &[Slots], rank: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, usi
     nodes.iter().map(|&node| (node, slots.iter().filter(|slots| slots[rank] == Some(node)).count())).collect()
 }
 
+/// Whether the zones allow a node in this slot, beside those in the shard's others.
+fn fits(slots: &Slots, rank: usize, node: NodeId, spread: &Spread) -> bool {
+    spread.allows(node, (0..COPIES).filter(|other| *other != rank).filter_map(|other| slots[other]))
+}
+
 /// Gives every empty slot of a rank to the least loaded node that lacks the shard.
-fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
+fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId], spread: &Spread) {
     let mut loads = loads(slots, rank, nodes);
     for (shard, slots) in slots.iter_mut().enumerate().filter(|(_, slots)| slots[rank].is_none()) {
-        let free = loads.iter_mut().filter(|(node, _)| !slots.contains(&Some(**node)));
+        let free =
+            loads.iter_mut().filter(|(node, _)| !slots.contains(&Some(**node)) && fits(slots, rank, **node, spread));
         if let Some((&node, load)) = free.min_by_key(|(node, load)| (**load, scatter(shard, **node))) {
             slots[rank] = Some(node);
             *load += 1;
@@ -145,13 +177,15 @@ fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
 
 /// Moves slots of a rank from heavy nodes to light ones. A light node that holds the shard at a later
 /// rank trades places, which moves no data. Every move lowers the sum of the squared loads, so it ends.
-fn level_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
+fn level_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId], spread: &Spread) {
     loop {
         let loads = loads(slots, rank, nodes);
         let moves = slots.iter().enumerate().flat_map(|(shard, slots)| {
             let heavy = slots[rank].map_or(0, |node| loads[&node]);
             let lighter = loads.iter().filter(move |(_, load)| **load + 1 < heavy);
             let allowed = lighter.filter(|(node, _)| !slots[..rank].contains(&Some(**node)));
+            let allowed =
+                allowed.filter(move |(node, _)| slots.contains(&Some(**node)) || fits(slots, rank, **node, spread));
             allowed.map(move |(&node, &load)| (Reverse(heavy - load), scatter(shard, node), shard, node))
         });
         let Some((_, _, shard, node)) = moves.min() else { return };
@@ -178,7 +212,7 @@ pub(super) mod tests {
 
     pub fn founded(nodes: usize) -> Map {
         let mut map = Map::found(1, nodes as u32 * 4, nodes);
-        (0..nodes).for_each(|node| map.admit(format!("node{node}"), String::new()));
+        (0..nodes).for_each(|node| map.admit(format!("node{node}"), String::new(), None));
         map.balance();
         map
     }
@@ -217,7 +251,7 @@ pub(super) mod tests {
             for (step, event) in events.into_iter().enumerate() {
                 let alive: Vec<_> = map.up().collect();
                 if event % 3 == 0 {
-                    map.admit(format!("new{step}"), String::new());
+                    map.admit(format!("new{step}"), String::new(), None);
                 } else if alive.len() > COPIES {
                     map.members.get_mut(&alive[event as usize % alive.len()]).unwrap().liveness = Liveness::Lost;
                 }

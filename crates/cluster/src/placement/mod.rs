@@ -1,21 +1,25 @@
 //! The map: which nodes there are, and which of them hold each shard.
 
 mod balance;
+mod changes;
 mod work;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Segment, Shard};
+pub(crate) use self::changes::MapChanges;
+use crate::{Error, NodeId, Result, Segment, Shard};
 
 /// Names a *placement group*, a set of one or two dozen nodes. All copies of a shard lie in one, so losses in different
 /// ones never add up.
 pub(crate) type GroupId = u32;
 
 pub(crate) const COPIES: usize = 3;
-pub(crate) const SHARDS_MAX: u32 = 1 << 16;
+/// The most shards that a cluster can have.
+pub const SHARDS_MAX: u32 = 1 << 16;
 const DEDICATED_VOTERS_FROM_NODES: usize = 100;
 /// How many nodes beyond a shard's group are tried as substitutes.
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
@@ -40,11 +44,16 @@ pub(crate) enum Liveness {
 pub(crate) struct Member {
     pub address: String,
     pub label: String,
+    #[serde(default)]
+    pub zone: Option<String>,
     pub group: GroupId,
     pub liveness: Liveness,
     pub retiring: bool,
     /// Whether it is down only because it can barely run.
     pub is_limping: bool,
+    /// Whether it is down because it is about to exit.
+    #[serde(default)]
+    pub is_leaving: bool,
     /// Whether it serves the catalog instead of holding shards. See [`dedicated_voters`].
     pub is_dedicated_voter: bool,
 }
@@ -93,9 +102,12 @@ impl Map {
         self.holders.len() as u32
     }
 
-    /// Whether the node is a member or once was.
-    pub fn has_known(&self, node: NodeId) -> bool {
-        node < self.next_id
+    /// Fails if it has another number of shards than some work was planned for.
+    pub fn check_shard_count(&self, planned_for: u32) -> Result<()> {
+        if self.shard_count() == planned_for {
+            return Ok(());
+        }
+        Err(Error::Aborted("the number of shards has changed meanwhile".into()))
     }
 
     /// The nodes that are meant to stay, whether up or not.
@@ -134,6 +146,16 @@ impl Map {
 
     pub fn find(&self, address: &str) -> Option<NodeId> {
         self.members.iter().find(|(_, member)| member.address == address).map(|(&id, _)| id)
+    }
+
+    /// The node at each address.
+    pub fn find_all(&self, addresses: &[&str]) -> crate::Result<Vec<NodeId>> {
+        if addresses.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ids = BTreeMap::from_iter(self.members.iter().map(|(&id, member)| (&member.address[..], id)));
+        let left = |address| crate::Error::Unreachable(format!("node {address} has left the cluster"));
+        addresses.iter().map(|address| ids.get(address).copied().ok_or_else(|| left(address))).collect()
     }
 
     pub fn up(&self) -> impl Iterator<Item = NodeId> {

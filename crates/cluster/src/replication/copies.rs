@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use super::fetch::Fetcher;
 use super::repair::Repair;
-use super::scratch::ScratchWrites;
 use crate::catalog::lease::CatalogClient;
 use crate::context::{Context, RETRY_AFTER};
 use crate::disk::{CHUNK_BYTES, Disk};
@@ -37,7 +36,6 @@ pub(crate) struct Replicator {
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     repair: Arc<Repair>,
-    scratch: Arc<ScratchWrites>,
 }
 
 impl Replicator {
@@ -48,7 +46,6 @@ impl Replicator {
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         repair: &Arc<Repair>,
-        scratch: &Arc<ScratchWrites>,
     ) -> Arc<Replicator> {
         Arc::new(Replicator {
             context: context.clone(),
@@ -57,27 +54,25 @@ impl Replicator {
             peers: peers.clone(),
             fetcher: fetcher.clone(),
             repair: repair.clone(),
-            scratch: scratch.clone(),
         })
     }
 
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
         let segment = Segment(SegmentId::of(write.0, place.tag(), &content));
         self.store(segment, content).await?;
-        self.stage(segment, PingTimeout::Long).await
+        self.stage(segment).await
     }
 
     /// Gives a segment that is synced here the rest of its copies.
-    pub async fn stage(&self, segment: Segment, ping_timeout: PingTimeout) -> Result<Staged> {
-        self.scratch.note(&segment);
+    pub async fn stage(&self, segment: Segment) -> Result<Staged> {
         let view = self.catalog.view();
-        if segment.home(view.map.shard_count()) >= view.map.shard_count() {
+        if matches!(segment.place(), Place::Shard(shard) if shard >= view.map.shard_count()) {
             return Err(Error::Invalid(format!("there is no {:?}", segment.place())));
         }
         let small = segment.bytes() <= CHUNK_BYTES && view.map.copies() > 1;
         let content = if small { self.disk.read_range(segment, 0, CHUNK_BYTES).await? } else { None };
         let sources = vec![self.context.settings.address.clone()];
-        let copies = self.replicate(segment, Vec::new(), sources, content, ping_timeout).await?;
+        let copies = self.replicate(segment, Vec::new(), sources, content).await?;
         if segment.place() != Place::Replicated && view.me.is_none_or(|me| !copies.contains(&me)) {
             let repair = self.repair.clone();
             self.context.spawn(async move { drop(repair.shed(&view, &[segment]).await) });
@@ -100,7 +95,7 @@ impl Replicator {
             let copies = found.remove(segment).unwrap_or_default();
             if copies.len() < view.map.copies() {
                 let sources = copies.iter().map(|&node| view.map.address(node).into()).collect();
-                copying.push(self.replicate(*segment, copies, sources, None, PingTimeout::Long));
+                copying.push(self.replicate(*segment, copies, sources, None));
             }
         }
         let mut copying = futures::stream::iter(copying).buffer_unordered(COPYING_MAX);
@@ -117,7 +112,6 @@ impl Replicator {
         mut copies: Vec<NodeId>,
         sources: Vec<String>,
         content: Option<Bytes>,
-        ping_timeout: PingTimeout,
     ) -> Result<Vec<NodeId>> {
         let request = Request::Keep { segment, sources, content };
         let mut deadline = None;
@@ -125,8 +119,9 @@ impl Replicator {
             let map = self.catalog.view().map;
             let mut copy_targets = self.peers.likeliest_first(&map, map.copy_targets(&segment));
             copy_targets.retain(|node| !copies.contains(node));
-            let keep =
-                async |node| (node, self.peers.ask(map.address(node), request.clone(), ping_timeout.duration()).await);
+            let keep = async |node| {
+                (node, self.peers.ask(map.address(node), request.clone(), PingTimeout::Long.duration()).await)
+            };
             let mut copy_targets = copy_targets.into_iter();
             let mut keeping = FuturesUnordered::new();
             let mut refusal = None;
@@ -161,7 +156,6 @@ impl Replicator {
             Some(content) => self.store(segment, content).await?,
             None => self.fetcher.fetch(segment, sources, self.context.unreachable_timeout()).await?,
         }
-        self.scratch.note(&segment);
         Ok(())
     }
 

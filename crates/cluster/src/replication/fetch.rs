@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use store::{Aligned, SegmentId};
+use store::Aligned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -146,8 +146,7 @@ impl Fetcher {
         let mut download = Download { segment, offset: 0, receiver: None, memory, was_declined: false };
         self.download(&mut download, &[], Instant::now() + self.context.unreachable_timeout()).await?;
         let content = Bytes::from(download.memory);
-        let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
-        is_intact.then_some(content).ok_or_else(|| unreachable(segment))
+        segment.0.names(&content).then_some(content).ok_or_else(|| unreachable(segment))
     }
 
     /// The first search is a quick one, among the nodes that are likely to answer.

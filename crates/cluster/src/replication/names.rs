@@ -8,7 +8,7 @@ use crate::catalog::lease::Consistent;
 use crate::catalog::record;
 use crate::catalog::view::{Binding, View};
 use crate::context::UNREACHABLE_TIMEOUT;
-use crate::{Error, Result, Snapshot};
+use crate::{Error, Result, Segment, Snapshot};
 
 /// What every name stood for at one revision of the catalog, so each commit shows in all its names or in none. Nothing
 /// that they list is collected while this is held. Cheap to clone.
@@ -72,6 +72,11 @@ impl Names {
             narrowed_to: Some(name.to_owned()),
             ..self.clone()
         }
+    }
+
+    /// The id of the manifest that a name stood for, which need not be readable.
+    pub fn manifest_id(&self, name: &str) -> Option<Segment> {
+        Some(self.binding(name)?.hold.as_ref()?.id)
     }
 
     /// Whether the name stood for anything.

@@ -22,7 +22,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::fetch::Fetcher;
 use super::manifests::{LiveSet, Manifests};
-use super::scratch::ScratchWrites;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
 use crate::catalog::snapshot::Manifest;
@@ -51,7 +50,6 @@ pub(crate) struct Repair {
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     manifests: Arc<Manifests>,
-    scratch: Arc<ScratchWrites>,
     wanted: Notify,
     /// The shards of which this node held every segment at the last pass.
     whole_shards: Mutex<BTreeSet<Shard>>,
@@ -69,7 +67,6 @@ impl Repair {
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         manifests: &Arc<Manifests>,
-        scratch: &Arc<ScratchWrites>,
     ) -> Arc<Repair> {
         Arc::new(Repair {
             disk: disk.clone(),
@@ -77,7 +74,6 @@ impl Repair {
             peers: peers.clone(),
             fetcher: fetcher.clone(),
             manifests: manifests.clone(),
-            scratch: scratch.clone(),
             wanted: Notify::new(),
             whole_shards: Mutex::default(),
             shedding: RwLock::default(),
@@ -116,7 +112,7 @@ impl Repair {
             self.drained.cancel();
             return Ok(true);
         };
-        let live = self.manifests.live(view.state.pins()).await;
+        let live = self.manifests.live(view.state.holds()).await;
         let here = self.disk.list().await?;
         let unread = live.unread;
         let live = concerning(view, me, &live, &here);
@@ -125,7 +121,7 @@ impl Repair {
         let absent: Vec<_> = owed.iter().filter(|segment| here.binary_search(segment).is_err()).copied().collect();
         self.note_whole_shards(view, me, &absent);
         let open = view.state.open_writes()?;
-        let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
+        let is_open = |write: WriteId| (write.0 > view.revision && !write.is_scratch()) || open.contains(&write);
         // Collecting comes first, as it may free the room that fetching needs.
         let collected = unread == 0
             && self.collect(view, &live, here.iter().copied().filter(|it| !is_open(it.write())).collect()).await?;
@@ -141,7 +137,7 @@ impl Repair {
         let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Replicated).collect();
         let shed = self.shed(view, &surplus).await?;
         let finished = collected && missing.is_empty() && shed;
-        let is_writing = !self.catalog.running_writes.lock().is_empty() || !self.scratch.running().is_empty();
+        let is_writing = !self.catalog.running_writes.lock().is_empty();
         let has_duties = self.catalog.votes_here() || is_writing;
         if retiring && finished && !is_read && !has_duties && !view.map.holds_shards(me) {
             self.drained.cancel();
@@ -286,7 +282,7 @@ fn concerning(view: &View, me: NodeId, live: &LiveSet, here: &[Segment]) -> BTre
         }
     }
     let is_of_concern = |segment: &Segment| match segment.place() {
-        Place::Shard(shard) => concerns[shard as usize],
+        Place::Shard(_) => concerns[segment.home(shard_count) as usize],
         Place::Replicated => true,
     };
     live.segments().filter(is_of_concern).collect()

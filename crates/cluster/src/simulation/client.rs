@@ -200,7 +200,7 @@ impl Task for Work {
             Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
             Job::Read(id) => {
                 let (snapshot, mut numbers) =
-                    (self.node.manifests.load(self.node.catalog.pins.pin(id)).await?, Vec::new());
+                    (self.node.manifests.load(self.node.catalog.holds.hold(id)).await?, Vec::new());
                 for segment in snapshot.segments().iter().filter(|segment| segment.place() == Place::Shard(shard)) {
                     numbers.push(decode(&self.node.fetcher.read(*segment).await?)?);
                 }

@@ -10,7 +10,7 @@ use store::SegmentId;
 use tokio::time::{sleep, timeout};
 
 use super::world::{Machine, World};
-use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
+use crate::catalog::{Catalog, Keys, Outcome, Read, Stored, Transaction};
 use crate::disk::{Disk, Receiver};
 use crate::transport::message::{Network, Reply, Request, Responder};
 use crate::{Error, Result, Segment};
@@ -59,6 +59,20 @@ impl World {
         if arrived && !(self.is_wild && self.draw(0..500) == 0) { Ok(()) } else { Err(reset()) }
     }
 
+    fn count(&self, transaction: &Transaction, outcome: &Outcome) {
+        let has_value = |key: &str| {
+            transaction.reads.iter().any(|read| match read {
+                Read::Key(read) => read == key,
+                Read::Prefix(prefix) => key.starts_with(prefix),
+                Read::Stamp(_) => false,
+            })
+        };
+        let sent = outcome.found.iter().map(|(key, it)| key.len() + if has_value(key) { it.value.len() } else { 0 });
+        let mut traffic = self.traffic.lock();
+        traffic.catalog_calls += 1;
+        traffic.catalog_bytes += sent.sum::<usize>() as u64;
+    }
+
     async fn reach_catalog(&self, node: usize) {
         self.delay().await;
         self.wait_while(|machines| machines[node].is_paused || machines[node].is_cut_from_catalog).await;
@@ -73,6 +87,7 @@ fn reset() -> Error {
 impl Network for Port {
     async fn call(&self, address: &str, request: Request) -> Result<Reply> {
         let (world, to): (_, usize) = (self.world(), address.parse().unwrap());
+        world.traffic.lock().peer_calls += 1;
         world.carry(self.node, to).await?;
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {
@@ -104,6 +119,7 @@ impl Catalog for Port {
         }
         world.reach_catalog(node).await;
         let outcome = world.catalog.lock().run(transaction);
+        world.count(transaction, outcome.as_ref().expect("this catalog does not fail"));
         world.reach_catalog(node).await;
         outcome
     }

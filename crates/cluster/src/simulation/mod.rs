@@ -13,7 +13,11 @@ mod forgetting;
 mod gathering;
 mod history;
 mod machines;
+mod refreshes;
+mod restoring;
 mod stepping_aside;
+mod tail;
+mod traffic;
 mod transactions;
 mod world;
 
@@ -28,6 +32,7 @@ use crate::Place;
 use crate::catalog::record::WriteState;
 
 const SEEDS_BY_DEFAULT: &str = "0..100";
+const GROWN_SHARDS: u32 = 23;
 const ROUNDS: usize = 2;
 const HEALS_WITHIN: Duration = Duration::from_secs(120);
 /// Longer than any reader holds a snapshot, so that each meets the faults of one round only.
@@ -59,6 +64,47 @@ fn simulate_transactions(seed: u64) -> u64 {
         let world = World::found(seed).await;
         let (load, clients) = transactions::Load::start(&world);
         rounds(&world).await;
+        load.stop(clients).await;
+        await_tidy(&world).await;
+        load.check().await;
+        world.digest()
+    })
+}
+
+/// The same, while a capture of one of those tables is refreshed.
+fn simulate_refreshes(seed: u64) -> u64 {
+    println!("seed {seed}");
+    paused_runtime().block_on(async {
+        let world = World::found(seed).await;
+        let (load, clients) = transactions::Load::start(&world);
+        let (refreshes, refreshers) = refreshes::Refreshes::start(&world);
+        rounds(&world).await;
+        tokio::join!(biased; load.stop(clients), refreshes.stop(refreshers));
+        await_tidy(&world).await;
+        load.check().await;
+        refreshes.check().await;
+        world.digest()
+    })
+}
+
+/// The same, while the cluster gets more shards at any moment of the faults.
+fn simulate_growth(seed: u64) -> u64 {
+    println!("seed {seed}");
+    paused_runtime().block_on(async {
+        let world = World::found(seed).await;
+        let (load, clients) = transactions::Load::start(&world);
+        let grow = async {
+            world.pass_time(0..20_000).await;
+            loop {
+                sleep(Duration::from_millis(100)).await;
+                let Some(node) = world.serving(world.any_node()) else { continue };
+                let growing = node.committer.grow(GROWN_SHARDS, async |_| Ok(()));
+                if let Some(Ok(())) = node.context.stop.run_until_cancelled(growing).await {
+                    return;
+                }
+            }
+        };
+        tokio::join!(biased; rounds(&world), grow);
         load.stop(clients).await;
         await_tidy(&world).await;
         load.check().await;
@@ -136,7 +182,7 @@ async fn tidy(world: &World) {
         sleep(Duration::from_secs(2)).await;
         let Some(node) = world.serving(world.any_node()) else { continue };
         let Ok(view) = node.catalog.refresh().await else { continue };
-        let live: BTreeSet<_> = node.manifests.live(view.state.pins()).await.segments().collect();
+        let live: BTreeSet<_> = node.manifests.live(view.state.holds()).await.segments().collect();
         let is_tidy = |index: usize| {
             let Some(id) = view.map.find(&world::address(index)) else { return false };
             let owed = live.iter().filter(|segment| view.map.holders_of(segment).contains(&id));
@@ -173,8 +219,18 @@ fn the_promises_hold_under_faults() {
 }
 
 #[test]
+fn a_capture_is_of_its_pinned_version_under_faults() {
+    for_each_seed(simulate_refreshes);
+}
+
+#[test]
 fn commits_of_several_names_are_whole_and_pins_hold_under_faults() {
     for_each_seed(simulate_transactions);
+}
+
+#[test]
+fn the_number_of_shards_can_grow_under_faults() {
+    for_each_seed(simulate_growth);
 }
 
 fn for_each_seed(simulate: fn(u64) -> u64) {

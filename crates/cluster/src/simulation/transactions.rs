@@ -18,7 +18,7 @@ use crate::encoding::{decode, encode};
 use crate::node::Node;
 use crate::{Change, Decision, Error, Names, Place, Result, Snapshot};
 
-const TABLES: [&str; 3] = ["a", "b", "c"];
+pub const TABLES: [&str; 3] = ["a", "b", "c"];
 const PINS: [&str; 2] = ["pin 0", "pin 1"];
 const WRITERS: usize = 3;
 const READERS: usize = 2;
@@ -167,11 +167,18 @@ impl Load {
         write.commit(Vec::new(), decide).await
     }
 
+    /// The transactions that have been acknowledged so far.
+    pub fn acknowledged(&self) -> Vec<u64> {
+        let ledger = self.ledger.lock();
+        (0..).zip(&ledger.transactions).filter(|(_, it)| it.is_committed == Some(true)).map(|(n, _)| n).collect()
+    }
+
     async fn read(&self, node: &Arc<Node>, hold_ms_max: u64) -> Result<()> {
-        let due: Vec<u64> = {
-            let ledger = self.ledger.lock();
-            (0..).zip(&ledger.transactions).filter(|(_, it)| it.is_committed == Some(true)).map(|(n, _)| n).collect()
-        };
+        self.read_expecting(node, &self.acknowledged(), hold_ms_max).await
+    }
+
+    /// Reads all tables and pins, which must show these transactions, and none by half.
+    pub async fn read_expecting(&self, node: &Arc<Node>, due: &[u64], hold_ms_max: u64) -> Result<()> {
         let names = node.manifests.names(|_| true).await?;
         self.world.pass_time(0..hold_ms_max + 1).await;
         let mut found_in = BTreeMap::<u64, Vec<&str>>::new();
@@ -196,7 +203,7 @@ impl Load {
     }
 }
 
-async fn numbers(node: &Arc<Node>, snapshot: Option<Snapshot>) -> Result<BTreeSet<u64>> {
+pub async fn numbers(node: &Arc<Node>, snapshot: Option<Snapshot>) -> Result<BTreeSet<u64>> {
     let mut numbers = BTreeSet::new();
     for segment in snapshot.iter().flat_map(Snapshot::segments) {
         for number in decode::<Vec<u64>>(&node.fetcher.read(*segment).await?)? {

@@ -30,9 +30,20 @@ pub struct World {
     /// Nothing gets from the first node to the second.
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     pub history: Mutex<History>,
+    pub traffic: Mutex<Traffic>,
     founders: usize,
+    shard_count: u32,
     began: Instant,
     random: Mutex<(StdRng, DefaultHasher)>,
+}
+
+/// What all nodes together have caused.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub catalog_calls: u64,
+    /// Of the keys and values that it sent.
+    pub catalog_bytes: u64,
+    pub peer_calls: u64,
 }
 
 #[derive(Default)]
@@ -65,6 +76,10 @@ impl World {
     }
 
     pub async fn found_with(random: StdRng, founders: usize, is_wild: bool) -> Arc<World> {
+        World::found_with_shards(random, founders, if founders > 8 { 16 } else { 6 }, is_wild).await
+    }
+
+    pub async fn found_with_shards(random: StdRng, founders: usize, shard_count: u32, is_wild: bool) -> Arc<World> {
         let world = Arc::new(World {
             is_wild,
             machines: Mutex::default(),
@@ -72,7 +87,9 @@ impl World {
             laggards: Mutex::default(),
             cuts: Mutex::default(),
             history: Mutex::default(),
+            traffic: Mutex::default(),
             founders,
+            shard_count,
             began: Instant::now(),
             random: Mutex::new((random, DefaultHasher::new())),
         });
@@ -151,9 +168,10 @@ impl World {
         let settings = Settings {
             address: address(index),
             label: String::new(),
+            zone: None,
             incarnation: self.draw(0..u64::MAX),
             founders: self.founders,
-            shard_count: if self.founders > 8 { 16 } else { 6 },
+            shard_count: self.shard_count,
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),
         };

@@ -98,7 +98,7 @@ impl Connections {
         if let Some(tls) = &self.tls {
             endpoint = endpoint.tls_config(tls.client()).map_err(invalid)?;
         }
-        Ok(self.channels.lock().recent.entry(address.into()).or_insert_with(|| endpoint.connect_lazy()).clone())
+        Ok(self.channels.lock().recent.entry(address.into()).or_insert_with(|| connecting(&endpoint)).clone())
     }
 
     pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {
@@ -117,6 +117,15 @@ impl Connections {
             Err(status) => Err(failed(status.message())),
         }
     }
+}
+
+/// A lazy channel connects only while a call waits for it. If that call were cancelled, the peer would hang up on half a
+/// handshake, and the next call would fail. So an empty call of its own sees the handshake through.
+fn connecting(endpoint: &Endpoint) -> Channel {
+    let channel = endpoint.connect_lazy();
+    let empty = http::Request::post("/").body(tonic::body::Body::empty()).expect("it is well formed");
+    tokio::spawn(channel.clone().oneshot(empty));
+    channel
 }
 
 #[async_trait]

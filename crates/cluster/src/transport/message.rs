@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::latency::LatencyClass;
+use super::latency::{LatencyClass, PingTimeout};
+use super::news::News;
 use crate::catalog::lease::Notice;
 use crate::catalog::record::Revision;
 use crate::statement::StatementId;
@@ -30,8 +31,12 @@ pub(crate) trait Responder: Send + Sync {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Ping,
+    /// Answer the request, knowing this.
+    WithNews(News, Box<Request>),
     /// A key has changed.
     Notice(Notice),
+    /// Have a map with at least this stamp.
+    Map(Revision),
     /// Pass each of these on to its address, and answer with `Relayed`.
     Relay {
         requests: Vec<(String, Request)>,
@@ -71,13 +76,14 @@ pub(crate) enum Request {
         topic: String,
         question: Bytes,
     },
-    /// Tell which of the scratch writes that this node began are still running.
+    /// Tell which of the scratch writes that this node began are still running. Only version 0.2 has any.
     ScratchWrites,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
+    WithNews(News, Box<Reply>),
     Failed(Error),
     Declined,
     Relayed(Vec<Option<Reply>>),
@@ -89,6 +95,18 @@ pub(crate) enum Reply {
     Health(Health),
     Answer(Bytes),
     ScratchWrites(BTreeSet<WriteId>),
+}
+
+impl Request {
+    /// Whether it is a link of a read that has further links.
+    pub fn carries_news(&self) -> bool {
+        match self {
+            Request::Run(task) => task.latency == LatencyClass::Interactive,
+            Request::Keep { sources, content, .. } => sources.is_empty() && content.is_none(),
+            Request::Relay { ping_timeout, .. } => *ping_timeout == PingTimeout::Short.duration(),
+            _ => false,
+        }
+    }
 }
 
 impl Reply {
@@ -106,6 +124,9 @@ impl Reply {
 pub(crate) struct TaskRequest {
     pub task: Bytes,
     pub shards: Vec<Shard>,
+    /// How many the cluster has, as far as the sender knows.
+    #[serde(default)]
+    pub shard_count: Option<u32>,
     pub latency: LatencyClass,
     pub role: Role,
     pub timeout: Duration,
@@ -114,6 +135,9 @@ pub(crate) struct TaskRequest {
     pub statement: Option<StatementId>,
     /// The nodes that were silent when asked for these shards, so that the next need not find that out again.
     pub suspects: Vec<String>,
+    /// For each of the shards, the only node that can run it. Empty if any holder can.
+    #[serde(default)]
+    pub assigned: Vec<NodeId>,
 }
 
 /// The answer to an [`TaskRequest`]: outputs, with the receipts of the shards that went into them.
@@ -172,4 +196,7 @@ pub struct Health {
     pub missing_voters: u64,
     /// The sum of the two.
     pub under_replicated: u64,
+    /// Whether every shard and the catalog would outlive the loss of any one zone.
+    #[serde(default)]
+    pub survives_a_zone: bool,
 }

@@ -46,14 +46,14 @@ pub(crate) fn branches(map: &Map, latency: LatencyClass) -> Vec<Vec<GroupId>> {
 
 impl Peers {
     /// The other nodes through which this one reaches a group, the likeliest first.
-    pub fn relays(&self, view: &View, group: GroupId) -> Vec<NodeId> {
+    pub fn relays(self: &Arc<Self>, view: &View, group: GroupId) -> Vec<NodeId> {
         let mut nodes = view.map.group(group, view.me.unwrap_or_default());
         nodes.retain(|&node| Some(node) != view.me);
         self.likeliest_first(&view.map, nodes).into_iter().take(CANDIDATES_MAX).collect()
     }
 
     /// The same for a branch. They are in different groups.
-    pub fn branch_relays(&self, view: &View, branch: &[GroupId]) -> Vec<NodeId> {
+    pub fn branch_relays(self: &Arc<Self>, view: &View, branch: &[GroupId]) -> Vec<NodeId> {
         let home = view.me.map_or(0, |me| view.map.members[&me].group);
         let groups = branch.iter().cycle().skip(home as usize % branch.len()).take(CANDIDATES_MAX.min(branch.len()));
         groups.filter_map(|&group| self.relays(view, group).first().copied()).collect()
@@ -71,7 +71,7 @@ impl Peers {
         }
     }
 
-    fn usual_peers(&self, view: &View) -> BTreeSet<NodeId> {
+    fn usual_peers(self: &Arc<Self>, view: &View) -> BTreeSet<NodeId> {
         let Some(home) = view.me.map(|me| view.map.members[&me].group) else { return BTreeSet::new() };
         let branches = branches(&view.map, LatencyClass::Interactive);
         let near = branches.iter().filter(|branch| branch.contains(&home)).flatten();

@@ -1,21 +1,16 @@
 //! Nodes in one process, over real sockets, on an etcd of the user's own.
 
-use std::fs;
 use std::net::TcpListener;
-use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{
-    AnyTask, Cluster, Config, Error, Handler, LatencyClass, PEER_PORTS, Peering, Place, Result, Shard, Task,
-};
+use cluster::{AnyTask, Cluster, Config, Error, Handler, LatencyClass, PEER_PORTS, Peering, Result, Shard, Task};
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
-use crate::alone::eventually;
 use crate::sum::{Sums, append, sum};
 
 const NODES: usize = 3;
@@ -62,40 +57,6 @@ async fn appends_from_all_nodes_at_once_are_all_kept() {
         assert_eq!(sum(node, "numbers").await, Ok(78));
     }
     assert_eq!(together.nodes[0].health().await.unwrap().under_replicated, 0);
-}
-
-/// How many files under the folder have this content.
-fn copies_of(content: &[u8], folder: &Path) -> usize {
-    let count = |path: PathBuf| match path.is_dir() {
-        true => copies_of(content, &path),
-        false => {
-            let is_small = path.metadata().is_ok_and(|file| file.len() < 1 << 16);
-            usize::from(is_small && fs::read(path).is_ok_and(|bytes| bytes.starts_with(content)))
-        }
-    };
-    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| count(entry.path())).sum()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn scratch_is_unknown_to_the_catalog_and_lasts_as_long_as_its_handle_and_its_node() {
-    let together = start(|node| Arc::new(Sums(node.clone()))).await;
-    let [coordinator, other, _] = &together.nodes[..] else { unreachable!() };
-    let stage = async |content: &'static str| {
-        let scratch = coordinator.begin_scratch().unwrap();
-        other.stage_bytes(scratch.id(), Place::Shard(0), content.into()).await.unwrap();
-        scratch
-    };
-    let copies = |content: &str| copies_of(content.as_bytes(), together.folder.path());
-    let (_kept, dropped) = (stage("kept rows").await, stage("dropped rows").await);
-    assert!(other.writes().await.unwrap().is_empty());
-    // A commit has every node collect its garbage.
-    append(other, "numbers", 1).await.unwrap();
-
-    drop(dropped);
-    eventually(async || copies("dropped rows") == 0).await;
-    assert_eq!(copies("kept rows"), NODES);
-    coordinator.close().await;
-    eventually(async || copies("kept rows") == 1).await;
 }
 
 /// Does what its one byte says.

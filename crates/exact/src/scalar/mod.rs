@@ -148,12 +148,14 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
             ));
         }
         (NotNull(_) | Presumed(_), [value]) | (OnlyRow, [_, value]) => value.clone(),
+        (Padded, [value]) => Value::Text(value.to_text(types[0]).unwrap_or_default().into()),
+        (Unpadded, [Value::Text(text)]) => crate::character::without_padding(text)?,
         (Concat, _) => Value::Text(text::join(args, types, "")?.into()),
         (ConcatWith, [Value::Null, ..]) => Value::Null,
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {
             Value::Text(text::join(rest, &types[1..], separator)?.into())
         }
-        _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || *ty == Type::Interval) => {
+        _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || matches!(ty, Type::Interval | Type::Time)) => {
             temporal::apply(function, args, types, ty)?
         }
         _ if types[0].is_float() => float::apply(function, args, ty)?,

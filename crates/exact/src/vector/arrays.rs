@@ -50,7 +50,11 @@ impl Vector {
                     None => each(&|row| Value::Numeric(key::read(keys.value(row)))),
                 }
             }
-            Type::Text | Type::Json => Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls },
+            Type::Text | Type::Json | Type::Uuid | Type::Char { .. } => {
+                Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls }
+            }
+            Type::Bpchar => each(&|row| Value::Padded(array.as_string_view().value(row).into())),
+            Type::Time => Vector::narrow(values::<Time64MicrosecondType>(array).clone(), ty, nulls),
             Type::Interval => each(&|row| {
                 let IntervalMonthDayNano { months, days, nanoseconds } = values::<IntervalMonthDayNanoType>(array)[row];
                 Value::Interval(Interval { months, days, micros: nanoseconds })
@@ -79,12 +83,13 @@ impl Vector {
                 Arc::new(Decimal128Array::new(self.converted(|digits| digits), nulls).with_data_type(self.ty.arrow()))
             }
             Type::Decimal { .. } | Type::Numeric => Arc::new(self.keys(nulls)),
-            Type::Text | Type::Json => Arc::new(match &self.data {
+            Type::Time => Arc::new(Time64MicrosecondArray::new(self.longs(), nulls)),
+            Type::Text | Type::Json | Type::Uuid | Type::Char { .. } | Type::Bpchar => Arc::new(match &self.data {
                 Data::Text(texts) => text::with_nulls(texts, nulls),
                 Data::Constant(Value::Text(one)) => {
                     text::with_nulls(&text::take(&vec![&**one].into(), &vec![0; len]), nulls)
                 }
-                _ => each().map(|value| value.to_text(self.ty)).collect(),
+                _ => each().map(|value| value.to_text(Type::Text)).collect(),
             }),
             Type::Interval => {
                 let fields = |value| if let Value::Interval(interval) = value { interval } else { Interval::default() };
@@ -219,6 +224,15 @@ fn nearest(array: &dyn Array) -> Result<Vector> {
                 }
             };
             moments(micros, Type::Timestamp)
+        }
+        Time32(_) | Time64(_) => {
+            let micros = convert(array, &Type::Time.arrow())?;
+            moments(Some(Digits::from_narrow(values::<Time64MicrosecondType>(&micros).clone())), Type::Time)
+        }
+        FixedSizeBinary(16) => {
+            let uuid = |bytes: Option<&[u8]>| bytes.map_or(Ok(Value::Null), |it| Value::from_binary(it, Type::Uuid));
+            let values = array.as_fixed_size_binary().iter().map(uuid).collect::<Result<Vec<_>>>()?;
+            Ok(Vector::from_values(&values, Type::Uuid))
         }
         ref other => Err(Error::unsupported(format_args!("a file's column of type {other}"))),
     }

@@ -124,6 +124,8 @@ impl Binder<'_> {
                 self.typing.typed(operand, if function.takes(Type::Text) { Type::Text } else { Type::Bool })?
             }
         };
+        let adds_up = matches!(function, AggregateFunction::Plain(Fold::Sum) | AggregateFunction::Average);
+        let value = if adds_up && value.ty() == Type::Time { value.cast(Type::Interval)? } else { value };
         if !function.takes(value.ty()) {
             return Err(no_such_function(name, value.ty().name()));
         }
@@ -185,7 +187,9 @@ impl Binder<'_> {
         call: &ast::Function,
     ) -> Result<(Vec<OrderItem>, WindowCall)> {
         let (written, clauses) = argument_list("string_agg", call)?;
-        let mut arguments = written.into_iter().map(|argument| self.expr(argument)).collect::<Result<Vec<_>>>()?;
+        let as_text = |value: Expr| if value.ty().is_character() { value.cast(Type::Text) } else { Ok(value) };
+        let mut arguments =
+            written.into_iter().map(|argument| as_text(self.expr(argument)?)).collect::<Result<Vec<_>>>()?;
         if !arguments.iter().map(Expr::ty).eq([Type::Text; 2]) || !call.within_group.is_empty() {
             return Err(no_such_function(
                 "string_agg",

@@ -104,6 +104,13 @@ impl Binder<'_> {
             Ast::IsNotUnknown(value) => self.predicate(value, "IS NOT UNKNOWN").map(is_null).map(not),
             Ast::IsNotDistinctFrom(left, right) => self.compare(left, Function::Same, right),
             Ast::IsDistinctFrom(left, right) => self.compare(left, Function::Same, right).map(not),
+            // DuckDB reads a table by ranges of pages, and this one holds them all.
+            Ast::Between { expr, negated: false, low, high }
+                if matches!(&**expr, Ast::Identifier(name) if name.value == "ctid")
+                    && format!("{low} {high}") == "'(0,0)'::tid '(4294967295,0)'::tid" =>
+            {
+                Ok(true.into())
+            }
             Ast::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
             Ast::InList { expr, list, negated } => Ok(not_if(*negated, self.in_list(expr, list)?)),
             Ast::InSubquery { expr, subquery, negated } => {
@@ -130,7 +137,9 @@ impl Binder<'_> {
             }
             Ast::TypedString(typed) => {
                 let operand = self.literal(&typed.value)?;
-                self.typing.cast(operand, declared(&typed.data_type)?)
+                // Before a literal, `char` does not mean `char(1)`.
+                let is_any_char = matches!(typed.data_type, ast::DataType::Char(None) | ast::DataType::Character(None));
+                self.typing.cast(operand, if is_any_char { (Type::Bpchar, None) } else { declared(&typed.data_type)? })
             }
             Ast::Interval(interval) => self.interval(interval),
             Ast::Function(function) => self.function(function),
@@ -171,19 +180,23 @@ impl Binder<'_> {
             BinaryOperator::PGStartsWith => Function::StartsWith,
             BinaryOperator::PGLikeMatch | BinaryOperator::PGNotLikeMatch => Function::Like,
             BinaryOperator::PGILikeMatch | BinaryOperator::PGNotILikeMatch => Function::ILike,
-            BinaryOperator::PGRegexMatch | BinaryOperator::PGRegexNotMatch => Function::RegexLike,
-            BinaryOperator::PGRegexIMatch | BinaryOperator::PGRegexNotIMatch => {
-                let operands = vec![self.operand(left)?, self.operand(right)?, Expr::quoted("i", Type::Text)?.into()];
-                let matches = self.typing.apply(Function::RegexLike, operands)?;
-                return Ok(not_if(*op == BinaryOperator::PGRegexNotIMatch, matches));
-            }
+            BinaryOperator::PGRegexMatch => return self.regex_match(left, right, ""),
+            BinaryOperator::PGRegexNotMatch => return self.regex_match(left, right, "").map(not),
+            BinaryOperator::PGRegexIMatch => return self.regex_match(left, right, "i"),
+            BinaryOperator::PGRegexNotIMatch => return self.regex_match(left, right, "i").map(not),
             other => return Err(Error::unsupported(format_args!("operator {other}"))),
         };
-        let negated = matches!(
-            op,
-            BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch | BinaryOperator::PGRegexNotMatch
-        );
+        let negated = matches!(op, BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch);
         Ok(not_if(negated, self.call(function, [left, right])?))
+    }
+
+    /// Unlike `regexp_like`, the operator sees the padding of a `char`.
+    fn regex_match(&mut self, text: &ast::Expr, pattern: &ast::Expr, flags: &str) -> Result<Expr> {
+        let mut operands = vec![self.expr(text)?.with_padding().into(), self.operand(pattern)?];
+        if !flags.is_empty() {
+            operands.push(Expr::quoted(flags, Type::Text)?.into());
+        }
+        self.typing.apply(Function::RegexLike, operands)
     }
 
     fn unary(&mut self, op: &UnaryOperator, operand: &ast::Expr) -> Result<Expr> {
@@ -270,12 +283,13 @@ impl Binder<'_> {
             });
             results.push(self.operand(&branch.result)?);
         }
-        results.extend(otherwise.map(|otherwise| self.operand(otherwise)).transpose()?);
+        // Where types can each become the other, that of ELSE wins.
+        results.splice(..0, otherwise.map(|otherwise| self.operand(otherwise)).transpose()?);
         let mut results = self.typing.unify(results, "CASE")?;
         let ty = results[0].ty();
-        let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
+        let otherwise = if otherwise.is_some() { results.remove(0) } else { Expr::Literal(Value::Null, ty) };
         let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);
-        Expr::call(Function::Case, pairs.chain(otherwise).collect())
+        Expr::call(Function::Case, pairs.chain([otherwise]).collect())
     }
 }
 

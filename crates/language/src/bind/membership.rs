@@ -131,13 +131,21 @@ impl Binder<'_> {
         let any = match unparenthesized(set) {
             ast::Expr::Subquery(query) => self.any_row(value, comparison, query)?,
             array => {
-                let value = self.operand(value)?;
+                let mut value = self.operand(value)?;
                 let mut members = self.array(array)?;
                 // The members of `ARRAY[…]` settle their type among themselves, unless a cast gives it.
                 if let (ast::Expr::Array(_), Some(members)) = (array, &mut members) {
                     let ty = common_type(members.iter().filter_map(Operand::ty), "ARRAY")?;
                     let typed = members.drain(..).map(|member| self.typing.typed(member, ty).map(Operand::Typed));
                     *members = typed.collect::<Result<_>>()?;
+                    if let (Operand::Typed(padded), Type::Text) = (&value, ty)
+                        && padded.ty().is_character()
+                    {
+                        value = padded.clone().cast(ty)?.into();
+                        for member in members {
+                            *member = self.typing.typed(member.clone(), ty)?.without_padding().into();
+                        }
+                    }
                 }
                 match members {
                     Some(members) => self.any_member(value, comparison, members)?,
@@ -163,6 +171,13 @@ impl Binder<'_> {
                     .collect()
             }
             other => match self.operand(other)? {
+                Operand::Untyped(pending @ Untyped { text: None, argument: Some(place), .. })
+                    if self.typing.describing =>
+                {
+                    // It stands for one of its members, and so takes their type.
+                    self.typing.arrays.push(place);
+                    Ok(Some(vec![Operand::Untyped(pending)]))
+                }
                 Operand::Untyped(Untyped { text: None, .. }) => Ok(None),
                 Operand::Untyped(Untyped { text: Some(text), position, .. }) => {
                     let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\""));
@@ -203,7 +218,11 @@ impl Binder<'_> {
             matches.push(Expr::call(comparison.clone(), vec![self.builder.copy_expr(&value)?, other])?);
         }
         if !constants.is_empty() {
-            let ty = if suggested.is_numeric() { value.ty().as_numeric() } else { suggested };
+            let ty = match suggested {
+                _ if suggested.is_numeric() => value.ty().as_numeric(),
+                _ if suggested.is_character() => Type::Text,
+                _ => suggested,
+            };
             value = value.cast(ty)?;
             matches.insert(0, boolean_call(Function::In(constants.into()), vec![value]));
         }
@@ -213,6 +232,9 @@ impl Binder<'_> {
 
 /// A constant as a member of a list of `ty`. A number keeps its scale.
 fn listed(constant: Value, from: Type, ty: Type) -> Result<Value> {
+    if ty.is_character() {
+        return constant.cast(from, Type::Bpchar)?.cast(Type::Bpchar, Type::Text);
+    }
     if from == ty || (from.is_integer() && ty.is_integer()) || from.is_numeric() {
         return Ok(constant);
     }
@@ -231,7 +253,7 @@ fn opposite(comparison: Function) -> Function {
 }
 
 /// The members of an array of one dimension in PostgreSQL's text form.
-fn array_members(text: &str) -> Option<Vec<Option<String>>> {
+pub fn array_members(text: &str) -> Option<Vec<Option<String>>> {
     let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
     let mut members = Vec::new();
     let mut chars = inside.chars().peekable();

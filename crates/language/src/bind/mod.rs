@@ -48,6 +48,7 @@ use exact::{Code, Error, Expr, Result, Type, Value};
 pub(crate) use self::call::type_of_present;
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
+pub use self::membership::array_members;
 use self::order::Consumer;
 use self::query::BoundQuery;
 use self::relax::Switches;
@@ -174,6 +175,11 @@ impl<'a> Binder<'a> {
     /// The type of each argument: as given, or else as it has been used so far, or else text.
     pub fn argument_types(&self) -> Vec<Type> {
         self.typing.argument_types()
+    }
+
+    /// The places of the arguments that are arrays. [`Binder::argument_types`] has the types of their members.
+    pub fn array_arguments(&self) -> Vec<usize> {
+        self.typing.arrays.clone()
     }
 
     fn table(&self, name: &Name) -> Result<&'a Table> {

@@ -108,7 +108,8 @@ fn first_body(query: &ast::Query) -> &SetExpr {
     }
 }
 
-pub(crate) fn unparenthesized(mut expr: &Expr) -> &Expr {
+/// What is inside any parentheses around it.
+pub fn unparenthesized(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
         expr = inner;
     }
@@ -116,7 +117,7 @@ pub(crate) fn unparenthesized(mut expr: &Expr) -> &Expr {
 }
 
 /// The operands of a run of `AND`s or of `OR`s, in the order written.
-pub(crate) fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
+pub fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
     let (mut operands, mut pending) = (Vec::new(), vec![expr]);
     while let Some(expr) = pending.pop() {
         match unparenthesized(expr) {
@@ -186,6 +187,8 @@ pub(super) fn cast_name(ty: Type) -> &'static str {
         Type::Int8 => "int8",
         Type::Timestamp => "timestamp",
         Type::Timestamptz => "timestamptz",
+        Type::Time => "time",
+        Type::Char { .. } | Type::Bpchar => "bpchar",
         Type::Float4 => "float4",
         Type::Float8 => "float8",
         other => other.name(),

@@ -35,9 +35,14 @@ pub(super) fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
         DataType::Interval { fields: None, precision: None } => Type::Interval,
         DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(..=REAL_BITS)) => Type::Float4,
         DataType::DoublePrecision | DataType::Float8 | DataType::Float(_) => Type::Float8,
-        DataType::Char(_) | DataType::Character(_) => {
-            return Err(Error::unsupported("type character").with_hint("Use text or varchar, which pad nothing."));
+        DataType::Char(length) | DataType::Character(length) => {
+            Type::Char { chars: length.as_ref().map_or(Ok(1), max_chars)? }
         }
+        DataType::Custom(name, none) if none.is_empty() && name.to_string().eq_ignore_ascii_case("bpchar") => {
+            Type::Bpchar
+        }
+        DataType::Uuid => Type::Uuid,
+        DataType::Time(None | Some(TIMESTAMP_PLACES), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
         other => {
             let known = !matches!(other, DataType::Custom(..));
             let name = other.to_string().to_lowercase();
@@ -46,7 +51,8 @@ pub(super) fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
                 false => Error::new(Code::UNKNOWN_OBJECT, format!("type \"{name}\" does not exist")),
             };
             return Err(error.with_hint(
-                "The types are smallint, integer, bigint, numeric, text, varchar, boolean, date and timestamp.",
+                "The types are smallint, integer, bigint, numeric, real, double precision, text, varchar, char, uuid, \
+                 boolean, date, time, timestamp and timestamptz.",
             ));
         }
     };
@@ -60,7 +66,7 @@ fn max_chars(length: &ast::CharacterLength) -> Result<u32> {
         ast::CharacterLength::IntegerLength { length: length @ 1..=MAX_VARCHAR_CHARS, .. } => Ok(length as u32),
         _ => Err(Error::new(
             Code::BAD_ARGUMENT,
-            format!("length for type varchar must be from 1 to {MAX_VARCHAR_CHARS}"),
+            format!("the length of a string type must be from 1 to {MAX_VARCHAR_CHARS}"),
         )),
     }
 }
@@ -79,6 +85,11 @@ impl Typing<'_> {
         let value = self.typed(operand, ty)?;
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
         let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
+        let value = match ty {
+            // Unlike an assignment, a cast cuts short what is too long.
+            Type::Char { chars } => Expr::call(Function::Varchar { chars, cut: true }, vec![value.cast(Type::Text)?])?,
+            _ => value,
+        };
         let value = value.cast(ty)?;
         match max_chars {
             Some(chars) => Expr::call(Function::Varchar { chars, cut: true }, vec![value]),

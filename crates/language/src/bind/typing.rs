@@ -43,6 +43,8 @@ pub(super) struct Typing<'a> {
     pub arguments: &'a [Argument],
     /// The type that each argument's first use gave it.
     inferred: Vec<Option<Type>>,
+    /// The places of the pending arguments that are used as arrays.
+    pub arrays: Vec<usize>,
     /// Whether some argument is pending, so that nothing can be computed yet.
     pub describing: bool,
     /// The inputs of a sweep or a search.
@@ -60,6 +62,7 @@ impl<'a> Typing<'a> {
         Typing {
             arguments,
             inferred: vec![None; arguments.len()],
+            arrays: Vec::new(),
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             point: Vec::new(),
             open_from: None,
@@ -152,7 +155,11 @@ impl<'a> Typing<'a> {
             Operand::Typed(expr) => return Ok(expr),
             Operand::Untyped(untyped) => untyped,
         };
-        let read_as = if ty.is_numeric() { Type::Numeric } else { ty };
+        let read_as = match ty {
+            _ if ty.is_numeric() => Type::Numeric,
+            _ if ty.is_character() => Type::Bpchar,
+            _ => ty,
+        };
         if let Some(argument) = untyped.argument {
             self.inferred[argument].get_or_insert(read_as);
         }

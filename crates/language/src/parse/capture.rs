@@ -1,8 +1,9 @@
 //! `CREATE CAPTURE … ALLOW (…)`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use exact::{Error, Result};
+use exact::{Code, Error, Result, Type, Value};
 use sqlparser::ast;
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::parser::Parser;
@@ -12,7 +13,10 @@ use super::Reader;
 use super::tokens::ALLOW;
 use crate::bind::naming::{operands_of, unparenthesized};
 use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
-use crate::{AlterCapture, CreateCapture, Name};
+use crate::{AlterCapture, Annotate, Command, CreateCapture, Kind, Name, Object};
+
+const REFRESH_PERIOD_MIN: Duration = Duration::from_secs(1);
+const REFRESH_PERIOD_MAX: Duration = Duration::from_secs(366 * 86_400);
 
 impl Reader<'_> {
     pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<CreateCapture> {
@@ -30,10 +34,13 @@ impl Reader<'_> {
         Ok(CreateCapture { name, explain, or_replace, query_text, select, allow: Arc::new(allow) })
     }
 
-    pub(super) fn alter_capture(&mut self) -> Result<AlterCapture> {
+    pub(super) fn alter_capture(&mut self) -> Result<Command> {
         let name = self.relation()?;
-        if !self.take(ALLOW) {
-            return Err(self.unexpected("ALLOW (…)"));
+        if self.word("refresh") {
+            let capture = Object { kind: Kind::Capture, name };
+            return Ok(Command::Annotate(Annotate::Refreshing { capture, period: self.refresh_period()? }));
+        } else if !self.take(ALLOW) {
+            return Err(self.unexpected("ALLOW (…) or REFRESH"));
         }
         let first_token = self.parser.index();
         let mut allow = Allow::default();
@@ -41,7 +48,26 @@ impl Reader<'_> {
         if self.placeholders_since(first_token)? > 0 {
             return Err(Error::unsupported("a bound parameter in ALTER CAPTURE").with_hint("Write the value out."));
         }
-        Ok(AlterCapture { name, lines: allow.lines })
+        Ok(Command::AlterCapture(AlterCapture { name, lines: allow.lines }))
+    }
+
+    fn refresh_period(&mut self) -> Result<Option<Duration>> {
+        if self.word("manually") {
+            return Ok(None);
+        } else if !self.word("every") {
+            return Err(self.unexpected("EVERY 'interval' or MANUALLY"));
+        }
+        self.word("interval");
+        let position = self.position();
+        let Value::Interval(period) =
+            Value::parse(&self.string()?, Type::Interval).map_err(|error| error.at(position))?
+        else {
+            unreachable!("a text is read as the type that is asked for")
+        };
+        match u64::try_from(period.span()).map(Duration::from_micros) {
+            Ok(period) if (REFRESH_PERIOD_MIN..=REFRESH_PERIOD_MAX).contains(&period) => Ok(Some(period)),
+            _ => Err(Error::new(Code::BAD_ARGUMENT, "the period must be from a second to a year").at(position)),
+        }
     }
 
     fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {

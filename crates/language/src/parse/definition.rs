@@ -1,13 +1,14 @@
 //! `CREATE` and `DROP`, and the names of what is created.
 
 use exact::{Code, Error, Result};
-use sqlparser::ast::ObjectNamePart;
+use sqlparser::ast::{ObjectName, ObjectNamePart};
 use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use crate::{Command, CreateView, DropNames, Kind, Name, Role, TEMPORARY_SCHEMA, in_schema};
 
-const KINDS_HINT: &str = "There are tables, views, schemas, captures, scenarios and users.";
+const NO_INDEXES: &str = "there are no indexes, and every file has its statistics";
+const KINDS_HINT: &str = "There are tables, views, schemas, captures, scenarios, users and roles.";
 
 impl Reader<'_> {
     /// Anything but a capture or a user. The statement starts at `position`.
@@ -16,9 +17,16 @@ impl Reader<'_> {
             return self.create_scenario(or_replace);
         } else if !or_replace && self.word("schema") {
             let if_not_exists = self.words(&["if", "not", "exists"]);
-            return Ok(Command::CreateSchema { name: self.simple_name()?, if_not_exists });
+            let name = if self.at_word("authorization") { None } else { Some(self.simple_name()?) };
+            let owner = self.word("authorization").then(|| self.simple_name()).transpose()?;
+            let name = name.or(owner.clone()).expect("one of the two was read");
+            return Ok(Command::CreateSchema { name, if_not_exists, owner });
         } else if !or_replace && self.word("index") {
-            return Ok(self.needless("CREATE INDEX"));
+            return Ok(self.needless("CREATE INDEX", Some(NO_INDEXES)));
+        } else if !or_replace && self.words(&["external", "table"]) {
+            return self.create_external_table().map(Command::CreateExternalTable);
+        } else if !or_replace && self.words(&["unique", "index"]) {
+            return Ok(self.needless("CREATE INDEX", Some("there are no indexes, and uniqueness is not enforced")));
         }
         self.one_of(&["global", "local"]);
         let is_temporary = self.one_of(&["temporary", "temp", "unlogged"]).is_some_and(|word| word != "unlogged");
@@ -46,18 +54,18 @@ impl Reader<'_> {
     }
 
     /// Passes over the rest of a statement for which there is nothing to do.
-    pub(super) fn needless(&mut self, tag: &'static str) -> Command {
+    pub(super) fn needless(&mut self, tag: &'static str, reason: Option<&'static str>) -> Command {
         while !self.at_end() {
             self.parser.advance_token();
         }
-        Command::Needless(tag)
+        Command::Needless { tag, reason }
     }
 
     pub(super) fn drop(&mut self, position: u32) -> Result<Command> {
         let kinds = [Kind::Table, Kind::View, Kind::Capture, Kind::Scenario, Kind::Schema];
         let Some(kind) = kinds.into_iter().find(|kind| self.word(&kind.to_string())) else {
             return match self.word("index") {
-                true => Ok(self.needless("DROP INDEX")),
+                true => Ok(self.needless("DROP INDEX", Some(NO_INDEXES))),
                 false => Err(self.unsupported_since(position).with_hint(KINDS_HINT)),
             };
         };
@@ -82,9 +90,7 @@ impl Reader<'_> {
             }
             return Ok(Name { text: in_schema(TEMPORARY_SCHEMA, &name.text), ..name });
         }
-        let written = self.object_name(Role::Created)?;
-        written.0.iter().filter_map(ObjectNamePart::as_ident).try_for_each(|part| check_simple(&Name::of(part)))?;
-        Ok(Name::of_relation(&written))
+        created_name(&self.object_name(Role::Created)?)
     }
 
     /// A new name without a schema.
@@ -92,6 +98,12 @@ impl Reader<'_> {
         let name = self.name()?;
         check_simple(&name).map(|()| name)
     }
+}
+
+/// The name of a relation that is to be made.
+pub(super) fn created_name(written: &ObjectName) -> Result<Name> {
+    written.0.iter().filter_map(ObjectNamePart::as_ident).try_for_each(|part| check_simple(&Name::of(part)))?;
+    Ok(Name::of_relation(written))
 }
 
 /// A dot would make a name look like one that has a schema.

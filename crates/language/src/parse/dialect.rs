@@ -80,6 +80,11 @@ impl Dialect for Ours {
     /// The general parser lets the right side of `IS DISTINCT FROM` swallow a following `AND` or `OR`.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IS, NOT};
+        // It knows `COLLATE` only after a name or a literal, and not after a cast.
+        if parser.peek_keyword(Keyword::COLLATE) && super::is_shallow(left) && parser.parse_keyword(Keyword::COLLATE) {
+            let collated = |collation| Expr::Collate { expr: Box::new(left.clone()), collation };
+            return Some(parser.parse_object_name(false).map(collated));
+        }
         let make = if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
             Expr::IsDistinctFrom
         } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {

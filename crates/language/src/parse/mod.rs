@@ -3,11 +3,13 @@
 mod alter;
 mod capture;
 mod copy;
+mod cursor;
 mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
 pub(crate) mod quoted;
+mod rights;
 mod session;
 mod table;
 mod tokens;
@@ -26,6 +28,7 @@ use sqlparser::tokenizer::Token;
 
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written};
+pub(crate) use self::table::select_from;
 use self::tokens::{is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
@@ -92,17 +95,21 @@ impl<'a> Reader<'a> {
             return Ok(None);
         }
         let (first, position) = (self.parser.index(), self.position());
+        let previous_end = if first == 0 { 1 } else { self.parser.token_at(first - 1).span.end.column as u32 };
+        let leading_comment = self.slice(previous_end, position).trim_start().to_owned();
         let command = self.command()?;
         if !self.at_end() {
             return Err(self.unexpected("the end of the statement"));
         }
         let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
-        Ok(Some(Statement { text, position, placeholders, command }))
+        Ok(Some(Statement { text, leading_comment, position, placeholders, command }))
     }
 
     fn command(&mut self) -> Result<Command> {
         let position = self.position();
         if let Some(command) = self.user_command()? {
+            return Ok(command);
+        } else if let Some(command) = self.rights_command()? {
             return Ok(command);
         }
         let explain = self.word("explain");
@@ -137,19 +144,34 @@ impl<'a> Reader<'a> {
         } else if self.words(&["alter", "table"]) || self.words(&["alter", "view"]) {
             self.alter_table().map(Command::AlterTable)
         } else if let Some(verb) = self.one_of(&["analyze", "vacuum"]) {
-            Ok(self.needless(if verb == "analyze" { "ANALYZE" } else { "VACUUM" }))
+            Ok(self.needless(if verb == "analyze" { "ANALYZE" } else { "VACUUM" }, Some(NO_UPKEEP)))
         } else if self.words(&["purge", "table"]) {
             self.list(Self::relation).map(Command::Purge)
+        } else if self.words(&["alter", "cluster", "set", "shards"]) {
+            _ = self.take(Token::Eq) || self.word("to");
+            self.read(Parser::parse_literal_uint).map(Command::SetShards)
+        } else if self.words(&["backup", "to"]) {
+            self.string().map(Command::Backup)
+        } else if self.words(&["show", "backups", "in"]) {
+            self.string().map(Command::ShowBackups)
+        } else if self.word("restore") {
+            let number = if self.word("backup") { Some(self.read(Parser::parse_literal_uint)?) } else { None };
+            self.expect_word("from")?;
+            Ok(Command::Restore { path: self.string()?, number })
         } else if self.word("truncate") {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {
             self.relation().map(Command::RefreshCapture)
         } else if self.words(&["alter", "capture"]) {
-            self.alter_capture().map(Command::AlterCapture)
+            self.alter_capture()
         } else if self.words(&["describe", "capture"]) {
             self.relation().map(Command::DescribeCapture)
         } else if self.words(&["show", "polynomial"]) {
             self.show_polynomial()
+        } else if self.word("unlisten") {
+            Ok(self.needless("UNLISTEN", None))
+        } else if let Some(command) = self.cursor_command()? {
+            Ok(Command::Cursor(command))
         } else if let Some(command) = self.session_command()? {
             Ok(command)
         } else if UNSUPPORTED_VERBS.split(' ').any(|verb| self.at_word(verb)) {
@@ -193,8 +215,9 @@ impl<'a> Reader<'a> {
     }
 
     fn tree(&mut self) -> Result<Box<ast::Query>> {
-        if self.word("table") {
-            return Ok(table::select_from(&self.object_name(Role::Named)?, &[]));
+        // A view is written out as `TABLE (query)`.
+        if self.word("table") && *self.peek() != Token::LParen {
+            return Ok(table::select_from(&self.object_name(Role::Read { has_alias: true })?, &[]));
         }
         self.read(Parser::parse_query)
     }
@@ -228,7 +251,10 @@ impl<'a> Reader<'a> {
     }
 
     fn string(&mut self) -> Result<String> {
-        let (Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)) = self.peek().clone() else {
+        let (Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::DollarQuotedString(ast::DollarQuotedString { value: text, .. })) = self.peek().clone()
+        else {
             return Err(self.unexpected("a string in single quotes"));
         };
         self.parser.advance_token();
@@ -393,9 +419,11 @@ impl<'a> Reader<'a> {
     }
 }
 
+const NO_UPKEEP: &str = "every file has its statistics, and old ones go by themselves";
+
 /// PostgreSQL's other statements.
-const UNSUPPORTED_VERBS: &str = "alter call checkpoint close cluster comment declare do execute fetch grant \
-    import listen load lock merge move notify prepare reassign refresh reindex revoke unlisten";
+const UNSUPPORTED_VERBS: &str = "alter call checkpoint cluster do execute \
+    import listen load lock merge notify prepare refresh reindex";
 
 /// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
 pub(crate) fn is_shallow(tree: &impl Visit) -> bool {

@@ -6,7 +6,7 @@ use exact::{Error, Result};
 use sqlparser::tokenizer::Token;
 
 use super::{Reader, mentions_of, with_reader};
-use crate::syntax::{Origin, Step};
+use crate::syntax::{Step, WrittenIn};
 use crate::{Command, Condition, Name, Qualifier, Rewritten, Statement, WhatIf};
 
 /// An argument of such a function.
@@ -38,7 +38,7 @@ pub(crate) fn condition(text: &str, qualifier: Option<Qualifier>) -> Result<Cond
 pub(crate) fn what_if(text: &str, qualifier: Option<Qualifier>) -> Result<WhatIf> {
     // The line's end closes a comment.
     let steps = whole(&format!("({text}\n)"), qualifier, |reader| reader.lines(Reader::step))?;
-    Ok(WhatIf(steps.into_iter().map(|step| Arc::new(Step { origin: Origin::Quoted, ..step })).collect()))
+    Ok(WhatIf(steps.into_iter().map(|step| Arc::new(Step { origin: WrittenIn::Quoted, ..step })).collect()))
 }
 
 /// A statement that only asks, and gives rows.
@@ -48,7 +48,7 @@ pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<State
         return Err(Error::unsupported("this statement in FROM")
             .with_hint("It takes SELECT, WHY NOT, COMPARE, SWEEP and SEEK."));
     }
-    Ok(Statement { text: text.to_owned(), position: 1, placeholders: 0, command })
+    Ok(Statement::inner(text, command))
 }
 
 /// Reads all of the text as one part.

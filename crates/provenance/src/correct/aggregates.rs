@@ -12,7 +12,11 @@ use super::delta::Delta;
 use super::scales::scales;
 use super::{Corrector, is_unrepeatable};
 use crate::build::{choose, is_null, is_true, name, not, only_if};
+use crate::estimate::Estimates;
 use crate::registry::Registry;
+
+/// What it costs to merge the change into one group, in terms of a scan. Each such group may also be in doubt.
+const CHANGED_GROUP_COST: f64 = 10.0;
 
 impl Corrector<'_> {
     /// The plan's rows, if it is an aggregate of stale terms of which few change.
@@ -29,7 +33,10 @@ impl Corrector<'_> {
             return Ok(None);
         }
         self.spend(share, &rows);
-        self.cost_terms += self.registry.terms_read(plan) as f64;
+        let stored_terms = self.registry.terms_read(plan) as f64;
+        let groups = Estimates::of(input, self.registry).combinations(keys.iter().copied()).min(stored_terms);
+        let groups_changed = groups.min(share * self.registry.terms_read(&rows) as f64);
+        self.cost_terms += stored_terms + groups_changed * CHANGED_GROUP_COST;
 
         let stored = plan.renumbered(&mut self.fresh);
         let mut inputs = vec![stored.extend(self.fresh.column(Type::Bool), true.into())];
@@ -42,11 +49,11 @@ impl Corrector<'_> {
             let sums = sums.renumbered(&mut self.fresh);
             inputs.push(self.signed(sums, aggregates)?);
         }
-        self.total(inputs, input, keys, aggregates).map(Some)
+        self.total(inputs, input, keys, aggregates, None).map(Some)
     }
 
     /// A part of the change: its keys, its partial results with the sums signed, and whether it adds.
-    fn signed(&mut self, mut part: Plan, aggregates: &[(Column, Aggregate)]) -> Result<Plan> {
+    pub(super) fn signed(&mut self, mut part: Plan, aggregates: &[(Column, Aggregate)]) -> Result<Plan> {
         let mut columns = part.columns();
         let keys = columns.len() - aggregates.len() - 1;
         let is_now = columns.remove(keys);
@@ -59,13 +66,22 @@ impl Corrector<'_> {
     }
 
     /// Merges the stored results and the parts of the change, and gives up on a group that is in doubt.
-    fn total(
+    ///
+    /// If one of the aggregates is known to show a group's `presence`, a group in which it is zero has vanished, and a
+    /// zero elsewhere is in doubt only if it might be a sum of NULLs.
+    pub(super) fn total(
         &mut self,
         inputs: Vec<Plan>,
         rows: &Plan,
         keys: &[Column],
         aggregates: &[(Column, Aggregate)],
+        presence: Option<Column>,
     ) -> Result<Plan> {
+        let estimates = presence.map(|_| Estimates::of(rows, self.registry));
+        let is_never_null = |aggregate: &Aggregate| {
+            let has_values = |estimates: &Estimates| !estimates.expr(&aggregate.argument).nullable;
+            estimates.as_ref().is_some_and(|estimates| aggregate.fold == Fold::Count || has_values(estimates))
+        };
         let partials: Vec<Column> = aggregates.iter().map(|(column, _)| self.fresh.column(column.ty)).collect();
         let adds = self.fresh.column(Type::Bool);
         let union = Plan::Union { inputs, columns: [keys, &partials, &[adds]].concat() };
@@ -82,18 +98,22 @@ impl Corrector<'_> {
                 merges.push((lost, aggregate.merge(only_if(not(adds.into()), partial.into()))));
                 lost.into()
             };
-            doubts.push(is_true(Expr::call(Function::Equal, vec![(*column).into(), doubtful_value])?));
+            if !(is_sum(aggregate) && is_never_null(aggregate)) {
+                doubts.push(is_true(Expr::call(Function::Equal, vec![(*column).into(), doubtful_value])?));
+            }
             let places = scales(&aggregate.argument, rows, self.registry).filter(|_| column.ty == Type::Numeric);
             if let Some(fewer) = places.and_then(|places| places.into_iter().nth_back(1)) {
                 let cut = Expr::call(Function::Truncate, vec![(*column).into(), Expr::integer(fewer.into())])?;
                 doubts.push(is_true(Expr::call(Function::Equal, vec![(*column).into(), cut])?));
             }
         }
-        let is_sure = not(Expr::all([has_lost.into(), Expr::any(doubts)]));
+        let is_present = |column: Column| Expr::call(Function::NotEqual, vec![column.into(), Expr::integer(0)]);
+        let is_present = presence.map(is_present).transpose()?;
+        let is_sure = not(Expr::all(is_present.clone().into_iter().chain([has_lost.into(), Expr::any(doubts)])));
         let check = Function::Presumed("a corrected aggregate is in doubt".into());
         let check = Expr::call(check, vec![only_if(is_sure, true.into())])?;
         let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
-        Ok(union.aggregate(keys.to_vec(), merges).filter(vec![check]).keep(columns))
+        Ok(union.aggregate(keys.to_vec(), merges).filter([check].into_iter().chain(is_present).collect()).keep(columns))
     }
 }
 
@@ -110,26 +130,30 @@ fn assume(plan: &mut Plan, condition: &Expr) -> bool {
     true
 }
 
-/// A column of each aggregate that could be corrected, and that lies under no other.
-pub(crate) fn outermost_correctable(plan: &Plan, registry: &Registry) -> Vec<Column> {
+/// A column of each aggregate that could be corrected, and that lies under just so many others.
+pub(crate) fn correctable_under(others: usize, plan: &Plan, registry: &Registry) -> Vec<Column> {
     match plan {
-        Plan::Aggregate { aggregates, .. } if is_correctable(plan, registry) && !is_unrepeatable(plan) => {
-            vec![aggregates[0].0]
+        Plan::Aggregate { input, aggregates, .. } if is_correctable(plan, registry) && !is_unrepeatable(plan) => {
+            others.checked_sub(1).map_or(vec![aggregates[0].0], |others| correctable_under(others, input, registry))
         }
-        _ => plan.inputs().into_iter().flat_map(|input| outermost_correctable(input, registry)).collect(),
+        _ => plan.inputs().into_iter().flat_map(|input| correctable_under(others, input, registry)).collect(),
     }
 }
 
 fn is_correctable(plan: &Plan, registry: &Registry) -> bool {
     let Plan::Aggregate { input, aggregates, additive: false, .. } = plan else { return false };
+    can_be_taken_back(aggregates, input, registry)
+}
+
+/// Whether rows can be taken out of the results of these aggregates over `input`.
+pub(super) fn can_be_taken_back(aggregates: &[(Column, Aggregate)], input: &Plan, registry: &Registry) -> bool {
     // Of equal values that are not the same, such as 1.5 and 1.50, a result shows what it does because of all its rows.
-    let can_be_taken_back = |aggregate: &Aggregate| match is_sum(aggregate) {
+    let has_inverse = |aggregate: &Aggregate| match is_sum(aggregate) {
         true if aggregate.ty == Type::Numeric => scales(&aggregate.argument, input, registry).is_some(),
         true => aggregate.ty.is_number(),
         false => !aggregate.ty.has_synonyms(),
     };
-    !aggregates.is_empty()
-        && aggregates.iter().all(|(_, aggregate)| !aggregate.distinct && can_be_taken_back(aggregate))
+    !aggregates.is_empty() && aggregates.iter().all(|(_, aggregate)| !aggregate.distinct && has_inverse(aggregate))
 }
 
 fn is_sum(aggregate: &Aggregate) -> bool {

@@ -4,6 +4,8 @@
 //! once: each is doubled, and the statements act on only one of the two copies. Where a change reaches an operator on
 //! two ways, `L′ ⋈ R′ − L ⋈ R` is `ΔL ⋈ R′ + L ⋈ ΔR`.
 
+use std::collections::BTreeSet;
+
 use algebra::{JoinKind, Plan, Vary};
 use exact::{Column, Expr, Result};
 
@@ -19,10 +21,19 @@ const PICKED_TERM_COST: f64 = 3.0;
 pub(super) struct Delta {
     /// Has that plan's columns, and one more that is true in the rows as they are now.
     pub rows: Plan,
+    /// That column's value, if it is the same in all rows.
+    pub adds: Option<bool>,
     /// The conditions by which its terms were picked.
     pub picked: Vec<Expr>,
     /// An estimate of its cost, as a share of that plan's.
     pub share: f64,
+}
+
+impl Delta {
+    /// Rows that are all added, or all taken away.
+    fn whole(rows: Plan, is_now: Column, adds: bool, share: f64) -> Delta {
+        Delta { rows: rows.extend(is_now, adds.into()), adds: Some(adds), picked: vec![], share }
+    }
 }
 
 impl Corrector<'_> {
@@ -33,11 +44,25 @@ impl Corrector<'_> {
         }
         let mut parts = vec![];
         match plan {
+            Plan::Scan { source, columns } if let Some(change) = self.changes.get(source) => {
+                for (source, adds) in [(&change.added, true), (&change.removed, false)] {
+                    let rows = source.clone().map(|source| Plan::Scan { source, columns: columns.clone() });
+                    parts.extend(rows.map(|rows| Delta::whole(rows, is_now, adds, 0.0)));
+                }
+            }
             Plan::Scan { .. } => {
-                parts.push(Delta { rows: plan.clone().extend(is_now, true.into()), picked: vec![], share: 0.0 });
+                parts.push(Delta::whole(plan.clone(), is_now, true, 0.0));
             }
             Plan::Vary { input, vary } if self.acts_at(plan) => parts.push(self.doubled(input, vary, is_now)),
             Plan::Join { kind: JoinKind::Full, .. } | Plan::Sort { .. } | Plan::Limit { .. } => return Ok(None),
+            // Where every row keeps its partners, those without one do not change.
+            Plan::Join { kind: JoinKind::Left, left, right, on }
+                if self.acts_in(right) && self.altered(right).is_some_and(|altered| !reads_any(on, &altered)) =>
+            {
+                let partnered = self.as_before(left).join(JoinKind::Inner, (**right).clone(), on.clone());
+                let Some(own) = self.delta(&partnered, is_now)? else { return Ok(None) };
+                parts.extend(own);
+            }
             Plan::Join { kind, left, right, on } if *kind != JoinKind::Inner && self.acts_in(right) => {
                 let keys = Vec::from_iter(equal_columns(left, on).into_iter().map(|(ours, _)| ours));
                 let by_partners = self.as_before(left).join(*kind, (**right).clone(), on.clone());
@@ -55,6 +80,26 @@ impl Corrector<'_> {
             parts.extend(own.into_iter().map(|part| Delta { rows: self.over(plan, index, part.rows, is_now), ..part }));
         }
         Ok(Some(parts))
+    }
+
+    /// The columns that may get other values, if the plan is sure to keep all its rows and to gain none.
+    fn altered(&self, plan: &Plan) -> Option<BTreeSet<Column>> {
+        if !self.acts_in(plan) {
+            return Some(BTreeSet::new());
+        }
+        let mut altered = BTreeSet::new();
+        for input in plan.inputs() {
+            altered.extend(self.altered(input)?);
+        }
+        let reads_altered = !plan.reads().is_disjoint(&altered);
+        match plan {
+            Plan::Keep { .. } => {}
+            Plan::Extend { column, .. } => altered.extend(reads_altered.then_some(*column)),
+            Plan::Vary { vary, .. } if !vary.deletes => altered.extend(plan.defines()),
+            Plan::Filter { .. } | Plan::Join { .. } if !reads_altered => {}
+            _ => return None,
+        }
+        Some(altered)
     }
 
     /// A linear operator over the change in one of its inputs.
@@ -88,7 +133,7 @@ impl Corrector<'_> {
             let within = Expr::all(scope.iter().chain([&is_now]).copied().map(Expr::from));
             *scope = Some(name(&mut rows, within, &mut self.fresh));
         }
-        Delta { rows: Plan::Vary { input: Box::new(rows), vary }, picked, share }
+        Delta { rows: Plan::Vary { input: Box::new(rows), vary }, adds: None, picked, share }
     }
 
     /// The changed runs by one of these keys, as they are now and as they were.
@@ -96,8 +141,12 @@ impl Corrector<'_> {
         let Some((key, changed)) = self.fewest_changed_runs(plan, keys)? else { return Ok(None) };
         let versions = [(plan.clone(), true), (self.as_before(plan), false)].map(|(mut rows, version)| {
             self.restrict(&mut rows, key, &changed);
-            Delta { rows: rows.extend(is_now, version.into()), picked: vec![], share: changed.share }
+            Delta::whole(rows, is_now, version, changed.share)
         });
         Ok(Some(versions.into()))
     }
+}
+
+fn reads_any(conditions: &[Expr], columns: &BTreeSet<Column>) -> bool {
+    conditions.iter().any(|condition| !condition.columns().is_disjoint(columns))
 }

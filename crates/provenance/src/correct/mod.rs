@@ -17,20 +17,30 @@
 //! | Any table of terms that has a run's key | swapping the changed runs' rows for recomputed ones | here |
 //! | The first rows of a ranking | recomputing the changed runs, and the few others that were best | `ranking` |
 //!
+//! Where a change only multiplies each run's values, a ranking needs to recompute no more than its best runs (`scaling`).
+//!
 //! The outcome is an ordinary plan. Estimates decide whether it is worth running; they never decide what it gives.
+//!
+//! When the tables really change, the same rules bring the stored terms themselves up to date (`refresh`).
 
 mod aggregates;
+mod bounds;
 mod delta;
 mod ranking;
+mod refresh;
+mod relabel;
 mod runs;
 mod scales;
+mod scaling;
 
 use algebra::{Fresh, JoinKind, Plan, Source, Vary, estimate_rows};
 use exact::{Column, Expr, Function, Result};
 use language::Edit;
 
-pub(crate) use self::aggregates::outermost_correctable;
+pub(crate) use self::aggregates::correctable_under;
 pub(crate) use self::ranking::Ranking;
+use self::refresh::Changes;
+pub use self::refresh::{Change, ChangedKeys, Refresh, Relabelling, Replaced, Runs, Update, UpdateKind, consolidated};
 pub(crate) use self::runs::sources_of;
 use crate::build::conjuncts;
 use crate::classes::{Classes, Line, inserting};
@@ -40,17 +50,19 @@ use crate::route::Declined;
 use crate::sink::CostContext;
 use crate::valuation::{Edited, Valuation};
 
-/// A correction is worth making if it costs no more than this many thousandths of a scan.
-const COST_PERMILLE_MAX: f64 = 400.0;
+/// A correction is worth making if it costs no more than this share of a scan.
+const COST_SHARE_MAX: f64 = 0.4;
 
-/// The part of a scenario that stored terms do not allow for.
+/// What stored terms do not allow for: a part of a scenario, or real changes.
 struct Corrector<'a> {
-    polynomials: &'a Polynomials,
+    rankings: &'a [Ranking],
     registry: &'a Registry,
     /// The whole scenario.
     valuation: &'a Valuation<'a>,
     /// The classes that are corrected for. Any others that the scenario uses are live in the coarser level.
     few: Classes,
+    /// A scenario has none.
+    changes: &'a Changes,
     context: CostContext,
     fresh: Fresh,
     /// An estimate of the plan's work so far, in terms read.
@@ -78,10 +90,11 @@ impl Polynomials {
                 continue;
             }
             let mut corrector = Corrector {
-                polynomials: self,
+                rankings: &self.rankings,
                 registry: &self.registry,
                 valuation,
                 few,
+                changes: &Changes::new(),
                 context,
                 fresh: Fresh::after([&coarse.residual]),
                 cost_terms: 0.0,
@@ -147,10 +160,10 @@ impl Corrector<'_> {
 
     /// The plan over the finest terms that it takes, in which the scenario acts only by `Vary`s and inserted rows.
     fn expanded(&mut self, plan: &Plan) -> Result<Plan> {
-        self.registry.expand(plan.clone(), &self.few, &mut self.fresh)
+        self.valuation.narrow(self.registry.expand(plan.clone(), &self.few, &mut self.fresh)?)
     }
 
-    /// Whether one of the classes that are corrected for acts at the topmost operator.
+    /// Whether what is corrected for acts at the topmost operator.
     fn acts_at(&self, plan: &Plan) -> bool {
         let is_few = |class: usize| self.few.contains(&Line::Edit(class));
         match plan {
@@ -158,6 +171,7 @@ impl Corrector<'_> {
             Plan::Scan { source: Source::Inserted(table), .. } => {
                 inserting(self.valuation.declaration, table).is_some_and(is_few)
             }
+            Plan::Scan { source, .. } => self.changes.contains_key(source),
             _ => false,
         }
     }
@@ -166,11 +180,12 @@ impl Corrector<'_> {
         plan.contains(&|node| self.acts_at(node))
     }
 
-    /// The plan's rows as they would be without the statements that are corrected for.
+    /// The plan's rows as they would be without what is corrected for.
     fn as_before(&self, plan: &Plan) -> Plan {
         let mut plan = plan.clone();
         plan.walk_mut(&mut |node| match node {
             Plan::Vary { vary, .. } => vary.classes.retain(|(class, _)| !self.few.contains(&Line::Edit(*class))),
+            Plan::Scan { source, .. } if let Some(change) = self.changes.get(source) => *source = change.before.clone(),
             _ if self.acts_at(node) => *node = Plan::Values { columns: node.columns(), rows: vec![] },
             _ => {}
         });
@@ -207,7 +222,7 @@ impl Corrector<'_> {
 
     /// Whether work that costs this share of a scan is worth doing in its place.
     fn is_cheap(&self, share: f64) -> bool {
-        share * self.context.thresholds.shrink(1000_u64) as f64 <= COST_PERMILLE_MAX
+        share * self.context.leniency() <= COST_SHARE_MAX
     }
 
     /// Notes that a stale result is corrected at this share of the cost of the plan that would recompute it.

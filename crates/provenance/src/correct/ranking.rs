@@ -17,6 +17,8 @@ use crate::registry::Registry;
 /// There must be this many runs for each row that is asked for, and this many terms in each run.
 const RUNS_A_ROW_MIN: u64 = 16;
 const TERMS_A_RUN_MIN: u64 = 8;
+/// Scaling one run's best costs as much as recomputing this many terms.
+const TERMS_A_SCALED_BEST: u64 = 10;
 
 /// A table of terms that holds the first rows of a ranking, and the table with the best value in each of its runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,22 @@ pub(crate) struct Ranking {
     pub bests: u32,
     /// The place of the runs' key among the columns that are sorted.
     pub key: usize,
+}
+
+/// A row for each run, and what its columns tell.
+pub(super) struct Bests {
+    pub rows: Plan,
+    pub key: Column,
+    pub best: Column,
+    pub has_null: Column,
+}
+
+impl Bests {
+    fn scan(id: u32, key_type: Type, best_type: Type, fresh: &mut Fresh) -> Bests {
+        let columns @ [key, best, has_null] = [key_type, best_type, Type::Bool].map(|ty| fresh.column(ty));
+        let rows = Plan::Scan { source: Source::Terms(id), columns: columns.into_iter().enumerate().collect() };
+        Bests { rows, key, best, has_null }
+    }
 }
 
 /// The parts of `ORDER BY … LIMIT`.
@@ -86,49 +104,61 @@ impl Ranking {
 impl Corrector<'_> {
     /// The rows of the terms `id`, which have this definition, if they are a ranking of which few runs change.
     pub(super) fn ranked(&mut self, id: u32, definition: &Plan) -> Result<Option<Plan>> {
-        let Some(ranking) = self.polynomials.rankings.iter().find(|ranking| ranking.ranked == id) else {
+        let Some(ranking) = self.rankings.iter().find(|ranking| ranking.ranked == id) else {
             return Ok(None);
         };
         let mut plan = self.expanded(definition)?;
         let Some(first) = FirstRows::of(&mut plan) else { return Ok(None) };
         let key = first.rows.columns()[ranking.key];
-        let Some((_, changed)) = self.fewest_changed_runs(first.rows, &[key])? else { return Ok(None) };
-        if !self.is_cheap(changed.share) {
+        if !is_run_key(first.rows, key, self.registry) {
             return Ok(None);
         }
+        let changed = self.changed_runs(first.rows, key);
         let runs = self.registry.statistics(ranking.bests).rows.max(1) as f64;
-        self.spend(changed.share + first.count as f64 / runs, first.rows);
+        let terms = self.registry.terms_read(first.rows) as f64;
+        let share = changed.as_ref().map_or(1.0, |changed| changed.share);
+        let pays = share * terms >= self.context.thresholds.shrink(TERMS_A_SCALED_BEST) as f64 * runs;
+        let scaling = self.scaling(first.rows, key).filter(|_| pays);
+        let stored =
+            |corrector: &mut Self| Bests::scan(ranking.bests, key.ty, first.order.column.ty, &mut corrector.fresh);
+        let (rivals, all) = (stored(self), stored(self));
+        let opened = if let Some(scaling) = &scaling
+            && let Some(factor) = scaling.factor(first.order.column)
+        {
+            let (rivals, _) = self.scaled(rivals, scaling, factor)?;
+            let (all, is_unknown) = self.scaled(all, scaling, factor)?;
+            self.best_runs(rivals, all, &first, Some(is_unknown))?
+        } else if let Some(changed) = changed.filter(|_| self.is_cheap(share)) {
+            let rows = changed.join(rivals.rows, JoinKind::Anti, rivals.key, &mut self.fresh);
+            self.best_runs(Bests { rows, ..rivals }, all, &first, None)?.union(changed)
+        } else {
+            return Ok(None);
+        };
+        self.spend(opened.share + first.count as f64 / runs, first.rows);
         self.cost_terms += runs;
-        let opened = self.best_runs(ranking.bests, &first, key.ty, &changed)?.union(changed);
         self.restrict(first.rows, key, &opened);
         Ok(Some(plan))
     }
 
-    /// Runs among which are all the unchanged ones that can have one of the first rows.
-    fn best_runs(&mut self, bests: u32, first: &FirstRows, key_type: Type, changed: &Keys) -> Result<Keys> {
-        let mut scan = || {
-            let columns = [key_type, first.order.column.ty, Type::Bool].map(|ty| self.fresh.column(ty));
-            (Plan::Scan { source: Source::Terms(bests), columns: columns.into_iter().enumerate().collect() }, columns)
-        };
-        let (rivals, [rival, rivals_best, _]) = scan();
-        let (runs, [key, best, has_null]) = scan();
-
-        let rivals = rivals.filter(vec![not(is_null(rivals_best.into()))]);
-        let rivals = changed.join(rivals, JoinKind::Anti, rival, &mut self.fresh);
-        let sorted = Plan::Sort { input: Box::new(rivals), keys: vec![SortKey { column: rivals_best, ..first.order }] };
+    /// Those of `all` runs that can have one of the first rows, going by the bests of some `rivals`, which are current.
+    /// If a column tells which of all bests are unknown, then those runs too.
+    fn best_runs(&mut self, rivals: Bests, all: Bests, first: &FirstRows, is_unknown: Option<Column>) -> Result<Keys> {
+        let known = rivals.rows.filter(vec![not(is_null(rivals.best.into()))]);
+        let sorted = Plan::Sort { input: Box::new(known), keys: vec![SortKey { column: rivals.best, ..first.order }] };
         let count = Expr::Literal(Value::Int(first.count), Type::Int8);
         let leaders = Plan::Limit { input: Box::new(sorted), offset: Expr::null(Type::Int8), count: count.clone() };
-        let bar = self.fresh.column(best.ty);
+        let bar = self.fresh.column(all.best.ty);
         let leader_count = self.fresh.column(Type::Int8);
-        let worst = Aggregate::new(first.best_and_worst()[1], rivals_best.into(), false)?;
+        let worst = Aggregate::new(first.best_and_worst()[1], rivals.best.into(), false)?;
         let leaders = leaders.aggregate(vec![], vec![(bar, worst), (leader_count, Aggregate::count_rows())]);
 
         let as_good = if first.order.descending { Function::GreaterOrEqual } else { Function::LessOrEqual };
         let mut reasons = vec![
             Expr::call(Function::Less, vec![leader_count.into(), count])?,
-            Expr::call(as_good, vec![best.into(), bar.into()])?,
+            Expr::call(as_good, vec![all.best.into(), bar.into()])?,
         ];
-        reasons.extend(first.order.nulls_first.then(|| has_null.into()));
-        Ok(Keys::of(runs.join(JoinKind::Inner, leaders, vec![]).filter(vec![Expr::any(reasons)]), key, 0.0))
+        reasons.extend(first.order.nulls_first.then(|| all.has_null.into()));
+        reasons.extend(is_unknown.map(Expr::from));
+        Ok(Keys::of(all.rows.join(JoinKind::Inner, leaders, vec![]).filter(vec![Expr::any(reasons)]), all.key, 0.0))
     }
 }

@@ -5,7 +5,9 @@
 //! computed from the terms with that key alone. The keys of the changed runs are found from the changed terms, and a
 //! semi-join with them, placed right above the scans, leaves those runs and no others.
 
-use algebra::{Fresh, JoinKind, Plan, join_keys};
+use std::collections::BTreeSet;
+
+use algebra::{Fresh, JoinKind, Plan, Source, estimate_rows, join_keys};
 use exact::{Column, Expr, Function, Result, Type};
 
 use super::{Corrector, is_unrepeatable};
@@ -15,6 +17,8 @@ use crate::registry::Registry;
 
 /// A semi-join is worth its own cost on a side of a join that has at least one in so many of the join's terms.
 const SIDE_ONE_IN: u64 = 8;
+/// Listing the key of a changed run costs as much as recomputing this many rows.
+const KEY_COST_ROWS: f64 = 4.0;
 
 /// Some values of a key.
 #[derive(Clone, Default)]
@@ -23,6 +27,8 @@ pub(super) struct Keys {
     plans: Vec<Plan>,
     /// An estimate of their share of all values.
     pub share: f64,
+    /// How many more come from inserted rows. What share those are depends on the rows that they are joined to.
+    inserted: f64,
 }
 
 impl Keys {
@@ -30,18 +36,26 @@ impl Keys {
     pub fn of(rows: Plan, column: Column, share: f64) -> Keys {
         let distinct =
             Plan::Aggregate { input: Box::new(rows), keys: vec![column], aggregates: vec![], additive: true };
-        Keys { plans: vec![distinct], share }
+        Keys { plans: vec![distinct], share, inserted: 0.0 }
     }
 
     pub fn union(mut self, other: Keys) -> Keys {
         self.plans.extend(other.plans);
-        Keys { plans: self.plans, share: (self.share + other.share).min(1.0) }
+        Keys { plans: self.plans, share: (self.share + other.share).min(1.0), inserted: self.inserted + other.inserted }
     }
 
     /// A semi-join or an anti-join of rows with these values.
     pub fn join(&self, rows: Plan, kind: JoinKind, key: Column, fresh: &mut Fresh) -> Plan {
+        let values = self.values(key.ty, fresh);
+        let value = values.columns()[0];
+        let on = vec![same(Expr::from(key).cast(value.ty).expect("an integer fits a wider one"), value.into())];
+        rows.join(kind, values, on)
+    }
+
+    /// The values, some more than once, for a key of this type.
+    pub fn values(&self, key_type: Type, fresh: &mut Fresh) -> Plan {
         // Across a join, the values may have come from integers of another width.
-        let ty = self.plans.iter().map(|plan| plan.columns()[0].ty).fold(key.ty, Type::max);
+        let ty = self.plans.iter().map(|plan| plan.columns()[0].ty).fold(key_type, Type::max);
         let widened = |column: Column| Expr::from(column).cast(ty).expect("an integer fits a wider one");
         let mut inputs = vec![];
         for plan in &self.plans {
@@ -50,13 +64,11 @@ impl Keys {
             let value = name(&mut plan, value, fresh);
             inputs.push(plan.keep(vec![value]));
         }
-        let values = match inputs.len() {
+        match inputs.len() {
             0 => Plan::Values { columns: vec![fresh.column(ty)], rows: vec![] },
             1 => inputs.remove(0),
             _ => Plan::Union { inputs, columns: vec![fresh.column(ty)] },
-        };
-        let on = vec![same(widened(key), values.columns()[0].into())];
-        rows.join(kind, values, on)
+        }
     }
 }
 
@@ -64,7 +76,14 @@ impl Corrector<'_> {
     /// Of these columns, the key by which the smallest share of the plan has to be recomputed, and its changed values.
     pub(super) fn fewest_changed_runs(&mut self, plan: &Plan, columns: &[Column]) -> Result<Option<(Column, Keys)>> {
         let mut found = vec![];
-        for &column in columns.iter().filter(|column| is_run_key(plan, **column, self.registry)) {
+        // A refresh reads stored coefficients, where a scenario's plan has their aggregates. And it can skip files by the
+        // range of a key that is computed.
+        let (is_refresh, registry) = (!self.changes.is_empty(), self.registry);
+        let is_key = |column: &&Column| match is_refresh {
+            true => !column.ty.has_synonyms() && !is_unrepeatable(plan) && !registry.is_coefficient(plan, **column),
+            false => is_run_key(plan, **column, registry),
+        };
+        for &column in columns.iter().filter(is_key) {
             found.extend(self.changed_runs(plan, column).map(|keys| (column, keys)));
         }
         Ok(found.into_iter().min_by(|(_, a), (_, b)| a.share.total_cmp(&b.share)))
@@ -76,8 +95,14 @@ impl Corrector<'_> {
         if !self.acts_in(plan) {
             return Some(Keys::default());
         }
-        if let Plan::Scan { .. } = plan {
-            return Some(Keys::of(plan.clone(), key, 0.0));
+        if !self.changes.is_empty() && sources_of(plan, key).is_none() && is_linear(plan) {
+            return self.keys_of_change(plan, key);
+        }
+        if let Plan::Scan { source, .. } = plan {
+            return Some(Keys {
+                inserted: self.valuation.rows_inserted(source) as f64,
+                ..Keys::of(plan.clone(), key, 0.0)
+            });
         }
         let mut changed = Keys::default();
         for (index, column) in sources_of(plan, key)? {
@@ -98,6 +123,21 @@ impl Corrector<'_> {
         }
     }
 
+    /// The values in the rows that a real change adds or removes.
+    fn keys_of_change(&mut self, plan: &Plan, key: Column) -> Option<Keys> {
+        let distinct = |plan: &Plan| {
+            Estimates::of(plan, self.registry).column(key).distinct.min(estimate_rows(plan, &self.registry.sources))
+        };
+        let cost_a_value = 1.0 / distinct(plan) + KEY_COST_ROWS / estimate_rows(plan, &self.registry.sources);
+        let mut changed = Keys::default();
+        let is_now = self.fresh.column(Type::Bool);
+        for part in self.delta(plan, is_now).ok()?? {
+            let share = distinct(&part.rows) * cost_a_value;
+            changed = changed.union(Keys::of(part.rows, key, share));
+        }
+        Some(changed)
+    }
+
     /// The runs of one side of a join whose partners on the other side change.
     fn runs_with_changed_partners(&mut self, own: &Plan, other: &Plan, on: &[Expr], key: Column) -> Option<Keys> {
         if !self.acts_in(other) {
@@ -107,21 +147,24 @@ impl Corrector<'_> {
         pairs.sort_by_key(|(ours, _)| *ours != key);
         let (ours, partners) =
             pairs.into_iter().find_map(|(ours, theirs)| Some((ours, self.changed_runs(other, theirs)?)))?;
+        let inserted_share = partners.inserted / Estimates::of(own, self.registry).column(ours).distinct;
+        let share = ((partners.share + inserted_share) * self.picks_a_run(own, [ours], key)).min(1.0);
         if ours == key {
-            return Some(partners);
+            return Some(Keys { share, inserted: 0.0, ..partners });
         }
-        let distinct = |column| Estimates::of(own, self.registry).column(column).distinct;
-        let share = partners.share * (distinct(ours) / distinct(key)).max(1.0);
         let mut rows = self.as_before(own);
         self.restrict(&mut rows, ours, &partners);
         Some(Keys::of(rows, key, share))
     }
 
     /// How many things a run has among which a condition on these columns picks, and so how much likelier it is to change.
-    fn picks_a_run(&self, rows: &Plan, read: impl Iterator<Item = Column>, key: Column) -> f64 {
+    fn picks_a_run(&self, rows: &Plan, read: impl IntoIterator<Item = Column>, key: Column) -> f64 {
         let estimates = Estimates::of(rows, self.registry);
-        let things = read.filter(|column| *column != key).filter_map(|column| estimates.column(column).origin);
-        things.map(|origin| origin.rows as f64 / estimates.column(key).distinct).fold(1.0, f64::max)
+        let terms = self.registry.rows_scanned(rows) as f64;
+        let read: BTreeSet<Column> = read.into_iter().filter(|column| *column != key).collect();
+        let key = estimates.column(key);
+        let values = read.into_iter().map(|column| estimates.column(column).values_for_each(key, terms));
+        values.product::<f64>().min(terms / key.distinct).max(1.0)
     }
 
     /// Leaves of the plan only the runs with these keys, among which are all that change.
@@ -131,16 +174,25 @@ impl Corrector<'_> {
                 .into_iter()
                 .for_each(|(index, column)| self.restrict(plan.inputs_mut().remove(index), column, keys)),
             // Inserted rows are changes, and so are in those runs.
-            None if matches!(plan, Plan::Scan { .. }) && self.acts_at(plan) => {}
+            None if matches!(plan, Plan::Scan { source: Source::Inserted(_), .. }) && self.acts_at(plan) => {}
             None => *plan = keys.join(plan.take(), JoinKind::Semi, key, &mut self.fresh),
         }
     }
 }
 
-/// Whether a semi-join on the column would reach the scans of most of the plan's terms.
+/// Whether it has no keyed operator, so that its change is found without looking for runs.
+fn is_linear(plan: &Plan) -> bool {
+    !plan.contains(&|node| matches!(node, Plan::Aggregate { additive: false, .. } | Plan::Window { .. }))
+}
+
+/// Whether a semi-join on the column would spare the work on most of the plan's terms. It does if it reaches their scans,
+/// or the other side of a product with them.
 pub(super) fn is_run_key(plan: &Plan, column: Column, registry: &Registry) -> bool {
     fn terms_reached(plan: &Plan, key: Column, registry: &Registry) -> u64 {
         match filtered_inputs(plan, key, registry) {
+            Some(_) if matches!(plan, Plan::Join { kind: JoinKind::Inner, on, .. } if on.is_empty()) => {
+                registry.terms_read(plan)
+            }
             Some(inputs) => {
                 inputs.into_iter().map(|(index, key)| terms_reached(plan.inputs()[index], key, registry)).sum()
             }

@@ -9,20 +9,21 @@
 //!    large level is dear, so a side level takes along whatever else leaves it small. The smaller levels for its parts
 //!    are then summed up from it for next to nothing.
 //!
-//! The budget is a multiple of the finest level's own work, so further classes cannot multiply a capture's cost.
+//! The budget is measured against the query (`work`), so further classes cannot multiply a capture's cost.
 
 use std::collections::BTreeMap;
 
-use algebra::{Distribution, Plan, Source, estimate_rows};
+use algebra::{Plan, Source, join_keys};
 use exact::{Code, Error, Result};
 use language::Action;
 
+use super::work::{self, WORK_AN_ESTIMATE, Work};
 use super::{Level, Polynomials, Subject, is_aggregate};
 use crate::apart::has_distinct_and_plain;
 use crate::classes::{Classes, Line, parameters_in, readable, settable};
-use crate::correct::Ranking;
+use crate::correct::{Ranking, correctable_under};
 use crate::estimate::Estimates;
-use crate::footprint::Footprint;
+use crate::footprint::{Access, Footprint};
 use crate::registry::{Registry, terms_in};
 use crate::sink::TermSink;
 use crate::split::Cut;
@@ -30,6 +31,8 @@ use crate::split::Cut;
 /// By how much a level must be smaller than the one that would serve in its place.
 const CHAIN_GAIN: u64 = 2;
 const SIDE_GAIN: u64 = 4;
+/// By how much the way to the baseline may be dearer for going through other levels, whatever the budget.
+const BASELINE_DETOUR_MAX: f64 = 2.0;
 /// A level with no more terms is read in about the time that any request takes.
 const NEGLIGIBLE_TERMS: u64 = 2000;
 /// A side level takes on further classes while it has no more terms than this.
@@ -39,38 +42,27 @@ const SIDE_LEVELS_MAX: usize = 12;
 /// A level for part of a class lets statements read the columns that take up to so many values together.
 const READ_VALUES_MAX: [u64; 2] = [5000, 50];
 
-/// Work is counted in terms read. Making a term costs this many.
-const WORK_A_TERM_MADE: u64 = 2;
-/// What it costs to store any level, and to estimate one.
-const WORK_A_LEVEL: u64 = 30_000;
-const WORK_AN_ESTIMATE: u64 = 3000;
-/// The budget has this much for each row that the query works on, one for each of the finest terms, and a base.
-const WORK_A_ROW: u64 = 3;
-const WORK_BASE: u64 = 500_000;
-
 pub(super) struct LevelChooser<'a, Sink> {
     polynomials: Polynomials,
     subject: Subject<'a>,
     sink: &'a mut Sink,
-    work_left: u64,
+    work_left: Work,
 }
 
 /// A level that has been cut and estimated, but not stored.
 struct Candidate {
     live: Footprint,
     finer: usize,
-    keeps_aggregates: bool,
+    kept_depth: Option<usize>,
     terms: u64,
-    work: u64,
+    work: Work,
     /// Whether it adds like terms up at all.
     folds: bool,
 }
 
 impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
-    /// For polynomials that have only their finest level, which was made from so many rows.
-    pub fn new(polynomials: Polynomials, subject: Subject<'a>, rows: u64, sink: &'a mut Sink) -> Self {
-        let terms = polynomials.terms(0);
-        let work_left = WORK_BASE + WORK_A_ROW * rows.max(terms) + terms;
+    /// For polynomials that have only their finest level, with so much work left to spend.
+    pub fn new(polynomials: Polynomials, subject: Subject<'a>, work_left: Work, sink: &'a mut Sink) -> Self {
         LevelChooser { polynomials, subject, sink, work_left }
     }
 
@@ -88,10 +80,12 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         if self.subject.always.is_empty() && finest.residual.contains(&has_distinct_and_plain) {
             self.add_to_chain(finest.live.clone()).await?;
         }
+        // The baseline takes a pass in any case, so a level that takes that pass in its place is always affordable.
+        self.work_left = self.work_left.max(self.estimate(Footprint::default(), None)?.work * BASELINE_DETOUR_MAX);
         let mut groups = self.classes_by_table(uncut);
         while groups.pop().is_some() {
             let classes = groups.iter().flatten().chain(self.subject.always).copied().collect();
-            self.add_to_chain(Footprint::of_classes(classes, self.subject.declaration)).await?;
+            self.add_to_chain(self.whole(classes)).await?;
         }
         Ok(())
     }
@@ -100,11 +94,26 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         if live.classes.is_empty() {
             return self.add_baseline().await;
         }
-        let candidate = self.estimate(live, false)?;
+        let candidate = self.estimate(live, None)?;
         let terms_max = self.polynomials.terms(candidate.finer) / CHAIN_GAIN;
         // Estimates of folding err on the high side, so whatever folds at all is tried if that costs little.
-        let is_promising = candidate.terms <= terms_max || (candidate.folds && candidate.work <= self.work_left / 4);
+        let is_promising = candidate.terms <= terms_max || (candidate.folds && candidate.work <= self.work_left / 4.0);
         if is_promising && candidate.work <= self.work_left {
+            self.store(candidate, terms_max, true).await?;
+            self.add_reduced().await?;
+        }
+        Ok(())
+    }
+
+    /// Cuts the last level again, now that its terms are counted. One of its tables may have turned out so small that a
+    /// semi-join with it leaves little of another.
+    async fn add_reduced(&mut self) -> Result<()> {
+        let last = self.polynomials.levels.last().expect("there is a finest level");
+        if self.polynomials.registry.terms_read(&last.residual) >= self.subject.context.long_scan_terms
+            && let Some(candidate) = self.worthwhile(last.live.clone())?
+            && candidate.work <= self.work_left
+        {
+            let terms_max = self.polynomials.terms(candidate.finer) / CHAIN_GAIN;
             self.store(candidate, terms_max, true).await?;
         }
         Ok(())
@@ -112,12 +121,13 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
 
     /// The baseline is stored whatever the budget, unless it is as long as the level before it.
     async fn add_baseline(&mut self) -> Result<()> {
-        let mut candidate = self.estimate(Footprint::default(), false)?;
-        let finer_terms = self.polynomials.terms(candidate.finer);
+        let finer_terms = self.terms_serving(&Footprint::default());
+        self.add_inner_results(finer_terms).await?;
+        let mut candidate = self.estimate(Footprint::default(), None)?;
         let merge_limit_terms = self.subject.context.merge_limit_terms;
         if finer_terms > merge_limit_terms {
             // Aggregates can be corrected, and an answer that has been filtered or ranked cannot.
-            let groups = self.estimate(Footprint::default(), true)?;
+            let groups = self.estimate(Footprint::default(), Some(0))?;
             if groups.terms <= finer_terms / SIDE_GAIN {
                 candidate = groups;
             }
@@ -135,6 +145,25 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         Ok(())
     }
 
+    /// Where an aggregate is taken of a product's aggregates, a change in the small side reaches every inner group, but
+    /// only some rows of each. So the inner results are stored on the way to the baseline, to be corrected in their turn.
+    async fn add_inner_results(&mut self, finer_terms: u64) -> Result<()> {
+        let finer = self.polynomials.smallest(&Footprint::default());
+        let Polynomials { registry, levels, .. } = &self.polynomials;
+        let residual = &levels[finer].residual;
+        let is_product =
+            |node: &Plan| matches!(node, Plan::Join { left, on, .. } if join_keys(on, &left.columns()).0.is_empty());
+        if finer_terms < self.subject.context.long_scan_terms
+            || !residual.contains(&is_product)
+            || correctable_under(1, residual, registry).is_empty()
+        {
+            return Ok(());
+        }
+        let candidate = self.estimate(Footprint::default(), Some(1))?;
+        let terms_max = finer_terms / self.subject.context.thresholds.shrink(SIDE_GAIN);
+        if candidate.terms <= terms_max { self.store(candidate, terms_max, true).await } else { Ok(()) }
+    }
+
     /// If these terms are the rows of an `ORDER BY … LIMIT` (a *ranking*), stores each run's best sort key (the *bests*),
     /// so that a scenario can skip runs.
     async fn add_ranking(&mut self, ranked: u32) -> Result<()> {
@@ -143,7 +172,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let Some((key, definition)) = Ranking::bests_for(ranked, registry, context.thresholds)? else { return Ok(()) };
         let bests = registry.len();
         registry.add(definition, declaration)?;
-        self.work_left = self.work_left.saturating_sub(work_of(bests, registry, 1));
+        self.work_left -= work::of_level(bests, registry, context);
         match registry.store(bests, None, u64::MAX, declaration, context, self.sink).await {
             Ok(()) => rankings.push(Ranking { ranked, bests, key }),
             Err(error) if is_only_this_levels(&error) => registry.truncate(bests),
@@ -207,7 +236,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
 
     /// The footprints of a class that a small level covers or could cover: the whole class, or else parts of it.
     fn seeds(&mut self, line: Line) -> Result<Vec<Footprint>> {
-        let whole = Footprint::of_classes(Classes::from([line]), self.subject.declaration);
+        let whole = self.whole(Classes::from([line]));
         if self.can_be_small(&whole)? {
             return Ok(vec![whole]);
         }
@@ -231,6 +260,8 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         let class = &self.subject.declaration.classes[index];
         let Some(table) = self.subject.tables.get(&Source::Named(class.table.clone())) else { return vec![] };
         let mut columns = Vec::from_iter(readable(class));
+        let live = &self.polynomials.levels[0].live;
+        columns.retain(|&position| live.accesses.contains(&Access::Reads { class: index, position }));
         columns.sort_by_key(|position| table.columns[*position].distinct);
         let alternatives = |sets: Vec<usize>| {
             let reading_up_to = |values_max: u64| {
@@ -257,6 +288,11 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         }
     }
 
+    /// All that the finest terms know of these classes.
+    fn whole(&self, classes: Classes) -> Footprint {
+        self.polynomials.levels[0].live.within(&classes)
+    }
+
     fn terms_serving(&self, footprint: &Footprint) -> u64 {
         self.polynomials.terms(self.polynomials.smallest(footprint))
     }
@@ -270,10 +306,10 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
     /// A side level for this footprint, if it would be much smaller than the level that covers it now.
     fn worthwhile(&mut self, live: Footprint) -> Result<Option<Candidate>> {
         let terms_now = self.terms_serving(&live);
-        if terms_now <= self.subject.context.thresholds.shrink(NEGLIGIBLE_TERMS) || self.work_left < terms_now {
+        if terms_now <= self.subject.context.thresholds.shrink(NEGLIGIBLE_TERMS) || self.work_left < terms_now as Work {
             return Ok(None);
         }
-        Ok(Some(self.estimate(live, false)?).filter(|candidate| candidate.terms <= terms_now / SIDE_GAIN))
+        Ok(Some(self.estimate(live, None)?).filter(|candidate| candidate.terms <= terms_now / SIDE_GAIN))
     }
 
     /// The candidate, with as many of the other seeds as leave it small and within the budget.
@@ -295,35 +331,35 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
         Ok(candidate)
     }
 
-    fn estimate(&mut self, live: Footprint, keeps_aggregates: bool) -> Result<Candidate> {
-        self.work_left = self.work_left.saturating_sub(WORK_AN_ESTIMATE);
+    fn estimate(&mut self, live: Footprint, kept_depth: Option<usize>) -> Result<Candidate> {
+        self.work_left -= WORK_AN_ESTIMATE;
         let finer = self.polynomials.smallest(&live);
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
-        let cut = Cut { keeps_aggregates, ..Cut::new(self.subject.declaration, &live.classes) };
+        let cut = Cut { kept_depth, ..Cut::new(self.subject.declaration, &live.classes) };
         let terms = levels[finer].cut(&live, cut, registry).map(|level| {
             let rows = |id| if id < first { registry.statistics(id).rows } else { registry.pessimistic_rows(id) };
             terms_in(&level.residual).map(rows).fold(0, u64::saturating_add)
         });
         let folds = (first..registry.len()).any(|id| registry.get(id).definition.contains(&is_aggregate));
-        let work = work_of(first, registry, self.subject.context.partitions);
+        let work = work::of_level(first, registry, self.subject.context);
         registry.truncate(first);
-        Ok(Candidate { live, finer, keeps_aggregates, terms: terms?, work, folds })
+        Ok(Candidate { live, finer, kept_depth, terms: terms?, work, folds })
     }
 
     /// Adds the level, unless it turns out to have more than `terms_max` terms.
     async fn store(&mut self, candidate: Candidate, terms_max: u64, in_chain: bool) -> Result<()> {
         let Subject { declaration, context, .. } = self.subject;
-        let Candidate { live, finer, keeps_aggregates, work, .. } = candidate;
+        let Candidate { live, finer, kept_depth, work, .. } = candidate;
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
         let mut spent = work;
         for preserves_errors in [false, true] {
-            let cut = Cut { keeps_aggregates, preserves_errors, ..Cut::new(declaration, &live.classes) };
+            let cut = Cut { kept_depth, preserves_errors, ..Cut::new(declaration, &live.classes) };
             let level = levels[finer].cut(&live, cut, registry)?;
             let stored = registry.store(first, Some(&level.residual), terms_max, declaration, context, self.sink).await;
             if stored.is_ok() && (level.is_baseline() || registry.terms_read(&level.residual) <= terms_max) {
-                spent = work_of(first, registry, context.partitions);
+                spent = work::of_level(first, registry, context);
                 levels.push(Level { finer: Some(finer), in_chain, ..level.optimized(registry)? });
                 break;
             }
@@ -335,7 +371,13 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
                 _ => break,
             }
         }
-        self.work_left = self.work_left.saturating_sub(spent);
+        self.work_left -= spent;
+        tracing::debug!(
+            expected_ms = work / 1e6,
+            spent_ms = spent / 1e6,
+            left_ms = self.work_left / 1e6,
+            "made a level"
+        );
         Ok(())
     }
 }
@@ -343,24 +385,4 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
 /// Whether the capture can do without the level that has met this error.
 fn is_only_this_levels(error: &Error) -> bool {
     error.code.is_about_data() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
-}
-
-/// An estimate of the work of storing the tables of terms from `first` on.
-fn work_of(first: u32, registry: &Registry, partitions: u64) -> u64 {
-    let work = |id| {
-        let definition = &registry.get(id).definition;
-        let mut rows = registry.terms_read(definition);
-        definition.walk(&mut |node| {
-            if matches!(node, Plan::Join { .. }) {
-                rows = rows.max(estimate_rows(node, &registry.sources) as u64);
-            }
-        });
-        // A table that is merged has been made in every partition.
-        let is_merged =
-            registry.reads_partitions(definition) && registry.statistics(id).distribution == Distribution::Replicated;
-        let parts = if is_merged { partitions } else { 1 };
-        let made = registry.statistics(id).rows.saturating_mul(parts).min(rows / CHAIN_GAIN);
-        rows.saturating_add(made.saturating_mul(WORK_A_TERM_MADE))
-    };
-    (first..registry.len()).map(work).fold(WORK_A_LEVEL, u64::saturating_add)
 }

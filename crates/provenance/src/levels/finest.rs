@@ -7,12 +7,15 @@
 //! which may fail, and it trusts the estimates that a join does not multiply rows. If either goes wrong, the plan is cut
 //! again without that liberty.
 
+use std::collections::BTreeSet;
+
 use algebra::{Plan, Source, Sources, Statistics, optimize, prune};
 use exact::{Code, Result};
 use language::{Action, Declaration};
 
+use super::borrowed::affordable;
 use super::coarser::LevelChooser;
-use super::{Level, Polynomials};
+use super::{Level, Polynomials, work};
 use crate::classes::{Classes, Line, acting_in, settable};
 use crate::clustering::Clustering;
 use crate::footprint::Footprint;
@@ -36,6 +39,8 @@ pub struct Subject<'a> {
     pub tables: &'a Sources,
     /// Classes that are live in every level. With any, only the roll-up chain is kept: such polynomials are asked seldom.
     pub always: &'a Classes,
+    /// Whether the capture may keep its tables' own files in place of terms.
+    pub may_borrow: bool,
     /// The sizes on which the choice of levels depends.
     pub context: CostContext,
 }
@@ -46,7 +51,12 @@ pub struct Size {
     pub terms: u64,
     /// Of one copy.
     pub bytes: u64,
+    /// Those that its terms hold, or hold something that is computed from.
+    pub columns: TableColumns,
 }
+
+/// Columns, by their table and their position there.
+pub type TableColumns = BTreeSet<(String, usize)>;
 
 /// The finest level, with its terms yet to be stored.
 pub struct Draft<'a> {
@@ -68,17 +78,27 @@ impl<'a> Subject<'a> {
             questions.push(plan);
             false
         })?;
-        let mut answers = vec![];
+        let (mut answers, mut presumed_empty) = (vec![], vec![]);
         for plan in questions {
             let plan = optimize(plan, self.tables)?;
             let clustering = Clustering::default();
-            let repeats =
-                TermQuery { id: 0, plan, clustering, expected_terms: 0, replicated: false, terms_max: u64::MAX };
-            answers.push(sink.store(repeats).await?.rows == 0);
+            let repeats = TermQuery {
+                id: 0,
+                plan: plan.clone(),
+                clustering,
+                expected_terms: 0,
+                replicated: false,
+                terms_max: u64::MAX,
+            };
+            let is_empty = sink.store(repeats).await?.rows == 0;
+            answers.push(is_empty);
+            presumed_empty.extend(is_empty.then_some(plan));
         }
         let mut answers = answers.into_iter();
         let uncut = self.uncut(&mut |_| answers.next().expect("the questions are the same"))?;
-        Draft::new(self, uncut, false, false)
+        let mut draft = Draft::new(self, uncut, false, false)?;
+        draft.registry.presumed_empty = presumed_empty;
+        Ok(draft)
     }
 
     /// The draft that [`Subject::draft`] most likely gives, with nothing run.
@@ -105,10 +125,18 @@ impl<'a> Subject<'a> {
 
 impl<'a> Draft<'a> {
     fn new(subject: Subject<'a>, uncut: Level, preserves_errors: bool, keeps_tables_apart: bool) -> Result<Draft<'a>> {
-        let mut registry = Registry::new(subject.tables);
-        let cut = Cut { preserves_errors, keeps_tables_apart, ..Cut::new(subject.declaration, &uncut.live.classes) };
-        let finest = Level { in_chain: true, ..uncut.cut(&uncut.live, cut, &mut registry)? };
-        Ok(Draft { subject, uncut, preserves_errors, keeps_tables_apart, finest, registry })
+        let with = |live: &Footprint| {
+            let mut registry = Registry::new(subject.tables);
+            let cut = Cut { preserves_errors, keeps_tables_apart, ..Cut::new(subject.declaration, &live.classes) };
+            let finest = Level { in_chain: true, ..uncut.cut(live, cut, &mut registry)? };
+            Ok(Draft { subject, uncut: uncut.clone(), preserves_errors, keeps_tables_apart, finest, registry })
+        };
+        let whole: Draft = with(&uncut.live)?;
+        if !subject.may_borrow {
+            return Ok(whole);
+        }
+        let live = affordable(subject, &uncut.live, work::of_finest(&whole.registry), |table| whole.rows_kept(table))?;
+        if live == uncut.live { Ok(whole) } else { with(&live) }
     }
 
     /// The term queries, which read only tables. They are numbered from 0.
@@ -148,7 +176,8 @@ impl<'a> Draft<'a> {
     pub fn sizes_by_class(&self) -> Result<Vec<(Line, Size)>> {
         let Subject { declaration, tables, always, .. } = self.subject;
         let alone = |line: &Line| {
-            let live = Footprint::of_classes(always | &Classes::from([*line]), declaration);
+            let live =
+                Footprint::of_classes(always | &Classes::from([*line]), declaration).intersection(&self.finest.live);
             let mut registry = Registry::new(tables);
             let level = self.uncut.cut(&live, Cut::new(declaration, &live.classes), &mut registry)?;
             Ok((*line, Size::of(&level, &registry)))
@@ -163,27 +192,13 @@ impl<'a> Draft<'a> {
         (0..self.registry.len()).map(kept).max().unwrap_or(0)
     }
 
-    /// A measure of the plain query's cost. A row that it drops at once counts for less, since it may never be read.
-    /// The true cost lies between the rows kept and all rows, so a scan counts as their geometric mean.
-    fn rows_worked_on(&self) -> u64 {
-        let rows = |table: &String| {
-            let source = Source::Named(table.clone());
-            let all = self.subject.tables.get(&source).map_or(0, |statistics| statistics.rows);
-            let mut scans = 0;
-            self.subject
-                .plan
-                .walk(&mut |node| scans += u64::from(matches!(node, Plan::Scan { source: own, .. } if *own == source)));
-            scans * (all as f64 * self.rows_kept(table) as f64).sqrt() as u64
-        };
-        self.subject.declaration.tables.keys().map(rows).sum()
-    }
-
     /// Takes what came of the [`Draft::queries`], whose rows are with the sink by now, and adds the coarser levels.
     pub async fn complete(
         mut self,
         mut stored: Result<Vec<Statistics>>,
         sink: &mut impl TermSink,
     ) -> Result<Polynomials> {
+        let presumed_empty = std::mem::take(&mut self.registry.presumed_empty);
         let stored = loop {
             let Draft { subject, preserves_errors, keeps_tables_apart, .. } = self;
             self = match stored {
@@ -198,14 +213,19 @@ impl<'a> Draft<'a> {
             };
             stored = store_each(self.queries()?, sink).await;
         };
-        let rows = self.rows_worked_on();
+        self.registry.presumed_empty = presumed_empty;
         for (query, statistics) in self.queries()?.into_iter().zip(stored) {
             self.registry.record(query, statistics, self.subject.context, sink).await?;
         }
+        let query = work::of_query(self.subject.plan, self.subject.tables)?;
+        let budget = work::budget(query, &self.registry, self.subject.context);
         let levels = vec![self.finest.optimized(&self.registry)?];
         let polynomials = Polynomials { registry: self.registry, levels, rankings: vec![] };
-        let chooser = LevelChooser::new(polynomials, self.subject, rows, sink);
+        let chooser = LevelChooser::new(polynomials, self.subject, budget, sink);
         let mut polynomials = chooser.choose(&self.uncut.residual).await?;
+        if polynomials.levels[0].live != self.uncut.live {
+            polynomials.borrow_tables(self.uncut, self.subject, sink)?;
+        }
         polynomials.registry.forget_tables();
         Ok(polynomials)
     }
@@ -222,6 +242,26 @@ async fn store_each(queries: Vec<TermQuery>, sink: &mut impl TermSink) -> Result
 impl Size {
     fn of(level: &Level, registry: &Registry) -> Size {
         let bytes = (0..registry.len()).map(|id| registry.expected_bytes(id)).fold(0, u64::saturating_add);
-        Size { terms: registry.terms_read(&level.residual), bytes }
+        let columns = (0..registry.len()).flat_map(|id| columns_behind(&registry.get(id).definition)).collect();
+        Size { terms: registry.terms_read(&level.residual), bytes, columns }
     }
+}
+
+/// The tables' columns that a plan's are computed from. One that only decides which rows it has is not among them.
+fn columns_behind(plan: &Plan) -> TableColumns {
+    let (mut needed, mut found) = (BTreeSet::from_iter(plan.columns()), TableColumns::new());
+    plan.walk(&mut |node| {
+        for (place, _) in Vec::from_iter(node.defines().into_iter().enumerate().filter(|(_, own)| needed.contains(own)))
+        {
+            match node {
+                Plan::Scan { source: Source::Named(table), columns } => {
+                    found.insert((table.clone(), columns[place].0));
+                }
+                Plan::Aggregate { aggregates, .. } => needed.extend(aggregates[place].1.argument.columns()),
+                Plan::Union { inputs, .. } => needed.extend(inputs.iter().map(|input| input.columns()[place])),
+                _ => needed.extend(node.reads()),
+            }
+        }
+    });
+    found
 }

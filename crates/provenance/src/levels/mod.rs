@@ -2,16 +2,21 @@
 //!
 //! In the finest level all classes are live, and only it is computed from the tables (`finest`). Most scenarios use one
 //! or two classes, so coarser levels are summed up from it (`coarser`). They are the materialised views of a lattice,
-//! and a scenario reads the smallest that covers its [`Footprint`].
+//! and a scenario reads the smallest that covers its [`Footprint`]. What all this may cost is measured against the query
+//! (`work`), and columns that would make it too dear are left in the tables' own files (`borrowed`).
 
+mod borrowed;
 mod coarser;
 mod finest;
+mod work;
 
-use algebra::{Plan, optimize};
+use std::collections::BTreeSet;
+
+use algebra::{Plan, Source, optimize};
 use exact::Result;
 use serde::{Deserialize, Serialize};
 
-pub use self::finest::{Draft, Size, Subject};
+pub use self::finest::{Draft, Size, Subject, TableColumns};
 use crate::apart::distinct_apart;
 use crate::correct::Ranking;
 use crate::footprint::Footprint;
@@ -44,6 +49,7 @@ pub struct Polynomials {
 impl Level {
     /// The coarser level in which only this much is `live`. Its term queries are added to the registry.
     fn cut(&self, live: &Footprint, cut: Cut, registry: &mut Registry) -> Result<Level> {
+        let live = &live.intersection(&self.live);
         let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration)?;
         // If no class is dropped, only splitting off the DISTINCT aggregates can shrink a level that is made from terms.
         let drops_nothing = *live == self.live && terms_in(&plan).next().is_some();
@@ -69,7 +75,7 @@ impl Polynomials {
         let serving = (0..self.levels.len()).filter(|level| self.levels[*level].live.covers(&needed));
         let cost = |level: &usize| {
             let own = &self.levels[*level];
-            (!own.is_baseline(), self.terms(*level), own.live.classes.len())
+            (*level < self.finest_stored(), !own.is_baseline(), self.terms(*level), own.live.classes.len())
         };
         serving.min_by_key(cost).unwrap_or(0)
     }
@@ -83,9 +89,23 @@ impl Polynomials {
         (0..self.levels.len()).map(|level| (&self.levels[level].live, self.terms(level)))
     }
 
+    /// If a table of terms is a table's own files: that table, and the positions of the columns that any plan reads of it.
+    pub fn columns_read(&self, id: u32) -> Option<(&str, BTreeSet<usize>)> {
+        let Plan::Scan { source: Source::Named(table), .. } = &self.registry.get(id).definition else { return None };
+        let definitions = (0..self.registry.len()).map(|id| &self.registry.get(id).definition);
+        let plans = self.levels.iter().map(|level| &level.residual).chain(definitions);
+        Some((table, plans.flat_map(|plan| plan.positions_read(&Source::Terms(id))).collect()))
+    }
+
     /// How many tables of terms it has. The sink may forget any others that it was given.
     pub fn tables(&self) -> usize {
         self.registry.len() as usize
+    }
+}
+
+impl AsMut<Registry> for Polynomials {
+    fn as_mut(&mut self) -> &mut Registry {
+        &mut self.registry
     }
 }
 

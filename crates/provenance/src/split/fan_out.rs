@@ -14,7 +14,7 @@ use algebra::{JoinKind, Plan, estimate_rows, join_keys};
 use exact::{Column, Expr};
 
 use super::Splitter;
-use super::region::{Action, Region, Step};
+use super::region::{Action, Region, RegionOperator};
 
 /// A join multiplies if it is expected to give this many times the rows of its inputs together.
 const FAN_OUT_MAX: f64 = 1.5;
@@ -46,7 +46,12 @@ impl Splitter<'_> {
 
 impl Region {
     /// Whether a fixed step that joins can be run without multiplying rows. The `later` steps follow it.
-    pub(super) fn joins_without_product(&self, step: &Step, later: &[Step], splitter: &Splitter) -> bool {
+    pub(super) fn joins_without_product(
+        &self,
+        step: &RegionOperator,
+        later: &[RegionOperator],
+        splitter: &Splitter,
+    ) -> bool {
         let Some(owners) = self.owners(step) else { return false };
         let plan = |index| self.parts[*owners.iter().nth(index).expect("it joins them")].plan.clone();
         let joined = match &step.action {
@@ -68,7 +73,7 @@ impl Region {
     }
 
     /// Whether all that ties the smaller side of a fixed step's join to other rows is fixed too.
-    pub(super) fn is_whole_condition_fixed(&self, step: &Step, splitter: &Splitter) -> bool {
+    pub(super) fn is_whole_condition_fixed(&self, step: &RegionOperator, splitter: &Splitter) -> bool {
         let rows = |part: &usize| splitter.rows(&self.parts[*part].plan);
         let Some(owners) = self.owners(step).filter(|_| matches!(step.action, Action::Filter(_))) else { return true };
         let smaller = owners.into_iter().min_by(|a, b| rows(a).total_cmp(&rows(b))).expect("it joins two parts");
@@ -90,7 +95,7 @@ impl Region {
     }
 }
 
-fn fixed_condition<'s>(step: &'s Step, splitter: &Splitter) -> Option<&'s Expr> {
+fn fixed_condition<'s>(step: &'s RegionOperator, splitter: &Splitter) -> Option<&'s Expr> {
     match &step.action {
         Action::Filter(condition) if !splitter.has_live_parameter(condition) => Some(condition),
         _ => None,

@@ -19,17 +19,19 @@ mod narrow;
 mod polynomial;
 mod reduce;
 mod region;
+mod twins;
 
 use std::collections::BTreeSet;
 
 use algebra::{Fresh, Plan, Source, optimize, prune};
-use exact::{Column, Expr, Result};
+use exact::{Aggregate, Column, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
-use crate::correct::outermost_correctable;
+use crate::correct::correctable_under;
 use crate::registry::{Registry, terms_in};
 use region::Region;
+pub(crate) use twins::twins_by;
 
 /// By how much making a join that multiplies rows must shrink the terms, once they are folded, to be worth it.
 const MULTIPLYING_GAIN: u64 = 2;
@@ -43,13 +45,14 @@ pub struct Cut<'a> {
     pub preserves_errors: bool,
     /// Whether no join at all is made in advance, since the estimates have proved wrong.
     pub keeps_tables_apart: bool,
-    /// Whether aggregates that could be corrected stay in the residual even where they are fixed, with a term for each group.
-    pub keeps_aggregates: bool,
+    /// Which aggregates that could be corrected stay in the residual even where they are fixed, with a term for each
+    /// group: those that lie under so many others.
+    pub kept_depth: Option<usize>,
 }
 
 impl<'a> Cut<'a> {
     pub fn new(declaration: &'a Declaration, live: &'a Classes) -> Cut<'a> {
-        Cut { declaration, live, preserves_errors: false, keeps_tables_apart: false, keeps_aggregates: false }
+        Cut { declaration, live, preserves_errors: false, keeps_tables_apart: false, kept_depth: None }
     }
 
     /// Adds the plan's term queries to the registry, and returns its residual.
@@ -93,7 +96,7 @@ impl<'a> Splitter<'a> {
     fn new(cut: Cut<'a>, plan: &Plan, registry: &'a mut Registry, multiplies: bool) -> Splitter<'a> {
         let is_finest = terms_in(plan).next().is_none();
         let fresh = Fresh::after([plan]);
-        let kept_aggregates = if cut.keeps_aggregates { outermost_correctable(plan, registry) } else { vec![] };
+        let kept_aggregates = cut.kept_depth.map_or(vec![], |depth| correctable_under(depth, plan, registry));
         Splitter {
             cut,
             is_finest,
@@ -129,6 +132,11 @@ impl<'a> Splitter<'a> {
     fn separate(&mut self, plan: Plan) -> Result<Plan> {
         match plan {
             _ if self.is_fixed(&plan) => Ok(plan),
+            Plan::Aggregate { input, keys, aggregates, .. }
+                if self.is_kept_over_product(&input, &keys, &aggregates) =>
+            {
+                self.with_a_term_a_group(*input, keys, aggregates)
+            }
             Plan::Aggregate { input, keys, aggregates, additive } => {
                 Region::of(*input, self)?.aggregate(keys, aggregates, additive, self)
             }
@@ -143,8 +151,41 @@ impl<'a> Splitter<'a> {
         }
     }
 
-    fn store(&mut self, plan: Plan) -> Result<Plan> {
-        self.registry.add(plan, self.cut.declaration)
+    /// Whether an aggregate is to be kept, and its input would be fixed if it were not too large to store.
+    fn is_kept_over_product(&self, input: &Plan, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> bool {
+        aggregates.first().is_some_and(|(column, _)| self.kept_aggregates.contains(column))
+            && !keys.is_empty()
+            && self.is_product(input)
+            && acting_in(input, self.cut.declaration).is_disjoint(self.cut.live)
+    }
+
+    /// Stores the aggregate's results, and merges them once more.
+    fn with_a_term_a_group(
+        &mut self,
+        input: Plan,
+        keys: Vec<Column>,
+        aggregates: Vec<(Column, Aggregate)>,
+    ) -> Result<Plan> {
+        let (mut partials, mut merges) = (vec![], vec![]);
+        for (column, aggregate) in aggregates {
+            let partial = self.fresh.column(column.ty);
+            merges.push((column, aggregate.merge(partial.into())));
+            partials.push((partial, aggregate));
+        }
+        let terms =
+            Plan::Aggregate { input: Box::new(input), keys: keys.clone(), aggregates: partials, additive: true };
+        Ok(self.store(terms)?.aggregate(keys, merges))
+    }
+
+    /// Registers the plan as a table of terms, and gives one that reads the same columns from there.
+    fn store(&mut self, mut plan: Plan) -> Result<Plan> {
+        let columns = plan.columns();
+        let removed = twins::remove_twins(&mut plan, self.registry);
+        let scan = self.registry.add(plan, self.cut.declaration)?;
+        if removed.is_empty() {
+            return Ok(scan);
+        }
+        Ok(removed.into_iter().fold(scan, |plan, (twin, stored)| plan.extend(twin, stored.into())).keep(columns))
     }
 
     /// Registers the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so

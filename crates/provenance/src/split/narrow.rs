@@ -12,7 +12,7 @@ use exact::{Column, Expr, Function, Interval, Result, Type, Value};
 use language::{Action as Allowed, Declaration, Domain};
 
 use super::Splitter;
-use super::region::{Action, Region, Step};
+use super::region::{Action, Region, RegionOperator};
 use crate::build::{choose, substituted};
 use crate::lift::PRESENT;
 
@@ -42,7 +42,7 @@ impl Region {
                 && !possible.can_fail()
                 && !possible.columns().is_empty()
             {
-                pruning.push(Step { action: Action::Prune(possible), below: step.below.clone() });
+                pruning.push(RegionOperator { action: Action::Prune(possible), below: step.below.clone() });
             }
         }
         self.steps.extend(pruning);

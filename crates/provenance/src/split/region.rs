@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use algebra::{JoinKind, Plan, Vary, Window, estimate_rows};
-use exact::{Column, Expr, Function, Result, Value};
+use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::Splitter;
 use crate::build::{is_null, is_true, name, not};
@@ -27,7 +27,7 @@ pub enum Nature {
     Done,
 }
 
-pub struct Part {
+pub struct RegionInput {
     pub plan: Plan,
     pub nature: Nature,
     /// The leaves that have been joined into it, by their order in the plan.
@@ -48,7 +48,7 @@ pub enum Action {
     },
 }
 
-pub struct Step {
+pub struct RegionOperator {
     pub action: Action,
     /// The leaves that lay below it. It goes to the part of the first, should it read no column.
     pub below: Range<usize>,
@@ -56,8 +56,8 @@ pub struct Step {
 
 #[derive(Default)]
 pub struct Region {
-    pub parts: Vec<Part>,
-    pub steps: Vec<Step>,
+    pub parts: Vec<RegionInput>,
+    pub steps: Vec<RegionOperator>,
 }
 
 impl Action {
@@ -112,7 +112,7 @@ impl Action {
     }
 }
 
-impl Part {
+impl RegionInput {
     fn has_fixed_groups(&self) -> bool {
         self.nature == Nature::Fixed && self.plan.contains(&is_aggregate)
     }
@@ -135,7 +135,7 @@ impl Region {
             region.open_null_tests();
         }
         // A finer level has pruned its rows already, but could not prune the groups whose sums were live there.
-        if splitter.is_finest || region.parts.iter().any(Part::has_fixed_groups) {
+        if splitter.is_finest || region.parts.iter().any(RegionInput::has_fixed_groups) {
             region.add_pruning(splitter.cut.declaration);
         }
         while region.run_fixed_steps(splitter) || region.run_multiplying_join(splitter) {}
@@ -149,8 +149,8 @@ impl Region {
         if let (false, Plan::Window { input, window }) = (is_fixed, &plan)
             && let Some((plan, actions)) = Region::under_window(input, window, splitter)?
         {
-            self.parts.push(Part { plan, nature: Nature::Fixed, leaves: vec![home] });
-            self.steps.extend(actions.into_iter().map(|action| Step { action, below: home..home + 1 }));
+            self.parts.push(RegionInput { plan, nature: Nature::Fixed, leaves: vec![home] });
+            self.steps.extend(actions.into_iter().map(|action| RegionOperator { action, below: home..home + 1 }));
             return Ok(());
         }
         if is_fixed || !Region::spans(&plan) {
@@ -159,7 +159,7 @@ impl Region {
                 Plan::Union { .. } => Nature::Open,
                 _ => Nature::Live,
             };
-            self.parts.push(Part { plan, nature, leaves: vec![home] });
+            self.parts.push(RegionInput { plan, nature, leaves: vec![home] });
             return Ok(());
         }
         let (inputs, actions): (Vec<Box<Plan>>, Vec<Action>) = match plan {
@@ -175,7 +175,7 @@ impl Region {
         };
         inputs.into_iter().try_for_each(|input| self.flatten(*input, splitter))?;
         let below = home..self.parts.len();
-        self.steps.extend(actions.into_iter().map(|action| Step { action, below: below.clone() }));
+        self.steps.extend(actions.into_iter().map(|action| RegionOperator { action, below: below.clone() }));
         Ok(())
     }
 
@@ -183,12 +183,12 @@ impl Region {
     /// neither add nor drop rows nor fail, and whose columns the window does not read.
     fn under_window(input: &Plan, window: &Window, splitter: &mut Splitter) -> Result<Option<(Plan, Vec<Action>)>> {
         let Region { mut parts, steps } = Region::of(input.clone(), splitter)?;
-        let commutes = |step: &Step| match &step.action {
+        let commutes = |step: &RegionOperator| match &step.action {
             Action::Vary(vary) => !vary.deletes,
             Action::Extend(_, value) => !value.can_fail(),
             _ => false,
         };
-        let [Part { plan, nature: Nature::Fixed, .. }] = &mut parts[..] else { return Ok(None) };
+        let [RegionInput { plan, nature: Nature::Fixed, .. }] = &mut parts[..] else { return Ok(None) };
         let columns: BTreeSet<Column> = plan.columns().into_iter().collect();
         let windowed = plan.take().window(window.clone());
         let is_fixed =
@@ -241,7 +241,7 @@ impl Region {
     }
 
     /// Whether the step could run now, ahead of these `earlier` ones that still wait.
-    fn is_fixed(&self, step: &Step, earlier: &[Step], splitter: &Splitter) -> bool {
+    fn is_fixed(&self, step: &RegionOperator, earlier: &[RegionOperator], splitter: &Splitter) -> bool {
         let exprs = step.action.exprs();
         let can_fail = exprs.iter().any(Expr::can_fail);
         let overtakes =
@@ -252,7 +252,7 @@ impl Region {
             return false;
         }
         let Some(owners) = self.owners(step) else { return false };
-        let parts: Vec<&Part> = owners.into_iter().map(|owner| &self.parts[owner]).collect();
+        let parts: Vec<&RegionInput> = owners.into_iter().map(|owner| &self.parts[owner]).collect();
         let all_fixed = parts.iter().all(|part| part.nature == Nature::Fixed);
         match (&step.action, &parts[..]) {
             (Action::Vary(vary), [_]) => {
@@ -266,7 +266,7 @@ impl Region {
     }
 
     /// The parts that hold the step's inputs, unless some input is yet to be computed.
-    pub fn owners(&self, step: &Step) -> Option<BTreeSet<usize>> {
+    pub fn owners(&self, step: &RegionOperator) -> Option<BTreeSet<usize>> {
         let reads = step.action.reads();
         if reads.is_empty() {
             return self
@@ -279,7 +279,7 @@ impl Region {
     }
 
     /// The parts whose product a step must wait for. If one of them is empty, a value that can fail is never computed.
-    fn awaited(&self, step: &Step) -> BTreeSet<usize> {
+    fn awaited(&self, step: &RegionOperator) -> BTreeSet<usize> {
         let waits = matches!(&step.action, Action::Extend(_, value) if value.can_fail());
         let is_below = |part: &usize| self.parts[*part].leaves.iter().any(|leaf| step.below.contains(leaf));
         (0..self.parts.len()).filter(|part| waits && is_below(part)).collect()
@@ -289,14 +289,14 @@ impl Region {
         self.parts.iter().position(|part| part.plan.columns().contains(&column))
     }
 
-    fn run(&mut self, step: Step) {
+    fn run(&mut self, step: RegionOperator) {
         let owners = self.owners(&step).expect("steps are in an order that has their inputs ready");
         let part = self.join(owners);
         part.plan = step.action.onto(part.plan.take());
     }
 
     /// Makes one part of several.
-    fn join(&mut self, mut owners: BTreeSet<usize>) -> &mut Part {
+    fn join(&mut self, mut owners: BTreeSet<usize>) -> &mut RegionInput {
         let first = owners.pop_first().expect("a region has a part");
         for other in owners.into_iter().rev() {
             let other = self.parts.remove(other);
@@ -331,7 +331,9 @@ impl Region {
         if !matches!(expr, Expr::Call { .. }) || expr.columns().is_subset(stored) {
             return;
         }
-        if let Some(home) = self.home_of(expr, splitter) {
+        // A cast to a number of any places tells no fewer rows apart, and is dearer to group by and to store.
+        let only_widens = matches!(expr, Expr::Call { function: Function::Cast, ty: Type::Numeric, args } if args[0].ty().is_number());
+        if let Some(home) = self.home_of(expr, splitter).filter(|_| !only_widens) {
             let plan = &mut self.parts[home].plan;
             *expr = computed(plan, expr).unwrap_or_else(|| name(plan, expr.clone(), &mut splitter.fresh)).into();
             return;

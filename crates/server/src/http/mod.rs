@@ -32,6 +32,7 @@ pub fn routes(server: &Arc<Server>) -> Router {
     let metrics = monitoring::Metrics::install();
     Router::new()
         .route("/api/sql", post(sql::run))
+        .route("/api/copy", post(sql::copy))
         .route("/metrics", get(monitoring::metrics).layer(Extension(metrics)))
         .route_layer(middleware::from_fn_with_state(server.clone(), sign_in::require))
         .route("/healthz", get(async || "alive\n"))

@@ -8,14 +8,17 @@ use axum::extract::State;
 use exact::{Code, Error};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use nix::time::{ClockId, clock_gettime};
+use session::Lag;
 
 use super::Refusal;
 use crate::Server;
-use crate::users::{self, ADMINISTRATOR};
+use crate::users::{ADMINISTRATOR, Account, Identity};
 
 const BUCKETS_S: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 10.0, 60.0, 600.0];
 /// Samples pile up until they are sorted into buckets, so that must not wait for a scrape.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
+/// A lake may be slow to tell whether it has changed.
+const LAGS_TIMEOUT: Duration = Duration::from_secs(4);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the process has counted.
@@ -39,7 +42,11 @@ impl Metrics {
 }
 
 /// `GET /metrics`.
-pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle)): Extension<Metrics>) -> String {
+pub async fn metrics(
+    State(server): State<Arc<Server>>,
+    Extension(Metrics(handle)): Extension<Metrics>,
+    Extension(identity): Extension<Identity>,
+) -> String {
     let health = tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().health()).await.ok().and_then(Result::ok);
     metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
     if let Some(health) = health {
@@ -54,7 +61,22 @@ pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle
     if let Some(bytes) = resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(bytes);
     }
-    handle.render()
+    let lags = tokio::time::timeout(LAGS_TIMEOUT, server.engine.lags(&identity.user)).await.ok().and_then(Result::ok);
+    handle.render() + &render_lags(&lags.unwrap_or_default())
+}
+
+/// These are no recorded gauges, since they depend on who asks, and go when their capture does.
+fn render_lags(lags: &[Lag]) -> String {
+    let gauge = |name: &str, value: fn(&Lag) -> Option<f64>| {
+        let line = |lag: &Lag| Some(format!("{name}{{capture=\"{}\"}} {}\n", escaped(&lag.capture), value(lag)?));
+        format!("# TYPE {name} gauge\n{}\n", String::from_iter(lags.iter().filter_map(line)))
+    };
+    gauge("whatif_capture_behind_seconds", |lag| Some(lag.time.as_secs_f64()))
+        + &gauge("whatif_capture_behind_rows", |lag| lag.rows.map(|rows| rows as f64))
+}
+
+fn escaped(label: &str) -> String {
+    label.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
 }
 
 /// Only Linux tells.
@@ -66,7 +88,7 @@ fn resident_bytes() -> Option<f64> {
 
 /// A node is ready if it can read the catalog. One that is draining has closed its listener.
 pub async fn readiness(State(server): State<Arc<Server>>) -> Result<&'static str, Refusal> {
-    match tokio::time::timeout(PROBE_TIMEOUT, users::find(server.engine.cluster(), ADMINISTRATOR)).await {
+    match tokio::time::timeout(PROBE_TIMEOUT, Account::find(server.engine.cluster(), ADMINISTRATOR)).await {
         Ok(Ok(_)) => Ok("ready\n"),
         _ => Err(Error::new(Code::UNREACHABLE, "the catalog is unreachable").into()),
     }

@@ -45,10 +45,8 @@ async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> R
         return Err(Error::new(Code::new(b"28000"), "sign in first").with_hint("Use HTTP's Basic authentication."));
     };
     let account = server.access.account(server.engine.cluster(), &name).await?;
-    server
-        .access
-        .throttle
-        .attempt(&name, client, || account.verifier.matches(&password).then(|| account.identity(&name)))
+    server.access.throttle.attempt(&name, client, || account.verifier.matches(&password).then_some(()))?;
+    Identity::of(server.engine.cluster(), &name, &account).await
 }
 
 fn credentials(headers: &HeaderMap) -> Option<(String, String)> {

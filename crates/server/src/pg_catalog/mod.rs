@@ -1,157 +1,160 @@
 //! `pg_catalog` and `information_schema`, which is how psql's `\d`, drivers and BI tools learn what there is.
 //!
-//! Their queries use much of PostgreSQL that we do not have (arrays, object ids, regular expressions), and none of its
-//! arithmetic. So they alone go to DataFusion's own SQL front end, with `datafusion-pg-catalog`. That context sees the
-//! names and types of tables and captures but never their rows, so no answer about data can come from it.
+//! Every relation of PostgreSQL 15's catalog is here, with all its columns, and those about things that we lack are empty. A
+//! query on them sees the names and types of tables and captures but never their rows, so no answer about data can come from it.
 //!
-//! It is made on first use. A query changes nothing in it that the next does not set anew, so a panic in those libraries
-//! costs the query and not the node. They know nothing of our limits, which `bounds` adds.
+//! | To learn | Read |
+//! |---|---|
+//! | what each relation and function holds | `definitions.sql` |
+//! | where that comes from | `given` |
+//! | how a query is run, and why not by the engine | `interpreter` |
 
-mod absent;
-mod bounds;
-mod context;
-mod functions;
-mod results;
-mod rewrite;
-mod sessions;
+mod definitions;
+mod given;
+mod interpreter;
+mod types;
 
-use std::future::poll_fn;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use exact::{Error, Result};
-use language::{Argument, Command, Statement};
-use scheduler::Queue;
-use session::{Listed, Rows, User};
+use language::{Argument, Command, CopyTo, Field, Select, Statement};
+use session::{Entry, Rows, User};
 
-use self::context::Context;
-use self::sessions::Signals;
+use self::definitions::DEFINITIONS;
+use self::given::Given;
+use self::interpreter::Compiler;
+pub use self::types::{PgType, array_of};
 use crate::activity::{Activity, Signal};
 use crate::limits;
+use crate::users::ListedRole;
 
-/// The libraries recurse over a query without a bound of their own. Only the part that is used takes memory.
+/// The interpreter recurses over a query. Only the part that is used takes memory.
 const STACK_BYTES: usize = 256 << 20;
-const QUERIES_RUNNING_MAX: usize = 2;
-const QUERIES_WAITING_MAX: usize = 1024;
-const QUANTUM: Duration = Duration::from_millis(200);
-const QUERY_BYTES_MAX: usize = 32 << 10;
+const QUERY_BYTES_MAX: usize = 128 << 10;
 /// Whatever the session's `statement_timeout` is.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Functions that tell about the session, besides those whose names begin with `pg_`.
-const SESSION_FUNCTIONS: [&str; 8] = [
-    "current_catalog",
-    "current_database",
-    "current_schema",
-    "current_schemas",
-    "current_setting",
-    "current_user",
+/// With these begin the names of the functions and types that the engine lacks and the catalog has.
+const WORD_STARTS: [&str; 12] = [
+    "pg_",
+    "has_",
+    "to_reg",
+    "reg",
+    "current_",
     "session_user",
     "version",
+    "set_config",
+    "format_type",
+    "obj_",
+    "col_",
+    "quote_",
 ];
+/// A query with one of these needs to know the cluster's sessions, which costs a message to every node.
+const SESSION_WORDS: [&str; 3] = ["pg_stat_activity", "pg_cancel_backend", "pg_terminate_backend"];
 
 /// How a statement shows that it is about the server.
 pub enum Mention {
     None,
     /// It reads catalog relations, and no others.
     Relations,
+    /// It reads catalog relations and others, which nothing can answer.
+    Both,
     /// It reads no relation, and has a word that may be a call of one of the server's functions.
     Word,
 }
 
 /// Tells from the text and the names alone.
 pub fn mention(statement: &Statement) -> Mention {
-    let Command::Select { explain: false, what_if: None, .. } = statement.command else {
-        return Mention::None;
-    };
+    let Some(select) = query_of(statement) else { return Mention::None };
     let is_catalog = |name: &String| match name.split_once('.') {
         Some((schema, _)) => ["pg_catalog", "information_schema"].contains(&schema),
-        None => PG_CATALOG_TABLES.contains(&name.as_str()) || name == sessions::VIEW,
+        None => name.starts_with("pg_") && DEFINITIONS.relation(name).is_some(),
     };
-    let is_function =
-        |word: &str| word.starts_with("pg_") || SESSION_FUNCTIONS.iter().any(|name| name.eq_ignore_ascii_case(word));
-    let mut words = statement.text.split(|c: char| !c.is_alphanumeric() && c != '_');
-    match statement.relations() {
-        relations if relations.is_empty() && words.any(is_function) => Mention::Word,
+    let has_function = || {
+        let text = statement.text.to_ascii_lowercase();
+        let mut words = text.split(|c: char| !c.is_alphanumeric() && c != '_');
+        words.any(|word| WORD_STARTS.iter().any(|start| word.starts_with(start)))
+    };
+    match select.relations() {
+        relations if relations.is_empty() && has_function() => Mention::Word,
         relations if !relations.is_empty() && relations.iter().all(is_catalog) => Mention::Relations,
+        relations if relations.iter().any(|name| name.contains('.') && is_catalog(name)) => Mention::Both,
         _ => Mention::None,
     }
 }
 
-/// Whether the query needs to know the cluster's sessions, which costs a message to every node.
-pub fn needs_sessions(statement: &Statement) -> bool {
-    let text = statement.text.to_ascii_lowercase();
-    [sessions::VIEW, sessions::CANCEL, sessions::TERMINATE].iter().any(|name| text.contains(name))
+fn query_of(statement: &Statement) -> Option<&Select> {
+    match &statement.command {
+        Command::Select { explain: false, what_if: None, select }
+        | Command::CopyTo(CopyTo { what_if: None, path: None, select, .. }) => Some(select),
+        _ => None,
+    }
 }
 
-/// A query, with all that it may ask about.
-pub struct Query {
-    pub text: String,
-    pub arguments: Vec<Argument>,
+/// Whether [`Surroundings::sessions`] has to be filled in for it.
+pub fn needs_sessions(statement: &Statement) -> bool {
+    let text = statement.text.to_ascii_lowercase();
+    SESSION_WORDS.iter().any(|word| text.contains(word))
+}
+
+/// All that a query may ask about.
+pub struct Surroundings {
+    /// Whose rights it has.
     pub user: User,
+    pub signed_in: String,
     /// The process id of the session that asks.
     pub pid: i32,
     pub settings: Vec<(String, String)>,
     pub search_path: Vec<String>,
-    pub contents: Contents,
+    pub entries: Vec<Arc<Entry>>,
+    pub roles: Vec<ListedRole>,
     /// Empty unless it [needs them](needs_sessions).
     pub sessions: Vec<Activity>,
 }
 
-/// What the catalog describes.
-#[derive(Clone, PartialEq)]
-pub struct Contents {
-    pub listing: Vec<Listed>,
-    pub users: Vec<User>,
+/// What a query's functions want done, once it has run to its end.
+pub enum Effect {
+    Signal(Signal),
+    Set { name: String, value: String, is_local: bool },
 }
 
-/// A query's rows, and what it wants done.
+/// What has come of a query.
 pub struct Answer {
+    /// There are none if it was only described.
     pub rows: Rows,
-    /// From its calls of `pg_cancel_backend` and `pg_terminate_backend`.
-    pub signals: Vec<Signal>,
+    /// Of its columns, as clients are to be told.
+    pub column_types: Vec<PgType>,
+    /// Of those of its arguments that were pending without one.
+    pub argument_types: Vec<Option<PgType>>,
+    pub effects: Vec<Effect>,
 }
 
-/// A node's one context, and the line for it.
-pub struct PgCatalog {
-    /// Locked while a query's names are looked up, but not while it runs.
-    context: tokio::sync::Mutex<Option<Context>>,
-    queries: Queue,
-}
-
-impl Default for PgCatalog {
-    fn default() -> PgCatalog {
-        let queries = Queue::new("queries on pg_catalog", QUERIES_RUNNING_MAX, QUERIES_WAITING_MAX, QUANTUM);
-        PgCatalog { context: Default::default(), queries }
+/// Runs a query, unless it `is_described`, on the caller's thread.
+pub fn answer(
+    statement: &Statement,
+    arguments: Vec<Argument>,
+    around: Surroundings,
+    is_described: bool,
+) -> Result<Answer> {
+    if statement.text.len() > QUERY_BYTES_MAX {
+        return Err(limits::exceeded(format!("a query on pg_catalog can have {} KiB", QUERY_BYTES_MAX >> 10)));
     }
-}
-
-impl PgCatalog {
-    /// Runs the query in the caller's task.
-    pub async fn answer(&self, query: Query) -> Result<Answer> {
-        if query.text.len() > QUERY_BYTES_MAX {
-            return Err(limits::exceeded(format!("a query on pg_catalog can have {} KiB", QUERY_BYTES_MAX >> 10)));
-        }
-        let _permit = self.queries.permit().await?;
-        let mut answering = Box::pin(self.run(&query));
-        let answering = poll_fn(|context| stacker::grow(STACK_BYTES, || answering.as_mut().poll(context)));
-        let answer = scheduler::contain_panics(answering).await;
-        answer.unwrap_or_else(|| Err(Error::unsupported("this query on pg_catalog")))
+    if let Mention::Both = mention(statement) {
+        return Err(Error::unsupported("reading both the catalog and other relations in one query"));
     }
-
-    async fn run(&self, query: &Query) -> Result<Answer> {
-        let signals = Signals::default();
-        let planned = {
-            let mut context = self.context.lock().await;
-            let context = match &mut *context {
-                Some(context) => context,
-                absent => absent.insert(Context::new().map_err(Error::internal)?),
-            };
-            context.show(&query.contents).await.map_err(Error::internal)?;
-            context.plan(query, &signals).await.map_err(results::error)?
-        };
-        let (schema, batches) = context::collect(planned).await.map_err(results::error)?;
-        let signals = std::mem::take(&mut *signals.lock());
-        Ok(Answer { rows: results::rows(&schema, &batches)?, signals })
-    }
+    let query = query_of(statement).ok_or_else(|| Error::internal("only queries mention the catalog"))?.tree();
+    stacker::grow(STACK_BYTES, || {
+        let given = Rc::new(Given::new(around));
+        let compiler = Compiler::new(given.clone(), arguments);
+        let relation = compiler.statement(&query)?;
+        let fields = relation.columns.iter().map(|column| Field { name: column.name.clone(), ty: column.ty.held_as() });
+        Ok(Answer {
+            rows: Rows::of_values(fields.collect(), &if is_described { vec![] } else { relation.run()? }),
+            column_types: relation.columns.iter().map(|column| column.ty).collect(),
+            argument_types: compiler.inferred.take(),
+            effects: given.effects.take(),
+        })
+    })
 }

@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use exact::{Code, Error};
-use futures::StreamExt;
-use language::{Argument, Command, Statement};
+use futures::FutureExt;
+use language::{Argument, Command, Statement, Transaction};
 use pgwire::messages::PgWireFrontendMessage as Request;
-use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use session::{BlockStatus, CopyIn, CopyOut, Notices, Outcome};
+use session::{BlockStatus, Notices, Outcome};
 
+use super::cursors::SWEEP_PERIOD;
 use super::extended::{Portal, PreparedStatements};
 use super::rows::{Cursor, Formats, write_description, write_message};
 use super::socket::{Received, Socket};
@@ -41,7 +41,7 @@ pub struct Connection {
     pub(super) conversation: Conversation,
     pub(super) prepared: PreparedStatements,
     pub(super) portals: HashMap<String, Portal>,
-    server: Arc<Server>,
+    pub(super) server: Arc<Server>,
     notices: Notices,
     reported: [Option<String>; REPORTED.len()],
     /// Whether a statement has run that may have changed a setting.
@@ -108,6 +108,11 @@ impl Connection {
                 Received::Request(Request::Terminate(_)) => return Err(Stop::Gone),
                 // The rest of a load that has failed.
                 Received::Request(Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_)) => continue,
+                Received::Request(Request::Sync(_)) if self.conversation.session.is_in_implicit_block() => {
+                    if let Err(error) = self.socket.attend(self.conversation.session.end_implicit_block()).await? {
+                        self.fail(&error).await?;
+                    }
+                }
                 Received::Request(Request::Sync(_)) => {}
                 _ if self.is_skipping => continue,
                 Received::Request(request) => match self.answer(request).await {
@@ -129,8 +134,18 @@ impl Connection {
     }
 
     async fn await_request(&mut self) -> Result<()> {
-        let readable = self.server.draining.run_until_cancelled(self.socket.readable());
-        let readable = match self.conversation.session.idle_timeout() {
+        let idle_timeout = self.conversation.session.idle_timeout();
+        let server = self.server.clone();
+        let readable = server.draining.run_until_cancelled(async {
+            while !self.portals.is_empty() {
+                match tokio::time::timeout(SWEEP_PERIOD, self.socket.readable()).await {
+                    Ok(readable) => return readable,
+                    Err(_) => self.sweep_cursors(),
+                }
+            }
+            self.socket.readable().await
+        });
+        let readable = match idle_timeout {
             None => readable.await,
             Some(timeout) => tokio::time::timeout(timeout, readable).await.map_err(|_| {
                 let message = "terminating connection due to idle-in-transaction timeout";
@@ -158,6 +173,9 @@ impl Connection {
             return Err(Stop::Fatal(backend::terminated()));
         }
         self.conversation.session.fail();
+        if self.conversation.session.block_status() == BlockStatus::Idle {
+            self.close_cursors(false);
+        }
         self.is_skipping = true;
         self.socket.send_error(error);
         // A client that is still sending may not ask for a flush until it has heard of the error.
@@ -173,8 +191,9 @@ impl Connection {
             BlockStatus::Failed => TransactionStatus::Error,
         };
         if status == TransactionStatus::Idle {
-            self.portals.clear();
+            self.close_cursors(true);
         }
+        self.sweep_cursors();
         if std::mem::take(&mut self.is_report_due) {
             self.report_settings();
         }
@@ -224,26 +243,44 @@ impl Connection {
         preface: Preface,
     ) -> Result<Option<Running>> {
         self.answered = None;
+        match &statement.command {
+            Command::Cursor(command) => {
+                self.use_cursor(statement, command, arguments, formats, preface).boxed().await.map(|()| None)
+            }
+            _ => self.start_in_session(statement, arguments, formats, preface).await,
+        }
+    }
+
+    /// The same for any statement but one about a cursor.
+    pub(super) async fn start_in_session(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument],
+        formats: &Formats,
+        preface: Preface,
+    ) -> Result<Option<Running>> {
         let mut entry = self.conversation.record(statement);
         let started = async {
-            let outcome = self.socket.attend(self.conversation.execute(statement, arguments, &self.notices)).await??;
+            let (outcome, types) =
+                self.socket.attend(self.conversation.execute(statement, arguments, &self.notices)).await??;
             if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
                 self.socket.send(NoData::new());
             }
             match outcome {
                 Outcome::Rows(rows) => {
+                    let cursor = Cursor::new(rows, types);
                     if preface != Preface::Nothing {
-                        write_description(&rows.fields, formats, &mut self.socket.output)?;
+                        write_description(&cursor.columns(), formats, &mut self.socket.output)?;
                     }
-                    Ok(Started::Rows(Cursor::new(rows)))
+                    Ok(Started::Rows(cursor))
                 }
                 Outcome::Done(tag) => {
-                    self.deallocate(&statement.command)?;
+                    self.deallocate(&statement.command, &tag)?;
                     self.is_report_due = true;
                     Ok(Started::Done(tag, 0))
                 }
                 Outcome::CopyIn(copy) => self.copy_in(*copy).await.map(Started::copied),
-                Outcome::CopyOut(copy) => self.copy_out(copy).await.map(Started::copied),
+                Outcome::CopyOut(rows, options) => self.copy_out(rows, &types, &options).await.map(Started::copied),
             }
         };
         match entry.cover(started).await {
@@ -253,7 +290,7 @@ impl Connection {
                 self.socket.send(CommandComplete::new(tag));
                 Ok(None)
             }
-            Err(stop) => Err(stopped(entry, stop)),
+            Err(stop) => Err(stopped(&mut entry, stop)),
         }
     }
 
@@ -261,7 +298,13 @@ impl Connection {
     pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
         let Running { mut cursor, mut entry } = running;
         self.conversation.backend.canceller.aim_at(&entry.account);
-        match entry.cover(cursor.send(&mut self.socket, formats, limit)).await {
+        let sending = async {
+            if cursor.sent > 0 {
+                entry.reads.check_rights().await?;
+            }
+            cursor.send(&mut self.socket, Some(formats), limit).await
+        };
+        match entry.cover(sending).await {
             Ok(Some(tag)) => {
                 entry.end(Ok(cursor.sent));
                 self.answered = Some(entry);
@@ -269,55 +312,26 @@ impl Connection {
                 Ok(None)
             }
             Ok(None) => Ok(Some(Running { cursor, entry })),
-            Err(stop) => Err(stopped(entry, stop)),
+            Err(stop) => Err(stopped(&mut entry, stop)),
         }
     }
 
-    /// Prepared statements belong to the protocol, so the engine leaves these commands to it.
-    fn deallocate(&mut self, command: &Command) -> exact::Result<()> {
+    /// Prepared statements and cursors belong to the protocol, so the engine leaves these commands to it.
+    fn deallocate(&mut self, command: &Command, tag: &str) -> exact::Result<()> {
         match command {
             Command::Deallocate(Some(name)) => {
                 self.prepared.get(name)?;
                 self.prepared.remove(name);
             }
-            Command::Deallocate(None) | Command::Discard { all: true, .. } => self.prepared = Default::default(),
+            Command::Deallocate(None) => self.prepared = Default::default(),
+            Command::Discard { all: true, .. } => {
+                self.prepared = Default::default();
+                self.portals.clear();
+            }
+            Command::Transaction(Transaction::Commit | Transaction::Rollback) => self.close_cursors(tag == "COMMIT"),
             _ => {}
         }
         Ok(())
-    }
-
-    async fn copy_in(&mut self, mut copy: CopyIn) -> Result<u64> {
-        self.socket.send(CopyInResponse::new(0, copy.columns as i16, vec![0; copy.columns]));
-        self.socket.flush().await?;
-        loop {
-            match self.socket.receive(&self.server).await? {
-                Received::Request(Request::CopyData(data)) => self.socket.attend(copy.write(data.data)).await??,
-                Received::Request(Request::CopyDone(_)) => return Ok(self.socket.attend(copy.finish()).await??),
-                Received::Request(Request::CopyFail(fail)) => {
-                    return Err(Error::new(Code::CANCELED, format!("COPY from stdin failed: {}", fail.message)).into());
-                }
-                // Clients of the extended protocol send these before they know that the statement is a load.
-                Received::Request(Request::Flush(_) | Request::Sync(_)) => {}
-                _ => return Err(Stop::Fatal(violation("unexpected message during COPY from stdin"))),
-            }
-        }
-    }
-
-    async fn copy_out(&mut self, mut copy: CopyOut) -> Result<u64> {
-        self.socket.send(CopyOutResponse::new(0, copy.columns as i16, vec![0; copy.columns]));
-        if let Some(header) = &copy.header {
-            write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(header));
-        }
-        let mut rows = 0;
-        while let Some(line) = self.socket.attend(copy.lines.next()).await?.transpose()? {
-            write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(&line));
-            rows += 1;
-            if self.socket.is_full() {
-                self.socket.flush().await?;
-            }
-        }
-        self.socket.send(CopyDone::new());
-        Ok(rows)
     }
 }
 
@@ -333,7 +347,8 @@ impl Started {
     }
 }
 
-fn stopped(mut entry: Entry, stop: Stop) -> Stop {
+/// Notes why a statement has ended.
+pub(super) fn stopped(entry: &mut Entry, stop: Stop) -> Stop {
     if let Stop::Failed(error) | Stop::Fatal(error) = &stop {
         entry.end(Err(error));
     }

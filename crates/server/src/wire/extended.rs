@@ -7,30 +7,32 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use exact::{Code, Error, Type, Value};
-use language::{Argument, Field};
+use exact::{Code, Error, Type};
+use language::{Argument, Command, CursorCommand, Field, Statement};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
-use session::Description;
 
 use super::connection::{Connection, Preface, Running};
+use super::cursors::Lifetime;
 use super::rows::{Formats, write_description, write_message};
-use super::socket::not_utf8;
+use super::types::{argument, declared_type};
 use super::{Result, violation};
-use crate::conversation::Parsed;
+use crate::conversation::{Described, Parsed};
 use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
+use crate::pg_catalog::PgType;
 
 /// Kept as text, since a connection may have thousands and a syntax tree is large.
+#[derive(Default)]
 pub struct Prepared {
     text: String,
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
-    description: OnceLock<Description>,
+    description: OnceLock<Described>,
 }
 
 /// A connection's, by name.
@@ -45,7 +47,8 @@ pub struct PreparedStatements {
 pub struct Portal {
     prepared: Arc<Prepared>,
     arguments: Vec<Argument>,
-    formats: Formats,
+    pub formats: Formats,
+    pub lifetime: Lifetime,
     /// What an earlier `Describe` has left for `Execute` to send.
     preface: Preface,
     state: State,
@@ -55,6 +58,26 @@ enum State {
     Bound,
     Suspended(Box<Running>),
     Done,
+}
+
+impl Prepared {
+    fn is_typed_by_client(&self, parameter: usize) -> bool {
+        let is_array = |oid: &u32| PgType::with_oid(*oid).is_some_and(|ty| ty.member().is_some());
+        self.declared[parameter].is_some() || self.oids.get(parameter).is_some_and(is_array)
+    }
+}
+
+impl Portal {
+    /// What `DECLARE` makes.
+    pub(super) fn of_cursor(running: Running, formats: Formats, lifetime: Lifetime) -> Portal {
+        let state = State::Suspended(Box::new(running));
+        Portal { prepared: Arc::default(), arguments: vec![], formats, lifetime, preface: Preface::Nothing, state }
+    }
+
+    /// Absent before it has been run, and after its last row.
+    pub(super) fn running(&mut self) -> Option<&mut Running> {
+        if let State::Suspended(running) = &mut self.state { Some(running) } else { None }
+    }
 }
 
 impl PreparedStatements {
@@ -127,18 +150,21 @@ impl Connection {
         Ok(parsed)
     }
 
-    async fn description<'a>(&mut self, prepared: &'a Arc<Prepared>) -> Result<&'a Description> {
+    async fn description<'a>(&mut self, prepared: &'a Arc<Prepared>) -> Result<&'a Described> {
         if let Some(description) = prepared.description.get() {
             return Ok(description);
         }
         let mut description = match self.tree(prepared).await?.statements.first() {
+            Some(Statement { command: Command::Cursor(CursorCommand::Fetch { name, is_move: false, .. }), .. }) => {
+                let running =
+                    self.portals.get_mut(name).and_then(Portal::running).ok_or_else(|| unknown_portal(name))?;
+                Described { parameters: vec![], columns: Some(running.cursor.columns()) }
+            }
             Some(statement) => self.socket.attend(self.conversation.describe(statement, &prepared.declared)).await??,
-            None => Description::default(),
+            None => Described::default(),
         };
         // A client may declare parameters that its statement does not use.
-        let types = prepared.declared.iter().enumerate();
-        let types = types.map(|(index, ty)| ty.or(description.parameters.get(index).copied()).unwrap_or(Type::Text));
-        description.parameters = types.collect();
+        description.parameters.resize(prepared.declared.len(), PgType::of(Type::Text));
         Ok(prepared.description.get_or_init(|| description))
     }
 
@@ -150,31 +176,40 @@ impl Connection {
         if given != needed {
             return Err(violation(format!("bind message supplies {given} parameters, but {needed} are needed")).into());
         }
-        if !name.is_empty() && self.portals.contains_key(&name) {
-            return Err(Error::new(Code::new(b"42P03"), format!("cursor \"{name}\" already exists")).into());
-        }
-        if self.portals.len() >= PORTALS_MAX {
-            return Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")).into());
-        }
+        self.check_room_for_portal(&name)?;
         let formats = Formats::new(bind.parameter_format_codes)?;
         formats.check_count(given)?;
         let mut arguments = Vec::with_capacity(given);
         for (index, bytes) in bind.parameters.iter().enumerate() {
-            let is_binary = formats.is_binary(index);
-            let ty = match prepared.declared[index] {
-                None if is_binary && prepared.oids.get(index).is_some_and(|oid| is_array(*oid)) => {
-                    return Err(Error::unsupported("an array in binary form").with_hint("Send it as text.").into());
-                }
-                None if is_binary && bytes.is_some() => Some(self.description(&prepared).await?.parameters[index]),
-                declared => declared,
+            let binary_oid = match prepared.oids.get(index) {
+                _ if !formats.is_binary(index) || bytes.is_none() => None,
+                Some(oid) if prepared.is_typed_by_client(index) => Some(*oid),
+                _ => Some(self.description(&prepared).await?.parameters[index].oid()),
             };
-            arguments.push(argument(bytes.as_deref(), is_binary, ty)?);
+            arguments.push(argument(bytes.as_deref(), binary_oid, prepared.declared[index])?);
         }
         let formats = Formats::new(bind.result_column_format_codes)?;
-        self.portals
-            .insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state: State::Bound });
+        let portal = Portal {
+            prepared,
+            arguments,
+            formats,
+            preface: Preface::Nothing,
+            state: State::Bound,
+            lifetime: Lifetime::Transaction,
+        };
+        self.portals.insert(name, portal);
         self.socket.send(BindComplete::new());
         Ok(())
+    }
+
+    pub(super) fn check_room_for_portal(&self, name: &str) -> exact::Result<()> {
+        if !name.is_empty() && self.portals.contains_key(name) {
+            Err(Error::new(Code::new(b"42P03"), format!("cursor \"{name}\" already exists")))
+        } else if self.portals.len() >= PORTALS_MAX {
+            Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")))
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
@@ -186,7 +221,7 @@ impl Connection {
                 write_message(b't', &mut self.socket.output, |out| {
                     out.extend((types.len() as u16).to_be_bytes());
                     for (index, ty) in types.iter().enumerate() {
-                        let oid = prepared.declared[index].map_or(ty.oid_and_size().0, |_| prepared.oids[index]);
+                        let oid = if prepared.is_typed_by_client(index) { prepared.oids[index] } else { ty.oid() };
                         out.extend(oid.to_be_bytes());
                     }
                 });
@@ -197,13 +232,15 @@ impl Connection {
                 if matches!(portal.state, State::Bound) && self.socket.is_about_to_execute(&name) {
                     portal.preface = Preface::ColumnsOrNoData;
                     return Ok(());
+                } else if let State::Suspended(running) = &portal.state {
+                    return Ok(write_description(&running.cursor.columns(), &portal.formats, &mut self.socket.output)?);
                 }
                 (portal.prepared.clone(), portal.formats.clone())
             }
             other => return Err(violation(format!("invalid DESCRIBE message subtype {other}")).into()),
         };
-        match &self.description(&prepared).await?.fields {
-            Some(fields) => write_description(fields, &formats, &mut self.socket.output)?,
+        match &self.description(&prepared).await?.columns {
+            Some(columns) => write_description(columns, &formats, &mut self.socket.output)?,
             None => self.socket.send(NoData::new()),
         }
         Ok(())
@@ -240,6 +277,10 @@ impl Connection {
             self.socket.send(EmptyQueryResponse::new());
             return Ok(None);
         };
+        // As in PostgreSQL, all up to `Sync` is one transaction. A statement that is alone has one of its own anyway.
+        if !self.socket.is_about_to_sync() {
+            self.conversation.session.begin_implicit_block_for(&statement.command);
+        }
         let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
         if let Some(running) = &running {
             portal.formats.check_count(running.cursor.rows.fields.len())?;
@@ -260,21 +301,11 @@ impl Connection {
     }
 }
 
-fn argument(bytes: Option<&[u8]>, is_binary: bool, ty: Option<Type>) -> exact::Result<Argument> {
-    let text = |bytes| str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(not_utf8);
-    Ok(match (bytes, ty) {
-        (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
-        (None, Some(ty)) => Argument::Typed(Value::Null, ty),
-        (Some(bytes), Some(ty)) if is_binary => Argument::Typed(Value::from_binary(bytes, ty)?, ty),
-        (Some(bytes), Some(ty)) => Argument::Typed(Value::parse(text(bytes)?, ty)?, ty),
-    })
-}
-
 /// A capture may have been replaced since its columns were described, and the client would misread the new ones.
 fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     let oid = |field: &Field| field.ty.oid_and_size().0;
-    match prepared.description.get().and_then(|description| description.fields.as_ref()) {
-        Some(described) if !described.iter().map(oid).eq(fields.iter().map(oid)) => {
+    match prepared.description.get().and_then(|description| description.columns.as_ref()) {
+        Some(described) if !described.fields.iter().map(oid).eq(fields.iter().map(oid)) => {
             Err(Error::new(Code::UNSUPPORTED, "cached plan must not change result type")
                 .with_hint("Prepare the statement again."))
         }
@@ -282,33 +313,6 @@ fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     }
 }
 
-fn unknown_portal(name: &str) -> Error {
-    Error::new(Code::new(b"34000"), format!("portal \"{name}\" does not exist"))
-}
-
-fn is_array(oid: u32) -> bool {
-    pgwire::api::Type::from_oid(oid).is_some_and(|named| named.name().starts_with('_'))
-}
-
-/// None if the client leaves the type to us.
-fn declared_type(oid: u32) -> exact::Result<Option<Type>> {
-    use Type::*;
-    use pgwire::api::Type as Named;
-    let named = Named::from_oid(oid);
-    match named {
-        _ if oid == 0 => Ok(None),
-        Some(Named::UNKNOWN) => Ok(None),
-        // Its members take their type from what `= ANY` compares them with.
-        _ if is_array(oid) => Ok(None),
-        Some(Named::VARCHAR | Named::BPCHAR | Named::NAME | Named::CHAR) => Ok(Some(Text)),
-        Some(Named::OID) => Ok(Some(Int4)),
-        _ => [Bool, Int2, Int4, Int8, Numeric, Text, Date, Timestamp, Timestamptz, Interval, Float4, Float8]
-            .into_iter()
-            .find(|ty| ty.oid_and_size().0 == oid)
-            .map(Some)
-            .ok_or_else(|| {
-                let name = named.map_or_else(|| oid.to_string(), |named| named.name().to_owned());
-                Error::unsupported(format!("a parameter of type {name}"))
-            }),
-    }
+pub(super) fn unknown_portal(name: &str) -> Error {
+    Error::new(Code::new(b"34000"), format!("cursor \"{name}\" does not exist"))
 }

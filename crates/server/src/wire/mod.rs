@@ -8,10 +8,13 @@
 //! has to wait for it, or when it is large. So a small answer costs one read and one write.
 
 mod connection;
+mod copy;
+mod cursors;
 mod extended;
 mod rows;
 mod socket;
 mod startup;
+mod types;
 
 use std::sync::Arc;
 

@@ -1,14 +1,18 @@
 //! Results, written straight from their vectors into the connection's buffer.
 
-use exact::Vector;
+use std::time::Instant;
+
+use exact::{Error, Vector};
 use futures::StreamExt;
-use language::Field;
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
 use session::{Batch, Rows};
 
 use super::socket::Socket;
+use super::types::{write_array, write_with_length};
 use super::{Result, violation};
+use crate::conversation::Columns;
 use crate::limits;
+use crate::pg_catalog::PgType;
 
 /// PostgreSQL's own limit on the columns of a result.
 const FIELDS_MAX: usize = 1664;
@@ -41,7 +45,11 @@ impl Formats {
 }
 
 /// Appends a `RowDescription`.
-pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>) -> exact::Result<()> {
+pub fn write_description(
+    Columns { fields, types }: &Columns,
+    formats: &Formats,
+    out: &mut Vec<u8>,
+) -> exact::Result<()> {
     formats.check_count(fields.len())?;
     if fields.len() > FIELDS_MAX {
         return Err(limits::exceeded(format!("a result can have at most {FIELDS_MAX} columns")));
@@ -53,7 +61,7 @@ pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>)
             out.extend(field.name.bytes().filter(|&byte| byte != 0));
             // The name's end, and no table or column of origin.
             out.extend([0; 7]);
-            out.extend(oid.to_be_bytes());
+            out.extend(types.get(index).map_or(oid, |ty| ty.oid()).to_be_bytes());
             out.extend(size.to_be_bytes());
             out.extend((-1i32).to_be_bytes());
             out.extend(i16::from(formats.is_binary(index)).to_be_bytes());
@@ -65,30 +73,60 @@ pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>)
 /// A result of which the client may have fetched a part.
 pub struct Cursor {
     pub rows: Rows,
+    /// As [`Columns::types`].
+    types: Vec<PgType>,
     pub sent: u64,
+    /// When its client last got rows.
+    pub read_at: Instant,
+    has_ended: bool,
     batch: Batch,
     next: usize,
 }
 
 impl Cursor {
     /// Before the first row.
-    pub fn new(rows: Rows) -> Cursor {
-        Cursor { rows, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
+    pub fn new(rows: Rows, types: Vec<PgType>) -> Cursor {
+        Cursor {
+            rows,
+            types,
+            sent: 0,
+            read_at: Instant::now(),
+            has_ended: false,
+            batch: Batch { rows: 0, columns: vec![] },
+            next: 0,
+        }
     }
 
-    /// Sends at most `limit` rows. Gives the command tag if it came to the end.
-    pub async fn send(&mut self, socket: &mut Socket, formats: &Formats, limit: u64) -> Result<Option<String>> {
+    /// Frees the rows that are left. Whoever asks for them gets the error.
+    pub fn give_up(&mut self, error: Error) {
+        self.rows.batches = futures::stream::iter([Err(error)]).boxed();
+        self.batch = Batch { rows: 0, columns: vec![] };
+        self.next = 0;
+    }
+
+    /// Those of its rows.
+    pub fn columns(&self) -> Columns {
+        Columns { fields: self.rows.fields.clone(), types: self.types.clone() }
+    }
+
+    /// Sends at most `limit` rows or, without formats, skips them. Gives the command tag if it came to the end.
+    pub async fn send(&mut self, socket: &mut Socket, formats: Option<&Formats>, limit: u64) -> Result<Option<String>> {
         let mut count = 0;
         while count < limit {
             if self.next == self.batch.rows {
-                let Some(batch) = socket.attend(self.rows.batches.next()).await? else {
+                let next = if self.has_ended { None } else { socket.attend(self.rows.batches.next()).await? };
+                let Some(batch) = next else {
+                    self.has_ended = true;
                     return Ok(Some(self.rows.tag.map_or_else(|| format!("SELECT {count}"), str::to_owned)));
                 };
                 self.batch = batch?;
                 self.next = 0;
                 continue;
             }
-            write_row(&self.batch.columns, self.next, formats, &mut socket.output);
+            if let Some(formats) = formats {
+                let values = |out: &mut _| write_values(&self.batch.columns, self.next, formats, &self.types, out);
+                write_message(b'D', &mut socket.output, values);
+            }
             self.next += 1;
             self.sent += 1;
             count += 1;
@@ -96,27 +134,22 @@ impl Cursor {
                 socket.flush().await?;
             }
         }
+        self.read_at = Instant::now();
         Ok(None)
     }
 }
 
-fn write_row(columns: &[Vector], row: usize, formats: &Formats, out: &mut Vec<u8>) {
-    write_message(b'D', out, |out| {
-        out.extend((columns.len() as i16).to_be_bytes());
-        for (index, column) in columns.iter().enumerate() {
-            governor::checkpoint();
-            out.extend((-1i32).to_be_bytes());
-            let start = out.len();
-            let is_present = match formats.is_binary(index) {
-                true => column.value(row).write_binary(column.ty, out),
-                false => column.write_text(row, out),
-            };
-            if is_present {
-                let length = (out.len() - start) as i32;
-                out[start - 4..start].copy_from_slice(&length.to_be_bytes());
-            }
-        }
-    });
+/// One row, as both a `DataRow` and binary `COPY` have it.
+pub fn write_values(columns: &[Vector], row: usize, formats: &Formats, types: &[PgType], out: &mut Vec<u8>) {
+    out.extend((columns.len() as i16).to_be_bytes());
+    for (index, column) in columns.iter().enumerate() {
+        governor::checkpoint();
+        write_with_length(out, |out| match types.get(index) {
+            _ if !formats.is_binary(index) => column.write_text(row, out),
+            Some(array) if array.member().is_some() => write_array(&column.value(row), *array, out),
+            _ => column.value(row).write_binary(column.ty, out),
+        });
+    }
 }
 
 /// Appends a whole message; or nothing, if the statement is stopped while the body is written.

@@ -179,6 +179,11 @@ impl Socket {
         self.input.first() == Some(&b'E') && name.is_some_and(|rest| rest.first() == Some(&0))
     }
 
+    /// Whether the next message has arrived, and is a `Sync`.
+    pub fn is_about_to_sync(&self) -> bool {
+        self.input.first() == Some(&b'S')
+    }
+
     /// Waits for some of a statement's work. Meanwhile passes its notices on, and gives up if the client leaves.
     pub async fn attend<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
         let mut work = std::pin::pin!(work);

@@ -164,7 +164,7 @@ async fn authenticate(
     client: SocketAddr,
 ) -> Result<Identity> {
     let account = server.access.account(server.engine.cluster(), name).await?;
-    let identity = account.identity(name);
+    let identity = Identity::of(server.engine.cluster(), name, &account).await?;
     let mut scram = ScramServerAuth::new();
     // Some kinds of certificate have no hash to bind the channel with.
     let tls = server.access.tls.as_ref().filter(|_| is_encrypted);

@@ -131,7 +131,7 @@ async fn a_lake_tables_folder_is_refused_from_above_and_from_within() {
     let node = Node::start().await;
     let mut client = node.client();
     client.run(CREATE).await;
-    let copy = |path: &str| format!("COPY t FROM '{}' (FORMAT parquet)", node.import(path).display());
+    let copy = |path: &str| format!("COPY t FROM '{}' (FORMAT parquet, FORCE)", node.import(path).display());
     let tables = [
         ("delta/t", "_delta_log/00000000000000000000.json", true),
         ("iceberg/t", "metadata/00001-5f1c.metadata.json", true),
@@ -198,7 +198,12 @@ async fn only_allowed_folders_are_read() {
     for path in ["../secret", "../absent", "links/link", "links"] {
         assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import(path).display())).await, "42501", "{path}");
     }
-    assert_eq!(client.code("COPY t FROM 'file:///etc/passwd'").await, "0A000");
+    assert_eq!(client.code("COPY t FROM 'file:///etc/passwd'").await, "42501");
+    assert_eq!(client.code("COPY t FROM 'ftp://host/file'").await, "0A000");
+    std::os::unix::fs::symlink(node.import(".."), node.import("out")).unwrap();
+    for path in ["../new", "out/new"] {
+        assert_eq!(client.code(&format!("COPY t TO '{}'", node.import(path).display())).await, "42501", "{path}");
+    }
     assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import("absent").display())).await, "58P01");
 }
 

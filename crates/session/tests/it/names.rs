@@ -1,7 +1,5 @@
 //! Schemas, views and temporary tables.
 
-use session::Role;
-
 use crate::changes::agrees_with_postgresql;
 use crate::node::Node;
 
@@ -121,9 +119,10 @@ async fn an_analyst_can_upload_a_list_that_nobody_else_sees() {
     let mut admin = node.client();
     admin.numbers("t", "BY (n)", 10, |_| 1).await;
     admin.run("CREATE CAPTURE c AS SELECT sum(k) FROM t ALLOW (DELETE FROM t)").await;
+    admin.run("GRANT SELECT ON c TO PUBLIC").await;
     let stored_bytes = admin.run("SELECT stored_bytes FROM whatif.nodes").await;
 
-    let mut ada = node.client_as("ada", Role::Analyst);
+    let mut ada = node.analyst("ada");
     ada.run("CREATE TEMP TABLE leaving (n int)").await;
     ada.copy("COPY leaving FROM STDIN", "1\n2\n3\n").await.unwrap();
     assert_eq!(ada.run("WHAT IF (DELETE FROM t WHERE n IN (SELECT n FROM leaving)) SELECT * FROM c").await, "7");
@@ -133,4 +132,22 @@ async fn an_analyst_can_upload_a_list_that_nobody_else_sees() {
     assert_eq!(admin.code("SELECT * FROM pg_temp.leaving").await, "42P01");
     assert_eq!(ada.code("DISCARD TEMP; SELECT * FROM leaving").await, "42P01");
     admin.wait_for(&format!("SELECT stored_bytes <= {stored_bytes} FROM whatif.nodes"), "t").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_transactions_may_rename_or_drop_different_inputs_of_one_view() {
+    let node = Node::start().await;
+    let [mut first, mut second] = [node.client(), node.client()];
+    first.run("CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 y; CREATE VIEW v AS SELECT * FROM a, b").await;
+    first.run("BEGIN; ALTER TABLE a RENAME TO old_a").await;
+    second.run("ALTER TABLE b RENAME TO old_b").await;
+    assert_eq!(first.run("COMMIT; SELECT * FROM v").await, "1|2");
+    first.run("BEGIN; ALTER TABLE old_a RENAME TO a").await;
+    second.run("DROP TABLE old_b CASCADE").await;
+    assert_eq!(first.code("COMMIT; SELECT * FROM v").await, "42P01");
+    first.run("CREATE VIEW v AS SELECT * FROM a").await;
+    first.run("BEGIN; ALTER TABLE a RENAME TO old_a; CREATE TABLE a AS SELECT 3 x").await;
+    second.run("ALTER VIEW v RENAME TO w").await;
+    assert_eq!(first.code("COMMIT").await, "40001");
+    assert_eq!(first.run("SELECT * FROM w").await, "1");
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cluster::{Cluster, Config};
 use exact::{Error, Result};
 use futures::TryStreamExt;
-use session::{Engine, Options, Outcome, Role, Session, User};
+use session::{Engine, Options, Outcome, Session, User};
 use tempfile::TempDir;
 
 pub struct Node {
@@ -26,6 +26,7 @@ impl Node {
         let cluster = Cluster::open(Config::alone(folder.path().join("data"))).await.unwrap();
         let mut options = Options::new(folder.path().join("scratch"));
         options.import_folders.push(folder.path().join("import"));
+        options.export_folders.clone_from(&options.import_folders);
         std::fs::create_dir(&options.import_folders[0]).unwrap();
         adjust(&mut options);
         Node { engine: Engine::open(cluster, options).unwrap(), folder }
@@ -51,11 +52,12 @@ impl Node {
     }
 
     pub fn client(&self) -> Client {
-        self.client_as("whatif", Role::Administrator)
+        Client { session: self.engine.session(User::administrator()) }
     }
 
-    pub fn client_as(&self, name: &str, role: Role) -> Client {
-        Client { session: self.engine.session(User { name: name.into(), role }) }
+    /// One who has been granted nothing of their own.
+    pub fn analyst(&self, name: &str) -> Client {
+        Client { session: self.engine.session(User::named(name)) }
     }
 }
 
@@ -104,9 +106,13 @@ impl Client {
                     let batches: Vec<_> = rows.batches.try_collect().await?;
                     Ok(batches.iter().flat_map(lines).collect::<Vec<_>>().join("\n"))
                 }
-                Outcome::CopyOut(copy) => {
-                    let lines: Vec<_> = copy.lines.try_collect().await?;
-                    Ok(String::from_utf8(copy.header.into_iter().chain(lines).flatten().collect()).unwrap())
+                Outcome::CopyOut(rows, options) => {
+                    let dialect = session::Dialect::new(&options).unwrap();
+                    let mut out = vec![];
+                    dialect.write_header(&rows.fields, &mut out);
+                    let batches: Vec<_> = rows.batches.try_collect().await?;
+                    batches.iter().for_each(|batch| dialect.write_rows(batch, 0..batch.rows, &mut out));
+                    Ok(String::from_utf8(out).unwrap())
                 }
                 Outcome::CopyIn(_) => panic!("{sql} wants data"),
             }

@@ -1,7 +1,6 @@
 //! Transactions, settings, roles and cancelling.
 
 use exact::Type;
-use session::Role;
 
 use crate::node::Node;
 
@@ -71,10 +70,10 @@ async fn resetting_goes_back_to_what_the_client_connected_with() {
 #[tokio::test]
 async fn an_analyst_reads_tables_and_cannot_change_them() {
     let node = Node::start().await;
-    node.client().run("CREATE TABLE t (a integer); INSERT INTO t VALUES (1)").await;
-    let mut analyst = node.client_as("ada", Role::Analyst);
+    node.client().run("CREATE TABLE t (a integer); INSERT INTO t VALUES (1); GRANT SELECT ON t TO PUBLIC").await;
+    let mut analyst = node.analyst("ada");
     for sql in [
-        "CREATE TABLE u (a integer)",
+        "CREATE TABLE public.u (a integer)",
         "INSERT INTO t VALUES (2)",
         "COPY t FROM STDIN",
         "COPY t FROM '/etc/passwd'",

@@ -32,7 +32,7 @@ async fn names_are_checked() {
     assert_eq!(client.code("DROP CAPTURE t").await, "42809");
     assert_eq!(client.code("INSERT INTO u VALUES (1)").await, "42P01");
     assert_eq!(client.run("SELECT a FROM t").await, "");
-    assert_eq!(client.session.listing().await.unwrap().len(), 1);
+    assert_eq!(client.session.entries().await.unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -106,10 +106,10 @@ async fn an_unreadable_entry_spoils_no_listing_and_can_be_dropped() {
     write.commit(vec![], async |_| Ok(cluster::Decision::of("strange", later.clone()))).await.unwrap();
 
     assert_eq!(client.run("SELECT name FROM whatif.tables").await, "sound");
-    assert_eq!(client.session.listing().await.unwrap().len(), 1);
+    assert_eq!(client.session.entries().await.unwrap().len(), 1);
     assert_eq!(client.run("SELECT name FROM whatif.unreadable").await, "strange");
     assert_eq!(client.code("SELECT * FROM strange").await, "XX001");
-    assert_eq!(node.client_as("ada", session::Role::Analyst).code("DROP CAPTURE strange").await, "XX001");
+    assert_eq!(node.analyst("ada").code("DROP CAPTURE strange").await, "XX001");
     client.run("DROP TABLE strange").await;
     assert_eq!(client.run("SELECT count(*) FROM whatif.unreadable").await, "0");
 }

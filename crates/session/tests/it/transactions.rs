@@ -123,3 +123,31 @@ async fn the_statements_of_one_message_are_one_transaction() {
         .unwrap();
     assert_eq!(ann.run("SELECT c.sum, sum(a) FROM c, t GROUP BY 1").await, "3|7");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_does_not_bring_back_a_key_that_was_suspended_meanwhile() {
+    let node = Node::start().await;
+    let (mut updater, mut inserter) = (node.client(), node.client());
+    inserter.run("CREATE TABLE t (k bigint, v bigint) DISTRIBUTED BY (k); INSERT INTO t VALUES (0, 0)").await;
+    updater.run("BEGIN; UPDATE t SET v = 1").await;
+    tables::suspend_keys(node.engine.cluster(), "whatif", &["t".into()]).await.unwrap();
+    inserter.run("INSERT INTO t SELECT n, n FROM generate_series(1, 100) n").await;
+    assert_eq!(updater.code("COMMIT").await, "40001");
+    inserter.run("ALTER CLUSTER SET shards = 13").await;
+    assert_eq!(inserter.run("SELECT distribution, rows FROM whatif.tables").await, "by (k)|101");
+}
+
+#[tokio::test]
+async fn nothing_is_left_in_a_schema_that_is_dropped_meanwhile() {
+    let (_node, mut ann, mut bob) = start().await;
+    bob.run("CREATE SCHEMA s").await;
+    ann.run("BEGIN; CREATE TABLE s.t (a integer)").await;
+    bob.run("DROP SCHEMA s").await;
+    assert_eq!(ann.code("COMMIT").await, "40001");
+
+    bob.run("CREATE SCHEMA s").await;
+    ann.run("BEGIN; DROP SCHEMA s CASCADE").await;
+    bob.run("CREATE CAPTURE s.c AS SELECT sum(a) FROM t").await;
+    assert_eq!(ann.code("COMMIT").await, "40001");
+    assert_eq!(ann.run("SELECT * FROM s.c").await, "1");
+}

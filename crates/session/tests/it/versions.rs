@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use session::Role;
-
 use crate::node::{Client, Node};
 
 const CAPTURE: &str = "CREATE CAPTURE c AS\nSELECT sum(k) FROM t\nALLOW (\n  UPDATE t SET k BY ()\n)";
@@ -25,10 +23,74 @@ async fn a_capture_is_stale_from_a_change_until_its_refresh() {
     client.run("INSERT INTO t VALUES (0, 5)").await;
     assert_eq!(client.run(STATE).await, "t");
     assert_eq!(client.run("SELECT * FROM c").await, "1000");
-    assert_eq!(node.client_as("ada", Role::Analyst).code("REFRESH CAPTURE c").await, "42501");
+    assert_eq!(node.analyst("ada").code("REFRESH CAPTURE c").await, "42501");
     assert_eq!(client.run("REFRESH CAPTURE c; WHAT IF (UPDATE t SET k = k * 2) SELECT * FROM c").await, "2010");
     let since = format!("SELECT stale, captured_at > '{captured_at}' FROM whatif.captures");
     assert_eq!(client.run(&since).await, "f|t");
+}
+
+#[tokio::test]
+async fn a_capture_tells_how_far_behind_it_is_and_can_refresh_itself() {
+    const LAG: &str = "SELECT behind > '0', behind_rows, refresh_every FROM whatif.captures WHERE state = 'committed'";
+    let (node, mut client) = start().await;
+    assert_eq!(client.run(LAG).await, "f|0|NULL");
+    client.run("INSERT INTO t VALUES (0, 5), (1, 5); ALTER CAPTURE c REFRESH EVERY '1 day'").await;
+    assert_eq!(client.run(LAG).await, "t|2|1 day");
+    assert_eq!(node.analyst("ada").code("ALTER CAPTURE c REFRESH MANUALLY").await, "42501");
+    assert_eq!(client.code("ALTER CAPTURE c REFRESH EVERY '0 s'").await, "22023");
+
+    client.run("ALTER CAPTURE c REFRESH EVERY INTERVAL '1 second'").await;
+    client.wait_for("SELECT * FROM c", "1010").await;
+    // It goes on trying while its table is away, and keeps its schedule when it is refreshed.
+    client.run("ALTER TABLE t RENAME TO away; INSERT INTO away VALUES (0, 1)").await;
+    assert_eq!(client.run(LAG).await, "t|NULL|00:00:01");
+    client.run("ALTER TABLE away RENAME TO t").await;
+    client.wait_for("SELECT * FROM c", "1011").await;
+    client.run("ALTER CAPTURE c REFRESH MANUALLY").await;
+    assert_eq!(client.run(LAG).await, "f|0|NULL");
+}
+
+#[tokio::test]
+async fn refreshes_at_the_same_time_all_succeed() {
+    let (node, mut client) = start().await;
+    client.run("INSERT INTO t VALUES (0, 5)").await;
+    let refresh = async |_| node.client().run("REFRESH CAPTURE c; SELECT * FROM c").await;
+    assert_eq!(futures::future::join_all((0..4).map(refresh)).await, ["1005"; 4]);
+}
+
+#[tokio::test]
+async fn a_capture_keeps_no_column_that_it_cannot_read() {
+    const SECRET: &str = "zQ8#kW2!vB7%";
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE calls (id int, note text, seconds int, kind int) DISTRIBUTED BY (id)").await;
+    client.run(&format!("INSERT INTO calls SELECT n, '{SECRET}', n, n % 2 FROM generate_series(1, 1000) n")).await;
+    let capture = "CAPTURE c AS SELECT sum(seconds) FROM calls WHERE kind = 0 ALLOW (UPDATE calls SET seconds BY (id))";
+    assert!(client.run(&format!("EXPLAIN CREATE {capture}")).await.ends_with("|calls (id, seconds)"));
+    // With these, the table's own files stand for its variables.
+    client.run(&format!("SET shrink_thresholds = 10000; CREATE {capture}; DROP TABLE calls")).await;
+    let collecting = async {
+        while node.has_on_disk(SECRET) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), collecting).await.unwrap();
+    assert_eq!(client.run("WHAT IF (UPDATE calls SET seconds = 0 WHERE id > 4) SELECT * FROM c").await, "6");
+    // This fails on a row that only the variables have.
+    assert_eq!(client.code("WHAT IF (UPDATE calls SET seconds = 1 / (id - 7)) SELECT * FROM c").await, "22012");
+}
+
+#[tokio::test]
+async fn expiring_a_month_rewrites_no_other() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (n int, day date) DISTRIBUTED BY (n) PARTITION BY date_trunc('month', day)").await;
+    client.run("INSERT INTO t SELECT n, DATE '2026-01-01' + n % 90 FROM generate_series(1, 9000) n").await;
+    // The capture pins the files as they were, so any that was written again would count twice.
+    client.run("CREATE CAPTURE c AS SELECT count(*) FROM t").await;
+    let bytes = client.run("SELECT bytes FROM whatif.tables").await;
+    assert_eq!(client.run("DELETE FROM t WHERE day < '2026-02-01'").await, "DELETE 3100");
+    assert_eq!(client.run("SELECT bytes + pinned_bytes FROM whatif.tables").await, bytes);
 }
 
 #[tokio::test]
@@ -126,7 +188,11 @@ async fn a_customer_who_is_erased_is_on_no_disk() {
         .await;
     client.run(&format!("DELETE FROM calls WHERE name = '{ERASED}'")).await;
     assert!(node.has_on_disk(ERASED));
-    assert_eq!(node.client_as("ada", Role::Analyst).code("PURGE TABLE calls").await, "42501");
+    let on_all =
+        ["BACKUP TO 's3://b'", "SHOW BACKUPS IN 's3://b'", "RESTORE FROM 's3://b'", "ALTER CLUSTER SET shards 9"];
+    for statement in on_all.into_iter().chain(["PURGE TABLE calls"]) {
+        assert_eq!(node.analyst("ada").code(statement).await, "42501");
+    }
     assert_eq!(client.run("PURGE TABLE calls; SELECT sum(sum) FROM c").await, "1000");
     assert_eq!(client.run(STATE).await, "f");
     let collecting = async {

@@ -22,7 +22,7 @@ use crate::failure::{ours, theirs};
 use crate::frame::Frame;
 use crate::lower::{Lowering, Rows, Wanted, among, one_partition, position, reference};
 use crate::schema;
-use crate::step::Operator;
+use crate::transform::Operator;
 
 /// Which of DataFusion's joins.
 #[derive(Clone, Copy, PartialEq)]
@@ -128,7 +128,7 @@ impl Lowering<'_> {
 fn mergeable(key: Expr) -> Result<Expr> {
     match key.ty() {
         Type::Decimal { precision: Some(_), scale } => key.cast(Type::Decimal { precision: Some(38), scale }),
-        Type::Interval => key.cast(Type::Text),
+        Type::Interval | Type::Time => key.cast(Type::Text),
         _ => Ok(key),
     }
 }

@@ -18,6 +18,7 @@ use parquet::arrow::arrow_reader::ArrowReaderOptions;
 use parquet::arrow::async_reader::AsyncFileReader;
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use scheduler::Account;
 
 use crate::failure::{ours, theirs};
 
@@ -47,6 +48,8 @@ pub struct TableFile {
     pub file: Arc<dyn File>,
     /// The value that all its rows have in each further column.
     pub constants: Vec<Value>,
+    /// How many of its first rows are no part of the table.
+    pub skipped_rows: u64,
 }
 
 /// A file whose footer has been read.
@@ -67,7 +70,7 @@ impl OpenFile {
         if let Some(footer) = cached {
             return Ok(OpenFile { table_file: table_file.clone(), footer });
         }
-        let mut reader = Reader { file: file.clone(), footer: None };
+        let mut reader = Reader { file: file.clone(), footer: None, counted: None };
         let footer = reader.get_metadata(None).await.map_err(ours)?;
         let entry = CachedFileMetadataEntry::new(object.clone(), Arc::new(CachedParquetMetaData::new(footer.clone())));
         cache.put(&object.location, entry);
@@ -82,6 +85,13 @@ impl OpenFile {
     /// The value of the column at this position, unless that is stored.
     pub fn constant(&self, position: usize) -> Option<&Value> {
         position.checked_sub(self.stored_columns()).map(|place| &self.table_file.constants[place])
+    }
+
+    /// How many of a row group's first rows are skipped, and how many are left.
+    pub fn skipped_and_left(&self, row_group: usize) -> (usize, usize) {
+        let rows = |number: usize| self.footer.row_group(number).num_rows() as usize;
+        let skipped = (0..row_group).map(rows).fold(self.table_file.skipped_rows as usize, usize::saturating_sub);
+        (skipped.min(rows(row_group)), rows(row_group).saturating_sub(skipped))
     }
 
     /// What DataFusion is told of the file. [`OpenFile::of`] gets it back from that.
@@ -108,7 +118,7 @@ impl ParquetFileReaderFactory for Readers {
         _: &ExecutionPlanMetricsSet,
     ) -> datafusion::error::Result<Box<dyn AsyncFileReader + Send>> {
         let OpenFile { table_file, footer } = OpenFile::of(&partitioned).clone();
-        Ok(Box::new(Reader { file: table_file.file, footer: Some(footer) }))
+        Ok(Box::new(Reader { file: table_file.file, footer: Some(footer), counted: partitioned.extension().cloned() }))
     }
 }
 
@@ -116,6 +126,14 @@ struct Reader {
     file: Arc<dyn File>,
     /// Once it has been read.
     footer: Option<Arc<ParquetMetaData>>,
+    counted: Option<CountedRows>,
+}
+
+/// The rows that a statement has read once a reader is done.
+#[derive(Clone)]
+pub(super) struct CountedRows {
+    pub account: Arc<Account>,
+    pub rows: u64,
 }
 
 impl AsyncFileReader for Reader {
@@ -139,5 +157,8 @@ impl AsyncFileReader for Reader {
 impl Drop for Reader {
     fn drop(&mut self) {
         self.file.close();
+        if let Some(CountedRows { account, rows }) = &self.counted {
+            account.count_rows_read(*rows);
+        }
     }
 }

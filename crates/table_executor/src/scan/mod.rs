@@ -29,13 +29,15 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::union::UnionExec;
 use exact::{Column, Result, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
+use parquet::arrow::arrow_reader::RowSelector;
 use parquet::arrow::parquet_to_arrow_schema;
+use scheduler::Account;
 
+use self::file::{CountedRows, OpenFile, Readers};
 pub use self::file::{File, TableFile};
-use self::file::{OpenFile, Readers};
 pub(crate) use self::row_filter::{RowTest, RowTests};
 use crate::failure::ours;
-use crate::step::Operator;
+use crate::transform::Operator;
 
 /// How many files' footers are read at once.
 const FOOTERS_AT_ONCE: usize = 8;
@@ -71,16 +73,29 @@ impl TableScan<'_> {
 
     /// The file's share of the work, in units that the partitions take from one queue.
     fn morsels(&self, file: OpenFile) -> Result<Vec<PartitionedFile>> {
-        let row_groups = row_groups::that_may_pass(&file, self.columns, self.tests)?;
+        let mut row_groups = row_groups::that_may_pass(&file, self.columns, self.tests)?;
+        row_groups.retain(|row_group| file.skipped_and_left(*row_group).1 > 0);
         let constant = |(position, column): &(usize, Column)| {
             let array = Vector::constant(file.constant(*position)?.clone(), column.ty, 1).to_arrow();
             Some(ScalarValue::try_from_array(&array, 0).map_err(ours))
         };
         let constants: Vec<ScalarValue> = self.columns.iter().filter_map(constant).collect::<Result<_>>()?;
+        let account = Account::current();
+        let rows_in = |row_groups: &[usize]| {
+            row_groups.iter().map(|at| file.footer.row_group(*at).num_rows() as u64).sum::<u64>()
+        };
+        account.count_rows_read(file.footer.file_metadata().num_rows() as u64 - rows_in(&row_groups));
         let morsel = |row_groups: &[usize]| {
             let mut access = ParquetAccessPlan::new_none(file.footer.num_row_groups());
-            row_groups.iter().for_each(|row_group| access.scan(*row_group));
-            file.partitioned().with_extension(access).with_partition_values(constants.clone())
+            for &row_group in row_groups {
+                access.scan(row_group);
+                if let (skipped @ 1.., left) = file.skipped_and_left(row_group) {
+                    access
+                        .scan_selection(row_group, vec![RowSelector::skip(skipped), RowSelector::select(left)].into());
+                }
+            }
+            let counted = CountedRows { account: account.clone(), rows: rows_in(row_groups) };
+            file.partitioned().with_extension(access).with_extension(counted).with_partition_values(constants.clone())
         };
         let row_groups_a_morsel = if self.partitions == 1 { usize::MAX } else { 1 };
         Ok(row_groups.chunks(row_groups_a_morsel).map(morsel).collect())

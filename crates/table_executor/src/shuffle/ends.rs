@@ -1,15 +1,16 @@
-//! The two operators of a shuffle, and the receipts between them.
+//! The two operators of a shuffle.
 //!
-//! A row in transit has two more columns in front: a ticket, and a receipt that is NULL. A receipt is a row that has
-//! nothing else.
+//! A row in transit has two more columns in front: the ticket of its receiver, and a [`Label`].
 
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray, RecordBatch, UInt32Array, UInt64Array, new_null_array};
-use arrow::compute::{filter_record_batch, is_null};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Type};
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, LargeBinaryArray, RecordBatch, UInt32Array, UInt64Array, new_null_array,
+};
+use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
@@ -17,23 +18,23 @@ use datafusion::physical_plan::Partitioning;
 use datafusion::physical_plan::metrics::Time;
 use datafusion::physical_plan::repartition::BatchPartitioner;
 use datafusion_distributed::DistributedTaskContext;
-use exact::{Error, Result};
+use exact::{Error, Result, Type};
+use futures::channel::oneshot;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Ends, broken};
+use super::ledger::{Label, Ledger};
+use super::{Addressed, Ends, Received, Shuffle, Task};
+use crate::bounds::shown_bytes;
 use crate::failure::ours;
-use crate::step::{Operator, Step, StepExec};
+use crate::transform::{Operator, Transform, TransformExec};
 use crate::{Batches, batch, schema};
-
-/// A receipt is a shard's number above this many bits of a count of rows.
-const COUNT_BITS: u32 = 44;
 
 /// So many tries for each task find a ticket for every one, all but surely.
 const TICKET_TRIES: u32 = 64;
-
-const CONTROL_COLUMNS: usize = 2;
-
+/// What a receiver should get in one message, and the most that a sender collects for them all to that end.
+const MESSAGE_BYTES: usize = 512 << 10;
+const COLLECTED_BYTES_MAX: usize = 16 << 20;
 /// What a node queues for all its receivers together, before it waits for them.
 const QUEUED_BYTES_MAX: usize = 32 << 20;
 const QUEUES_CHECKED_EVERY: Duration = Duration::from_millis(5);
@@ -47,9 +48,15 @@ pub(super) enum Role {
 /// All that travels to a node about one end.
 #[derive(Serialize, Deserialize)]
 pub(super) struct End {
-    pub role: Role,
-    pub request: Bytes,
-    pub assignment: Assignment,
+    role: Role,
+    request: Bytes,
+    types: Vec<Type>,
+    /// Those of each sender.
+    sources: Vec<Vec<u32>>,
+    /// Those of each receiver.
+    shards: Vec<Vec<u32>>,
+    producing_max: usize,
+    wants_digests: bool,
 }
 
 pub(super) struct EndStep {
@@ -59,16 +66,32 @@ pub(super) struct EndStep {
 }
 
 impl End {
+    pub fn new(role: Role, shuffle: &Shuffle) -> End {
+        let parts = |tasks: &[Task]| tasks.iter().map(|task| task.parts.clone()).collect();
+        End {
+            role,
+            request: match role {
+                Role::Send => shuffle.produce.clone(),
+                Role::Receive => shuffle.consume.clone(),
+            },
+            types: shuffle.types.clone(),
+            sources: parts(&shuffle.senders),
+            shards: parts(&shuffle.receivers),
+            producing_max: shuffle.producing_max,
+            wants_digests: shuffle.wants_digests,
+        }
+    }
+
     pub fn operator(self, ends: Arc<dyn Ends>, inputs: Vec<Operator>) -> Operator {
         let fields = match self.role {
             Role::Receive => vec![Field::new("report", DataType::LargeBinary, false).into()],
             Role::Send => {
-                let control = [ticket_field().into(), Field::new("receipt", DataType::UInt64, true).into()];
-                [&control[..], schema(self.assignment.types.clone()).fields()].concat()
+                let control = [ticket_field().into(), Field::new("label", DataType::UInt64, false).into()];
+                [&control[..], schema(self.types.clone()).fields()].concat()
             }
         };
         let schema = Arc::new(Schema::new(fields));
-        StepExec::operator(Arc::new(EndStep { end: self, ends, schema: schema.clone() }), inputs, schema)
+        TransformExec::operator(Arc::new(EndStep { end: self, ends, schema: schema.clone() }), inputs, schema)
     }
 }
 
@@ -78,65 +101,122 @@ impl fmt::Debug for EndStep {
     }
 }
 
-impl Step for EndStep {
+impl Transform for EndStep {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
+        let task = DistributedTaskContext::from_ctx(&context).task_index;
         match self.end.role {
-            Role::Receive => Ok(stream::once(self.receive(inputs.remove(0))).boxed()),
+            Role::Receive => Ok(stream::once(self.receive(task, inputs.remove(0))).boxed()),
             Role::Send => {
-                let task = DistributedTaskContext::from_ctx(&context);
-                let tickets: Arc<[u32]> = tickets(task.task_count)?.into();
-                let tasks = self.end.assignment.task_of_shard.iter().zip(0..);
-                let own = tasks.filter(|(owner, _)| **owner as usize == task.task_index).map(|(_, shard)| shard);
-                let own = stream::iter(own.collect::<Vec<u32>>());
-                let producing_max = self.end.assignment.producing_max;
-                let send = move |shard| stream::once(self.clone().send(shard, tickets.clone())).try_flatten().boxed();
-                Ok(throttled(own.map(send).flatten_unordered(producing_max).boxed(), context))
+                let routes = Arc::new(Routes::to(&self.end.shards)?);
+                let own = stream::iter(self.end.sources[task].clone());
+                let producing_max = self.end.producing_max;
+                let collected_bytes = (MESSAGE_BYTES * self.end.shards.len()).min(COLLECTED_BYTES_MAX);
+                let send = move |source| stream::once(self.clone().send(source, routes.clone())).try_flatten().boxed();
+                let rows = own.map(send).flatten_unordered(producing_max).boxed();
+                Ok(throttled(collected(rows, collected_bytes), context))
             }
         }
     }
 }
 
+/// The way to each shard.
+struct Routes {
+    receiver_of_shard: Vec<Option<usize>>,
+    tickets: Vec<u32>,
+}
+
+impl Routes {
+    fn to(receivers: &[Vec<u32>]) -> Result<Routes> {
+        let mut receiver_of_shard = vec![None; receivers.iter().flatten().max().map_or(0, |last| *last as usize + 1)];
+        for (receiver, shards) in receivers.iter().enumerate() {
+            shards.iter().for_each(|shard| receiver_of_shard[*shard as usize] = Some(receiver));
+        }
+        Ok(Routes { receiver_of_shard, tickets: tickets(receivers.len())? })
+    }
+
+    fn receiver(&self, shard: u32) -> Option<usize> {
+        self.receiver_of_shard.get(shard as usize).copied().flatten()
+    }
+}
+
 impl EndStep {
-    /// One shard's rows, and then its receipts.
-    async fn send(self: Arc<Self>, shard: u32, tickets: Arc<[u32]>) -> Result<Batches> {
-        let rows = self.ends.produce(self.end.request.clone(), shard).await?;
-        let counts = vec![0_u64; tickets.len()];
+    /// One source's rows, and then its receipts.
+    async fn send(self: Arc<Self>, source: u32, routes: Arc<Routes>) -> Result<Batches> {
+        let rows = self.ends.produce(self.end.request.clone(), source).await?;
+        let counts = vec![0_u64; routes.tickets.len()];
         let batches = stream::try_unfold((Some(rows), counts), move |(rows, mut counts)| {
-            let (step, tickets) = (self.clone(), tickets.clone());
+            let (step, routes) = (self.clone(), routes.clone());
             async move {
                 let Some(mut rows) = rows else { return Ok(None) };
-                let Some((next, shards)) = rows.try_next().await? else {
-                    return Ok(Some((step.receipts(shard, &tickets, &counts)?, (None, counts))));
-                };
-                let tasks = shards.iter().map(|shard| step.end.assignment.task_of_shard[*shard as usize] as usize);
-                let ticket =
-                    UInt32Array::from_iter_values(tasks.inspect(|task| counts[*task] += 1).map(|t| tickets[t]));
-                let control = [Arc::new(ticket) as ArrayRef, new_null_array(&DataType::UInt64, next.num_rows())];
-                let next = batch(&step.schema, [&control, next.columns()].concat(), next.num_rows())?;
-                Ok(Some((next, (Some(rows), counts))))
+                Ok(Some(match rows.try_next().await? {
+                    Some(next) => (step.labelled(next, &routes, &mut counts)?, (Some(rows), counts)),
+                    None => (step.receipts(source, &routes, &counts)?, (None, counts)),
+                }))
             }
         });
         Ok(batches.boxed())
     }
 
-    fn receipts(&self, shard: u32, tickets: &[u32], counts: &[u64]) -> Result<RecordBatch> {
-        let receipts = UInt64Array::from_iter_values(counts.iter().map(|count| u64::from(shard) << COUNT_BITS | count));
-        let control: [ArrayRef; CONTROL_COLUMNS] = [Arc::new(UInt32Array::from(tickets.to_vec())), Arc::new(receipts)];
-        let blanks = self.end.assignment.types.iter().map(|ty| new_null_array(&ty.arrow(), tickets.len()));
-        batch(&self.schema, control.into_iter().chain(blanks).collect(), tickets.len())
+    /// Those of the rows that have a receiver, counted for it.
+    fn labelled(&self, (mut rows, mut shards): Addressed, routes: &Routes, counts: &mut [u64]) -> Result<RecordBatch> {
+        let is_wanted = |shard: &u32| routes.receiver(*shard).is_some();
+        if !shards.iter().all(is_wanted) {
+            let wanted = BooleanArray::from(Vec::from_iter(shards.iter().map(is_wanted)));
+            rows = filter_record_batch(&rows, &wanted).map_err(ours)?;
+            shards.retain(is_wanted);
+        }
+        let ticket = |shard: &u32| {
+            let receiver = routes.receiver(*shard).expect("it is wanted");
+            counts[receiver] += 1;
+            routes.tickets[receiver]
+        };
+        let control: [ArrayRef; 2] = [
+            Arc::new(UInt32Array::from_iter_values(shards.iter().map(ticket))),
+            Arc::new(UInt64Array::from_iter_values(shards.iter().map(|shard| Label::Row { shard: *shard }.into()))),
+        ];
+        batch(&self.schema, [&control, rows.columns()].concat(), shards.len())
     }
 
-    async fn receive(self: Arc<Self>, arriving: Batches) -> Result<RecordBatch> {
-        let ledger = Ledger::new(self.end.assignment.task_of_shard.len());
-        let rows = stream::try_unfold((arriving, ledger), |(mut arriving, mut ledger)| async {
+    /// Rows that have nothing but their labels.
+    fn receipts(&self, source: u32, routes: &Routes, counts: &[u64]) -> Result<RecordBatch> {
+        let labels =
+            UInt64Array::from_iter_values(counts.iter().map(|rows| Label::Receipt { source, rows: *rows }.into()));
+        let control: [ArrayRef; 2] = [Arc::new(UInt32Array::from(routes.tickets.clone())), Arc::new(labels)];
+        let blanks = self.end.types.iter().map(|ty| new_null_array(&ty.arrow(), counts.len()));
+        batch(&self.schema, control.into_iter().chain(blanks).collect(), counts.len())
+    }
+
+    async fn receive(self: Arc<Self>, receiver: usize, arriving: Batches) -> Result<RecordBatch> {
+        let shards = self.end.shards[receiver].clone();
+        let ledger = Ledger::new(self.end.sources.iter().flatten().copied(), self.end.wants_digests);
+        let (close, closed) = oneshot::channel();
+        let rows = stream::try_unfold((arriving, ledger, close), |(mut arriving, mut ledger, close)| async {
             match arriving.try_next().await? {
-                Some(next) => Ok(Some((ledger.enter(&next)?, (arriving, ledger)))),
-                None => ledger.balance().map(|()| None),
+                Some(next) => Ok(Some((ledger.enter(&next)?, (arriving, ledger, close)))),
+                None => ledger.balance().map(|()| close.send(ledger).ok().and(None)),
             }
         });
-        let report = self.ends.consume(self.end.request.clone(), rows.boxed()).await?;
-        batch(&self.schema, vec![Arc::new(LargeBinaryArray::from_iter_values([report]))], 1)
+        let report = self.ends.consume(self.end.request.clone(), shards.clone(), rows.boxed()).await?;
+        let ledger = closed.await.map_err(|_| Error::internal("a receiver has not read all its rows"))?;
+        let received = Received { receiver, rows: ledger.rows(), digests: ledger.digests(&shards), report };
+        batch(&self.schema, vec![Arc::new(LargeBinaryArray::from_iter_values([format::encode(&received)]))], 1)
     }
+}
+
+/// The same rows in batches of about so many bytes. Each batch becomes a message to every receiver.
+fn collected(batches: Batches, bytes: usize) -> Batches {
+    let joined = stream::try_unfold(batches.fuse(), move |mut batches| async move {
+        let (mut held, mut held_bytes) = (vec![], 0);
+        while held_bytes < bytes
+            && let Some(next) = batches.try_next().await?
+        {
+            held_bytes += shown_bytes(&next);
+            held.push(next);
+        }
+        let Some(first) = held.first() else { return Ok(None) };
+        Ok(Some((concat_batches(&first.schema(), &held).map_err(ours)?, batches)))
+    });
+    joined.boxed()
 }
 
 /// Holds each batch back until the task's queues, which are all that its pool counts, have room.
@@ -151,42 +231,6 @@ fn throttled(batches: Batches, context: Arc<TaskContext>) -> Batches {
         }
     };
     batches.and_then(await_room).boxed()
-}
-
-/// What a node has received, against what the receipts say was sent to it.
-struct Ledger {
-    receipts_of_shard: Vec<u32>,
-    rows_sent: u64,
-    rows_received: u64,
-}
-
-impl Ledger {
-    fn new(shards: usize) -> Ledger {
-        Ledger { receipts_of_shard: vec![0; shards], rows_sent: 0, rows_received: 0 }
-    }
-
-    /// Takes the receipts out of a batch, and gives its rows.
-    fn enter(&mut self, arrived: &RecordBatch) -> Result<RecordBatch> {
-        let receipts = arrived.column(1).as_primitive::<UInt64Type>();
-        let mut rows = arrived.project(&Vec::from_iter(CONTROL_COLUMNS..arrived.num_columns())).map_err(ours)?;
-        if receipts.null_count() < receipts.len() {
-            for receipt in receipts.iter().flatten() {
-                self.receipts_of_shard[(receipt >> COUNT_BITS) as usize] += 1;
-                self.rows_sent += receipt & ((1 << COUNT_BITS) - 1);
-            }
-            rows = filter_record_batch(&rows, &is_null(receipts).map_err(ours)?).map_err(ours)?;
-        }
-        self.rows_received += rows.num_rows() as u64;
-        Ok(rows)
-    }
-
-    fn balance(&self) -> Result<()> {
-        match self.receipts_of_shard.iter().enumerate().find(|(_, receipts)| **receipts != 1) {
-            Some((shard, receipts)) => Err(broken(format_args!("a node has {receipts} receipts for shard {shard}"))),
-            None if self.rows_sent == self.rows_received => Ok(()),
-            None => Err(broken(format_args!("a node has {} of {} rows", self.rows_received, self.rows_sent))),
-        }
-    }
 }
 
 fn ticket_field() -> Field {
@@ -216,23 +260,6 @@ fn tickets(tasks: usize) -> Result<Vec<u32>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The ledger of two shards after these arrivals: receipts as a shard and a count, and `None` for a row.
-    fn balance(arrivals: &[Option<(u64, u64)>]) -> Result<()> {
-        let receipts: UInt64Array = arrivals.iter().map(|arrival| arrival.map(|(s, n)| s << COUNT_BITS | n)).collect();
-        let receipts = Arc::new(receipts) as ArrayRef;
-        let mut ledger = Ledger::new(2);
-        ledger.enter(&RecordBatch::try_from_iter([("ticket", receipts.clone()), ("receipt", receipts)]).unwrap())?;
-        ledger.balance()
-    }
-
-    #[test]
-    fn only_one_receipt_for_each_shard_and_all_their_rows_balance() {
-        assert!(balance(&[None, Some((0, 1)), Some((1, 0))]).is_ok());
-        assert!(balance(&[None, Some((0, 1))]).is_err(), "a shard is left out");
-        assert!(balance(&[None, Some((0, 1)), None, Some((0, 1)), Some((1, 0))]).is_err(), "a shard counts twice");
-        assert!(balance(&[None, Some((0, 2)), Some((1, 0))]).is_err(), "a row is lost");
-    }
 
     #[test]
     fn clusters_of_any_size_have_tickets() {

@@ -13,6 +13,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::physical_plan::execute_stream;
+use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion_distributed::grpc::{BoxCloneSyncChannel, create_worker_client};
 use datafusion_distributed::{
     ChannelResolver, DistributedExt, RouteTasksEvent, RouteTasksEventResponse, RouteTasksHandler,
@@ -21,10 +22,10 @@ use datafusion_distributed::{
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use url::Url;
 
-use super::Shuffler;
 use super::ends::{End, EndStep};
+use super::{Shuffle, Shuffler};
 use crate::failure::theirs;
-use crate::step::{Operator, StepExec};
+use crate::transform::{Operator, TransformExec};
 
 /// How much a node reads ahead from all the others together.
 const READ_AHEAD_BYTES: usize = 32 << 20;
@@ -34,18 +35,18 @@ pub(super) fn worker(shuffler: Shuffler) -> Worker {
     Worker::from_session_builder(session)
 }
 
-/// Runs a plan that has its network boundaries in place, with task `n` of every stage on node `n`.
+/// Runs a plan that has its network boundaries in place.
 pub(super) async fn start(
     shuffler: &Shuffler,
     plan: Operator,
-    nodes: &[String],
-    batch_rows: usize,
+    shuffle: &Arc<Shuffle>,
 ) -> Result<SendableRecordBatchStream> {
     let session = connected(SessionStateBuilder::new(), shuffler)
-        .with_distributed_shuffle_batch_size(batch_rows)?
-        .with_distributed_route_tasks_handler(Nodes(nodes.to_vec()))
+        // It would collect rows for each receiver by count, however wide they are. The sender has done so by bytes.
+        .with_distributed_shuffle_batch_size(1)?
+        .with_distributed_route_tasks_handler(Nodes(shuffle.clone()))
         .with_distributed_metrics_collection(false)?
-        .with_distributed_worker_connection_buffer_budget_bytes(READ_AHEAD_BYTES / nodes.len())?
+        .with_distributed_worker_connection_buffer_budget_bytes(READ_AHEAD_BYTES / shuffle.senders.len())?
         .with_query_planner(Arc::new(Ready(plan)))
         .with_distributed_planner()
         .build();
@@ -74,11 +75,12 @@ impl QueryPlanner for Ready {
     }
 }
 
-struct Nodes(Vec<String>);
+struct Nodes(Arc<Shuffle>);
 
 impl RouteTasksHandler for Nodes {
-    fn handle(&self, _: RouteTasksEvent) -> Option<Result<RouteTasksEventResponse>> {
-        let urls = self.0.iter().map(|address| Url::parse(&format!("node://{address}")).map_err(external));
+    fn handle(&self, stage: RouteTasksEvent) -> Option<Result<RouteTasksEventResponse>> {
+        let tasks = if stage.plan.is::<RepartitionExec>() { &self.0.senders } else { &self.0.receivers };
+        let urls = tasks.iter().map(|task| Url::parse(&format!("node://{}", task.node)).map_err(external));
         Some(urls.collect::<Result<_>>().map(RouteTasksEventResponse::new))
     }
 }
@@ -109,7 +111,7 @@ impl PhysicalExtensionCodec for Shuffler {
     }
 
     fn try_encode(&self, node: Operator, bytes: &mut Vec<u8>, _: &dyn PhysicalProtoConverterExtension) -> Result<()> {
-        let step = node.downcast_ref::<StepExec>().and_then(StepExec::step::<EndStep>);
+        let step = node.downcast_ref::<TransformExec>().and_then(TransformExec::step::<EndStep>);
         let step = step.ok_or_else(|| internal_datafusion_err!("{} is no end of a shuffle", node.name()))?;
         bytes.extend(format::encode(&step.end));
         Ok(())

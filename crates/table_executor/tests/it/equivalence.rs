@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use algebra::{Distribution, Goal, Plan, Runs, Source, Staged, Thresholds, optimize, stage};
+use algebra::{Distribution, Goal, Plan, Runs, Source, StagedPlan, Thresholds, optimize, stage};
 use exact::{Result, Value};
 use proptest::prelude::*;
 
@@ -92,6 +92,7 @@ fn home(value: &Value, split: &[Value]) -> Option<usize> {
 
 fn deal(rows: &Rows, distribution: &Distribution, shard: usize) -> Rows {
     let held = |(number, row): &(usize, &Vec<Value>)| match distribution {
+        Distribution::Scattered { .. } => unreachable!("none is drawn"),
         Distribution::Replicated => true,
         Distribution::Sharded { key, split } => {
             key.and_then(|key| home(&row[key], split)).unwrap_or(number % SHARDS) == shard
@@ -101,7 +102,7 @@ fn deal(rows: &Rows, distribution: &Distribution, shard: usize) -> Rows {
 }
 
 /// The rows of each run of the last stage.
-fn run_stages(staged: &Staged, case: &Case) -> Result<Vec<Rows>> {
+fn run_stages(staged: &StagedPlan, case: &Case) -> Result<Vec<Rows>> {
     let mut whole = case.tables.clone();
     whole.retain(|source, _| case.sources[source].distribution == Distribution::Replicated);
     let shard = |shard: usize| {

@@ -47,7 +47,7 @@ pub fn files(rows: &[Vec<Value>], types: &[Type], file_rows: usize, group_rows: 
         writer.write(&batch).unwrap();
         let content = writer.into_inner().unwrap().into();
         let file = InMemory { name: rand::random(), content, bytes_read: bytes_read.clone() };
-        TableFile { file: Arc::new(file), constants: vec![] }
+        TableFile { file: Arc::new(file), constants: vec![], skipped_rows: 0 }
     };
     (Input::Parquet(batches.into_iter().map(file).collect()), bytes_read)
 }

@@ -9,9 +9,8 @@ use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use bytes::Bytes;
 use exact::{Code, Error, Result, Type};
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use table_executor::{Addressed, Batches, Ends, Shuffle, Shuffler};
+use table_executor::{AddressedRows, Ends, Shuffle, Shuffler, Task};
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Server};
 
@@ -25,7 +24,7 @@ struct Numbers;
 
 #[async_trait]
 impl Ends for Numbers {
-    async fn produce(&self, fault: Bytes, shard: u32) -> Result<BoxStream<'static, Result<Addressed>>> {
+    async fn produce(&self, fault: Bytes, shard: u32) -> Result<AddressedRows> {
         let batch = move |batch: i64| {
             match &fault[..] {
                 b"error" if (shard, batch) == (FAULTY_SHARD, 2) => return Err(overflow()),
@@ -40,9 +39,10 @@ impl Ends for Numbers {
         Ok(stream::iter(0..BATCHES).map(batch).boxed())
     }
 
-    async fn consume(&self, fault: Bytes, rows: Batches) -> Result<Bytes> {
+    async fn consume(&self, fault: Bytes, _: Vec<u32>, rows: AddressedRows) -> Result<Bytes> {
         let batches: Vec<_> = rows.try_collect().await?;
-        let numbers = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec());
+        let numbers =
+            batches.iter().flat_map(|(batch, _)| batch.column(0).as_primitive::<Int64Type>().values().to_vec());
         let numbers: Vec<i64> = numbers.collect();
         assert!(fault != "panic" || !numbers.contains(&FAULTY_SHARD.into()), "a receiver crashes");
         Ok(format::encode(&numbers))
@@ -79,16 +79,18 @@ async fn shuffle_between(
             tokio::spawn(Server::builder().add_routes(shuffler.routes()).serve_with_incoming(incoming));
         }
     }
-    let holders = addresses.iter().cycle().take(SHARDS as usize).cloned().collect();
+    let task = |(node, first): (String, u32)| Task { node, parts: (first..SHARDS).step_by(nodes).collect() };
+    let tasks: Vec<_> = addresses.into_iter().zip(0..).map(task).collect();
     let shuffle = Shuffle {
         types: vec![Type::Int8],
-        holders,
+        senders: tasks.clone(),
+        receivers: tasks,
         produce: produce.into(),
         consume: consume.into(),
         producing_max: 2,
-        batch_rows: 1024,
+        wants_digests: true,
     };
-    Ok(shuffler.run(shuffle).await?.iter().map(|report| format::decode(report).unwrap()).collect())
+    Ok(shuffler.run(shuffle).await?.iter().map(|received| format::decode(&received.report).unwrap()).collect())
 }
 
 #[tokio::test]
@@ -126,7 +128,7 @@ const FLOOD_MIB: usize = 400;
 
 #[async_trait]
 impl Ends for Flood {
-    async fn produce(&self, _: Bytes, shard: u32) -> Result<BoxStream<'static, Result<Addressed>>> {
+    async fn produce(&self, _: Bytes, shard: u32) -> Result<AddressedRows> {
         let sent_mib = self.sent_mib.clone();
         let mebibyte = move |_| {
             sent_mib.fetch_add(1, Relaxed);
@@ -137,7 +139,7 @@ impl Ends for Flood {
         Ok(stream::iter(0..if shard == 0 { FLOOD_MIB } else { 0 }).map(mebibyte).boxed())
     }
 
-    async fn consume(&self, _: Bytes, rows: Batches) -> Result<Bytes> {
+    async fn consume(&self, _: Bytes, _: Vec<u32>, rows: AddressedRows) -> Result<Bytes> {
         let mut sent_mib = 0;
         if !self.has_stalled.swap(true, Relaxed) {
             while sent_mib == 0 || sent_mib < self.sent_mib.load(Relaxed) {

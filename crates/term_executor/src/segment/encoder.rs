@@ -13,16 +13,17 @@
 //! becomes a run for each (customer, month), a code for (seconds, kind), and a plain `call_id`.
 
 use bytes::Bytes;
-use exact::{Type, Vector};
+use exact::{Type, Vector, lanes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::coding::{exceeds, number};
-use super::column::{Staged, Staging, StoredColumn};
+use super::coding::{count_up_to, number};
+use super::column::StoredColumn;
 use super::dictionary::Dictionary;
 use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
 use super::order::into_runs;
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
+use super::staging::{PendingColumn, Readers, Staging};
 use crate::{Batch, Summary};
 
 /// A dimension pays for its codes only if its rows are used this often on average.
@@ -55,6 +56,7 @@ impl Layout {
 pub struct Encoder {
     types: Vec<Type>,
     layout: Layout,
+    readers: Readers,
     dictionaries: Vec<Dictionary>,
     /// Those of the columns that are in no dictionary.
     positions: Vec<usize>,
@@ -65,26 +67,39 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(types: &[Type], layout: &Layout) -> Encoder {
-        Encoder::factored(types, layout, vec![])
+    pub fn new(types: &[Type], layout: &Layout, readers: Readers) -> Encoder {
+        Encoder::factored(types, layout, readers, vec![])
     }
 
     /// For batches that lack the dictionaries' columns, and end with each row's number in each dictionary.
-    pub fn factored(types: &[Type], layout: &Layout, dictionaries: Vec<Dictionary>) -> Encoder {
+    pub fn factored(types: &[Type], layout: &Layout, readers: Readers, dictionaries: Vec<Dictionary>) -> Encoder {
         let is_plain = |position: &usize| dictionaries.iter().all(|own| !own.positions.contains(position));
         let positions = (0..types.len()).filter(is_plain).collect();
         let summary = Summary::of_width(types.len());
         let mut layout = layout.clone();
         layout.dimensions.iter_mut().chain([&mut layout.runs]).for_each(|own| own.retain(|at| *at < types.len()));
-        let mut encoder =
-            Encoder { types: types.to_vec(), layout, dictionaries, positions, rows: 0, columns: vec![], summary };
+        let mut encoder = Encoder {
+            types: types.to_vec(),
+            layout,
+            readers,
+            dictionaries,
+            positions,
+            rows: 0,
+            columns: vec![],
+            summary,
+        };
         encoder.columns = encoder.empty_columns();
         encoder
     }
 
     fn empty_columns(&self) -> Vec<Staging> {
         let numbers = self.dictionaries.iter().map(|_| Type::Int4);
-        self.positions.iter().map(|position| self.types[*position]).chain(numbers).map(Staging::new).collect()
+        self.positions
+            .iter()
+            .map(|position| self.types[*position])
+            .chain(numbers)
+            .map(|ty| Staging::new(ty, self.readers))
+            .collect()
     }
 
     /// Takes rows, and returns the segments that they filled: mostly none.
@@ -121,8 +136,8 @@ impl Encoder {
         }
         let mut homes: Vec<usize> = (0..self.types.len()).collect();
         for (dictionary, numbers) in self.dictionaries.iter().zip(staged) {
-            let Staged::Integers(numbers) = numbers else { unreachable!("numbers are integers") };
-            unplaced[dictionary.positions[0]] = Some(Member::looked_up(&numbers.values, dictionary));
+            let PendingColumn::Integers(numbers) = numbers else { unreachable!("numbers are integers") };
+            unplaced[dictionary.positions[0]] = Some(Member::looked_up(&numbers.values, dictionary, self.readers));
             dictionary.positions.iter().for_each(|position| homes[*position] = dictionary.positions[0]);
         }
         let mut factoring = Factoring { rows, unplaced, homes };
@@ -156,19 +171,19 @@ enum Member {
 }
 
 impl Member {
-    fn new(position: usize, column: Staged) -> Member {
+    fn new(position: usize, column: PendingColumn) -> Member {
         match column {
-            Staged::Integers(column) => Member::Integers(position, column),
-            Staged::Coded { codes, values } => Member::Coded(position, codes, values),
+            PendingColumn::Integers(column) => Member::Integers(position, column),
+            PendingColumn::Coded { codes, values } => Member::Coded(position, codes, values),
         }
     }
 
     /// Keeps only the dictionary's rows that are used.
-    fn looked_up(numbers: &Packed, dictionary: &Dictionary) -> Member {
+    fn looked_up(numbers: &Packed, dictionary: &Dictionary, readers: Readers) -> Member {
         let (codes, firsts) = number(&[numbers], usize::MAX).expect("there is no limit");
         let used: Vec<u32> = numbers.take(&firsts).into_iter().map(|number| number as u32).collect();
         let member = |(position, column): (&usize, &Vector)| {
-            let mut staging = Staging::new(column.ty);
+            let mut staging = Staging::new(column.ty, readers);
             staging.push(&column.take(&used));
             Member::new(*position, staging.finish())
         };
@@ -188,9 +203,10 @@ impl Member {
         let (min, max) = values.range();
         let mut buffer = vec![];
         max.abs_diff(min) >= limit as u64
-            && exceeds(limit, values.blocks().len(), |block, sketch| {
-                values.read_block(block, &mut buffer).iter().for_each(|&value| sketch.insert(value as u64));
+            && count_up_to(limit, values.blocks().len(), |block, sketch| {
+                sketch.insert_all(&lanes::map(values.read_block(block, &mut buffer), |value| value as u64));
             })
+            .is_none()
     }
 }
 
@@ -320,7 +336,7 @@ fn table(members: Vec<Member>, rows: usize, firsts: Option<&[u32]>, summary: &mu
         match member {
             Member::Integers(position, column) => {
                 let column = if let Some(firsts) = firsts { column.repack(firsts) } else { column };
-                column.for_each_value(|values| summary.observe_column(position, &values));
+                summary.observe_stored(position, &column);
                 stored.columns.push((position, column));
             }
             Member::Coded(position, codes, values) => {

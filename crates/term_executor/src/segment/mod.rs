@@ -7,15 +7,17 @@ mod dictionary;
 mod encoder;
 mod format;
 mod load_order;
+mod mask;
 mod order;
 mod packed;
 mod permutation;
 mod prefetch;
+mod staging;
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use exact::{Column, Error, Result, Type};
+use exact::{Column, Error, Expr, Result, Type};
 
 pub use bits::Between;
 pub use column::StoredColumn;
@@ -23,17 +25,24 @@ pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
-pub use packed::{BLOCK_ROWS, Packed, in_ranges};
+pub use mask::Mask;
+pub use packed::{BLOCK_ROWS, Packed, Slopes, in_ranges};
 pub use prefetch::{Prefetcher, prefetch};
+pub use staging::Readers;
 
 use crate::Batch;
 use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
 use crate::table::{Dimension, Table};
 
-/// One segment, open for reading, and where its columns are stored if not at their own positions. Cheap to clone.
+/// One segment, open for reading. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Terms(Arc<Segment>, Option<Arc<[usize]>>);
+pub struct Terms {
+    segment: Arc<Segment>,
+    /// Where its columns are stored, if not at their own positions.
+    positions: Option<Arc<[usize]>>,
+    masks: Vec<Mask>,
+}
 
 #[derive(Debug)]
 struct Segment {
@@ -47,47 +56,65 @@ impl Terms {
     /// Reads only the header. Dimensions are decoded on first use and then kept; the terms themselves never are.
     pub fn open(bytes: Bytes) -> Result<Terms> {
         let (types, terms) = format::read(&bytes).ok_or_else(format::damaged)?;
-        Ok(Terms(Arc::new(Segment { types, terms, dimensions: OnceLock::new() }), None))
+        let segment = Arc::new(Segment { types, terms, dimensions: OnceLock::new() });
+        Ok(Terms { segment, positions: None, masks: vec![] })
     }
 
     /// The same rows, with the stored columns at these positions as their columns.
     pub fn select(self, positions: Option<Arc<[usize]>>) -> Terms {
-        Terms(self.0, positions)
+        Terms { positions, ..self }
+    }
+
+    /// The same, without the terms that these masks cover. Their positions are among the columns that were selected.
+    pub fn masked(self, masks: &[Mask]) -> Terms {
+        Terms { masks: masks.to_vec(), ..self }
+    }
+
+    /// The columns that its masks read, under new names, and the conditions on them that its terms must meet.
+    pub(crate) fn mask_conditions(&self, mut name: impl FnMut(Type) -> Column) -> (Vec<(usize, Column)>, Vec<Expr>) {
+        let of_mask = |mask: &Mask| {
+            let key = name(self.types()[self.stored(mask.position)]);
+            ((mask.position, key), mask.lets_pass(key))
+        };
+        self.masks.iter().map(of_mask).unzip()
     }
 
     fn stored(&self, position: usize) -> usize {
-        self.1.as_ref().map_or(position, |positions| positions[position])
+        self.positions.as_ref().map_or(position, |positions| positions[position])
     }
 
+    /// With those that are masked.
     pub fn rows(&self) -> usize {
-        self.0.terms.rows
+        self.segment.terms.rows
     }
 
     /// Of the stored columns.
     pub fn types(&self) -> &[Type] {
-        &self.0.types
+        &self.segment.types
     }
 
     /// About how much heap it holds once its dimensions are decoded.
     pub fn size_bytes(&self) -> usize {
         fn decoded_bytes(table: &StoredTable) -> usize {
-            let row_bytes = table.columns.len() * 8 + table.lists.len() * 16 + table.dimensions.len() * 4;
+            let parts = table.columns.iter().flat_map(|(_, column)| column.parts()).count();
+            let row_bytes = parts * 8 + table.lists.len() * 16 + table.dimensions.len() * 6;
             let lists: usize = table.lists.iter().map(|(_, list)| list.len()).sum();
             table.rows * row_bytes + lists + dimension_bytes(table)
         }
         fn dimension_bytes(table: &StoredTable) -> usize {
             table.all_dimensions().map(|(_, dimension)| decoded_bytes(dimension)).sum()
         }
-        let terms = &self.0.terms;
+        let terms = &self.segment.terms;
         let blocks = terms.rows.div_ceil(BLOCK_ROWS) * (terms.columns.len() + terms.dimensions.len());
         let load_ordered_bytes = terms.load_ordered.as_ref().map_or(0, |(_, load_ordered)| load_ordered.size_bytes());
         let runs_bytes = terms.runs.as_ref().map_or(0, |runs| runs.1.rows * 2 * size_of::<u32>());
-        blocks * size_of::<packed::Block>() + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
+        let slopes_bytes = (2 * terms.rows * terms.columns.len()).div_ceil(u8::BITS as usize);
+        blocks * size_of::<packed::Block>() + slopes_bytes + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
     }
 
     /// Decodes now what would otherwise be decoded on first use.
     pub fn prepare(&self) -> Result<()> {
-        self.0.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
+        self.segment.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
         self.frame(&[]).map(drop)
     }
 
@@ -97,16 +124,19 @@ impl Terms {
             (position, Column { id: id as u32, ty: self.types()[self.stored(position)] })
         };
         let columns: Vec<_> = positions.iter().enumerate().map(name).collect();
-        let (batches, failure) = match self.frame(&columns) {
-            Ok(frame) => (Some(Scan::batches(frame, columns.into_iter().map(|(_, column)| column).collect())), None),
+        let mut ids = columns.len() as u32..;
+        let (keys, conditions) = self.mask_conditions(|ty| Column { id: ids.next().expect("they never end"), ty });
+        let names = columns.iter().map(|(_, column)| *column).collect();
+        let (batches, failure) = match self.frame(&[columns, keys].concat()) {
+            Ok(frame) => (Some(Scan::batches(frame.filtered_row_by_row(conditions), names)), None),
             Err(error) => (None, Some(Err(error))),
         };
         failure.into_iter().chain(batches.into_iter().flatten())
     }
 
-    /// The columns at these positions, under these names.
+    /// The columns at these positions, under these names. It is for the caller to apply the masks.
     pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
-        let Segment { types, terms, dimensions } = &*self.0;
+        let Segment { types, terms, dimensions } = &*self.segment;
         let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
         if columns.iter().any(|(position, column)| types.get(*position) != Some(&column.ty)) {
             return Err(Error::internal(format!("a plan reads {columns:?} from terms of {types:?}")));
@@ -155,9 +185,9 @@ fn decode(stored: &StoredTable, types: &[Type]) -> Result<Table> {
         table.columns.push((name(*position), format::read_list(list, types[*position], stored.rows)?));
     }
     for (codes, dimension) in &stored.dimensions {
-        table
-            .dimensions
-            .push(Dimension { codes: codes.read_codes(0, stored.rows).into(), table: decode(dimension, types)? });
+        let codes = codes.read_codes(0, stored.rows);
+        let runs = Some(Runs::of_codes(&codes)).filter(Runs::are_long);
+        table.dimensions.push(Dimension { codes: codes.into(), runs, table: decode(dimension, types)? });
     }
     Ok(table)
 }

@@ -1,5 +1,6 @@
 //! The executor against its naive twin, the fast paths one by one, and the stored format.
 
+mod computed;
 mod partitions;
 mod paths;
 mod random;
@@ -9,7 +10,7 @@ mod twin;
 
 use algebra::{Plan, Thresholds};
 use exact::{Expr, Function, Result, Type, Value, Vector};
-use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, Terms};
+use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, SourcePiece, Terms};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -30,14 +31,14 @@ fn rows(batch: &Batch) -> Rows {
 
 /// The segments of these rows, which arrive in batches that do not line up with blocks.
 fn encode(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<bytes::Bytes> {
-    let mut encoder = Encoder::new(types, layout);
+    let mut encoder = Encoder::new(types, layout, term_executor::Readers::Upgraded);
     let mut segments: Vec<_> = rows.chunks(700).flat_map(|rows| encoder.push(&batch(rows, types))).collect();
     segments.extend(encoder.finish().0);
     segments
 }
 
-fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
-    encode(rows, types, layout).into_iter().map(|bytes| Part::Terms(Terms::open(bytes).unwrap())).collect()
+fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<SourcePiece> {
+    encode(rows, types, layout).into_iter().map(|bytes| SourcePiece::Terms(Terms::open(bytes).unwrap())).collect()
 }
 
 fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {

@@ -3,7 +3,7 @@
 use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Window};
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, WindowCall, WindowFunction};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Part, Trace};
+use term_executor::{Inputs, Layout, SourcePiece, Trace};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, batch, call, rows, run, sorted, stored};
@@ -46,14 +46,17 @@ impl Hotel {
         let is_early = |visit: &Vec<Value>| visit[usize::from(is_apart)].digits().unwrap() < split;
         let segments: (Rows, Rows) = old.iter().cloned().partition(is_early);
         let mut parts = [stored(&segments.0, &TYPES, &layout), stored(&segments.1, &TYPES, &layout)].concat();
-        parts.push(Part::Rows(batch(inserted, &TYPES)));
+        parts.push(SourcePiece::Rows(batch(inserted, &TYPES)));
 
         let fees: Rows = (0..12).map(|band| [band, band * 40, band * 40 + 55].map(Value::Int).into()).collect();
         let mut fresh = Fresh::default();
         let [id, guest, day, room, minutes] = TYPES.map(|ty| fresh.column(ty));
         Hotel {
-            inputs: [(Source::Terms(0), parts), (Source::Terms(1), vec![Part::Rows(batch(&fees, &[Type::Int4; 3]))])]
-                .into(),
+            inputs: [
+                (Source::Terms(0), parts),
+                (Source::Terms(1), vec![SourcePiece::Rows(batch(&fees, &[Type::Int4; 3]))]),
+            ]
+            .into(),
             tables: [(Source::Terms(0), visits), (Source::Terms(1), fees)].into(),
             fresh,
             id,

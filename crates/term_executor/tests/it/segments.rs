@@ -1,10 +1,10 @@
 //! The stored format.
 
 use algebra::{Fresh, Plan, Source};
-use exact::{Aggregate, Expr, Fold, Function, Type, Value, Vector};
+use exact::{Aggregate, Expr, Fold, Function, Numeric, Type, Value, Vector};
 use proptest::prelude::{any, prop, proptest};
 use rand::prelude::*;
-use term_executor::{Batch, Encoder, Inputs, Layout, Part, Terms};
+use term_executor::{Batch, Encoder, Inputs, Layout, Readers, SourcePiece, Terms};
 
 use crate::random::{self, TYPES, table};
 use crate::twin;
@@ -39,6 +39,23 @@ proptest! {
     }
 
     #[test]
+    fn numbers_of_any_places_and_width_come_back(seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut rows = Rows::new();
+        // Each stretch may need another form than those before it.
+        for _ in 0..rng.random_range(1..5) {
+            let bits = *[4, 40, 63, 64, 100, 127].choose(rng).unwrap();
+            let places = *[0, 2, 7, 30, 2000].choose(rng).unwrap();
+            let nulls = *[0.0, 0.0, 0.1, 1.0].choose(rng).unwrap();
+            for _ in 0..rng.random_range(1..1500) {
+                let number = Numeric::new(rng.random::<i128>() >> (127 - bits), rng.random_range(0..=places));
+                rows.push(vec![if rng.random_bool(nulls) { Value::Null } else { Value::Numeric(number) }]);
+            }
+        }
+        assert!(decode(encode(&rows, &[Type::Numeric], &Layout::default()), 1) == rows);
+    }
+
+    #[test]
     fn damaged_bytes_never_panic(seed: u64) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let sound = encode(&table(rng, 1500), &TYPES, &random::layout(rng)).remove(0);
@@ -70,7 +87,7 @@ fn use_every_column(terms: Terms) {
         columns.iter().skip(1).take(4).copied().collect(),
         sums.map(|sum| (fresh.column(sum.ty), sum)).collect(),
     );
-    drop(run(&plan, &Inputs::from([(Source::Terms(0), vec![Part::Terms(terms)])])));
+    drop(run(&plan, &Inputs::from([(Source::Terms(0), vec![SourcePiece::Terms(terms)])])));
 }
 
 #[test]
@@ -84,7 +101,7 @@ fn a_long_stream_is_cut_into_small_segments() {
         integers(owners.iter().map(|owner| owner % 200)),
         integers(owners.iter().map(|owner| owner * 7)),
     ];
-    let mut encoder = Encoder::new(&[Type::Int8; 4], &layout(&[&[0, 1, 2]], 0));
+    let mut encoder = Encoder::new(&[Type::Int8; 4], &layout(&[&[0, 1, 2]], 0), Readers::Upgraded);
     let mut segments = encoder.push(&Batch { rows: ROWS, columns });
     let (last, summary) = encoder.finish();
     segments.extend(last);
@@ -96,6 +113,22 @@ fn a_long_stream_is_cut_into_small_segments() {
     for (statistics, distinct) in summary.columns().iter().zip([ROWS, 4000, 200, 4000]) {
         assert!((0.9..1.1).contains(&(statistics.distinct as f64 / distinct as f64)), "{statistics:?}");
     }
+}
+
+#[test]
+fn numbers_of_mixed_places_are_packed_once_every_reader_knows_how() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let number = |_| vec![Value::Numeric(Numeric::new(rng.random_range(0..1 << 20), rng.random_range(2..4)))];
+    let rows: Rows = (0..50_000).map(number).collect();
+    let [old, new] = [Readers::All, Readers::Upgraded].map(|readers| {
+        let mut encoder = Encoder::new(&[Type::Numeric], &Layout::default(), readers);
+        assert!(encoder.push(&batch(&rows, &[Type::Numeric])).is_empty());
+        encoder.finish().0.unwrap()
+    });
+    assert!(old.ends_with(b"WIT5") && new.ends_with(b"WIT6"));
+    // 24 bits for the digits and one for the places.
+    assert!(new.len() * 8 < rows.len() * 26);
+    assert!(decode(vec![old], 1) == rows && decode(vec![new], 1) == rows);
 }
 
 #[test]
@@ -188,7 +221,7 @@ fn damaged_runs_never_panic() {
 #[test]
 fn summaries_merge() {
     let summary = |values: &[Value]| {
-        let mut encoder = Encoder::new(&[Type::Int4], &Layout::default());
+        let mut encoder = Encoder::new(&[Type::Int4], &Layout::default(), Readers::Upgraded);
         encoder.push(&batch(&values.iter().map(|value| vec![value.clone()]).collect::<Rows>(), &[Type::Int4]));
         encoder.finish().1
     };

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! DIR/cluster.json   each node's address for clients, folder, process and command
+//! DIR/authority/     issues the credentials anew at each start
 //! DIR/credentials/   outside the nodes' folders, so that a node can lose its own
 //! DIR/node-N/        all the state of node N
 //! DIR/node-N.log
@@ -14,7 +15,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::PEER_PORTS;
+use cluster::{PEER_PORTS, credentials};
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
@@ -72,8 +73,13 @@ pub async fn up(flags: &UpFlags) -> Result<()> {
         );
     }
     fs::create_dir_all(&folder)?;
-    if !cluster::has_credentials(&credentials) {
-        cluster::make_credentials(&credentials, &[])?;
+    // A cluster of version 0.2 has its authority where the nodes' credentials now are.
+    if !credentials::has_authority_key(&credentials) {
+        let authority = folder.join("authority");
+        if !credentials::has_credentials(&authority) {
+            credentials::make_authority(&authority, &[])?;
+        }
+        credentials::issue(&authority, &credentials, &[], credentials::CERTIFICATE_DAYS, None)?;
     }
     let mut children = Vec::new();
     if let Err(error) = start(&folder, &mut description, &mut children).await {

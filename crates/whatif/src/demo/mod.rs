@@ -56,7 +56,7 @@ pub fn run(flags: DemoFlags) -> Result<()> {
         let larkspur = Larkspur::default();
         let rows_made = larkspur.rows_made.clone();
         let node = Node::start(&node_flags, larkspur).await?;
-        let session = node.engine.session(server::administrator());
+        let session = node.engine.session(session::User::administrator());
         let mut tour = Tour { session, workload: Workload::larkspur(), generator: Generator::new(flags.calls, 1) };
         tokio::select! {
             toured = tour.give(&rows_made) => toured?,

@@ -1,36 +1,36 @@
-"""pandas through SQLAlchemy, which asks pg_catalog much before it asks anything else."""
-
 from decimal import Decimal
-from unittest import TestCase, main
 
 import pandas
 import sqlalchemy
+from checks import DOUBLED, URL, check, expect, expect_doubled, report
+
+engine = sqlalchemy.create_engine(URL)
 
 
-class Pandas(TestCase):
-    def setUp(self):
-        engine = sqlalchemy.create_engine("postgresql+psycopg://")
-        self.addCleanup(engine.dispose)
-        self.db = self.enterContext(engine.connect())
-
-    def test_a_scenario_becomes_a_frame(self):
-        scenario = sqlalchemy.text("WHAT IF (UPDATE plans SET rate = rate * :factor) SELECT * FROM revenue")
-        frame = pandas.read_sql(scenario, self.db, params={"factor": Decimal("2")}, coerce_float=False)
-        self.assertEqual(frame.to_dict("list"), {"name": ["Basic", "Plus"], "revenue": [3, Decimal("0.4")]})
-
-    def test_a_query_given_as_a_string(self):
-        frame = pandas.read_sql("SELECT started_at FROM calls ORDER BY 1", self.db)
-        self.assertEqual(frame.started_at[0], pandas.Timestamp("2026-01-05 10:00"))
-
-    def test_a_capture_given_by_name(self):
-        self.assertEqual(list(pandas.read_sql("revenue", self.db).name), ["Basic", "Plus"])
-
-    def test_inspection(self):
-        inspector = sqlalchemy.inspect(self.db)
-        self.assertEqual(sorted(inspector.get_table_names()), ["calls", "plans", "revenue"])
-        self.assertFalse(inspector.has_table("nothing"))
-        columns = [(column["name"], str(column["type"])) for column in inspector.get_columns("plans")]
-        self.assertEqual(columns, [("plan_id", "INTEGER"), ("name", "VARCHAR(20)"), ("rate", "NUMERIC(10, 6)")])
+@check
+def scenario():
+    """reads a scenario, also with parameters"""
+    expect_doubled(pandas.read_sql(DOUBLED, engine).values)
+    scenario = sqlalchemy.text("WHAT IF (UPDATE plans SET rate = rate * :factor) SELECT * FROM revenue")
+    expect_doubled(pandas.read_sql(scenario, engine, params={"factor": Decimal("2")}, coerce_float=False).values)
 
 
-main()
+@check
+def by_name():
+    """reads a capture by its name"""
+    expect(list(pandas.read_sql("revenue", engine).name), ["Basic", "Plus"])
+    expect_doubled(pandas.read_sql_table("revenue", engine, schema="autumn").values)
+
+
+@check
+def write():
+    """writes, replaces and appends with the defaults of `to_sql`"""
+    days = pandas.to_datetime(["2026-01-05 10:00", None])
+    frame = pandas.DataFrame({"Plan": ["Basic", None], "factor": [0.5, None], "on": [True, False], "since": days})
+    for if_exists in ("fail", "replace", "append"):
+        frame.to_sql("sheet", engine, if_exists=if_exists)
+    read = pandas.read_sql_table("sheet", engine, index_col="index").sort_index().iloc[::2]
+    pandas.testing.assert_frame_equal(read, frame, check_names=False, check_dtype=False, check_index_type=False)
+
+
+report("pandas", "pandas")

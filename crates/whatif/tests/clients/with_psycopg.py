@@ -21,7 +21,44 @@ class Psycopg(TestCase):
 
     def test_a_list_is_an_array_for_any(self):
         self.assertEqual(self.db.execute("SELECT 2 = ANY(%s), 2 = ANY(%s)", [[1, 2], [3]]).fetchone(), (True, False))
-        self.assertRaises(psycopg.errors.FeatureNotSupported, self.db.execute, "SELECT 2 = ANY(%b)", [[1, 2]])
+        self.assertEqual(self.db.execute("SELECT 'a,b' = ANY(%b), 2 = ANY(%b)", [["a,b"], [1, None]]).fetchone(), (True, None))
+        self.assertEqual(self.db.execute("SELECT current_schemas(true)", binary=True).fetchone(), (["pg_catalog", "public"],))
+
+    def test_a_cursor_goes_forwards_and_ends_with_its_transaction_unless_it_is_held(self):
+        with self.db.transaction():
+            plain = self.enterContext(self.db.cursor("plain", binary=True))
+            held = self.enterContext(self.db.cursor("held", withhold=True))
+            for cursor in (plain, held):
+                cursor.execute("SELECT n FROM generate_series(1, %s) n ORDER BY 1", [20000])
+                cursor.scroll(9998)
+                self.assertEqual(cursor.fetchmany(2), [(9999,), (10000,)])
+        self.assertRaises(psycopg.errors.InvalidCursorName, plain.fetchone)
+        self.assertRaises(psycopg.errors.FeatureNotSupported, held.scroll, -1)
+        self.assertEqual([len(held.fetchall()), len(held.fetchall())], [10000, 0])
+        self.assertRaises(psycopg.errors.NoActiveSqlTransaction, self.db.execute, "DECLARE c CURSOR FOR SELECT 1")
+        self.db.execute("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; ROLLBACK")
+        self.assertRaises(psycopg.errors.InvalidCursorName, self.db.execute, "FETCH c")
+
+    def test_binary_copy_reads_what_it_writes_and_refuses_what_is_cut_short(self):
+        self.db.execute("CREATE TEMP TABLE twin AS SELECT * FROM calls WHERE false")
+        with self.db.cursor().copy("COPY calls TO STDOUT (FORMAT binary)") as copy:
+            data = b"".join(copy)
+
+        def load(data):
+            with self.db.cursor().copy("COPY twin FROM STDIN (FORMAT binary)") as copy:
+                copy.write(data)
+
+        for damaged in (data[:-5], data[1:], data + data, b""):
+            self.assertRaises(psycopg.errors.BadCopyFileFormat, load, damaged)
+        load(data)
+        self.assertCountEqual(self.db.execute("TABLE twin").fetchall(), self.db.execute("TABLE calls").fetchall())
+
+    def test_a_batch_is_one_transaction(self):
+        self.db.execute("CREATE TEMP TABLE batch (n integer NOT NULL)")
+        insert = lambda values: self.db.cursor().executemany("INSERT INTO batch VALUES (%s)", [[n] for n in values])
+        self.assertRaises(psycopg.errors.NotNullViolation, insert, [1, 2, None])
+        insert([3, 4])
+        self.assertEqual(self.db.execute("SELECT sum(n) FROM batch").fetchone(), (7,))
 
     def test_values_come_back_as_they_went(self):
         values = (True, -7, 2**40, 10**30, Decimal("-0.000123400"), "né'e", date(1999, 12, 31), None)
@@ -83,6 +120,12 @@ class Psycopg(TestCase):
             self.db.execute("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM revenue")
         self.assertEqual(raised.exception.sqlstate, "WI001")
         self.assertIn("DELETE FROM plans", raised.exception.diag.message_hint)
+
+    def test_a_grant_tells_of_a_class_that_singles_rows_out(self):
+        notices = []
+        self.db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        self.db.execute("GRANT SELECT ON revenue TO PUBLIC; REVOKE SELECT ON revenue FROM PUBLIC")
+        self.assertRegex("".join(notices), "^public may not read plans, .*UPDATE plans SET rate.*that$")
 
     def test_a_pipeline(self):
         with self.db.pipeline():

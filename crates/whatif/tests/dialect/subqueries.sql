@@ -33,3 +33,10 @@ SELECT id, n FROM a, LATERAL (SELECT count(*) AS n FROM b WHERE b.k = a.k) q
 SELECT a.id, q.* FROM a LEFT JOIN LATERAL (SELECT id, t FROM b WHERE b.k = a.k ORDER BY 1 DESC, 2 LIMIT 2) q ON true
 SELECT a.id, q.* FROM a CROSS JOIN LATERAL (SELECT x * 2 AS twice, k) q
 SELECT id FROM a WHERE x > (SELECT avg(x) FROM a) AND id = (SELECT id FROM b WHERE id = 2 GROUP BY id)
+
+-- Rows that are not in a subquery, with NULLs on either side; arithmetic in a test of existence
+SELECT id, (k, x) IN (SELECT k, y FROM b), (k, x) NOT IN (SELECT k, y FROM b WHERE k IS NOT NULL) FROM a
+SELECT id FROM a WHERE (id, k, x) NOT IN (SELECT id, k, y FROM b WHERE b.id >= a.id)
+SELECT id, EXISTS (SELECT FROM c WHERE c.k = a.k AND 3 - c.z * a.id < -20) FROM a
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM a other WHERE other.d + INTERVAL '30 days' <= a.d)
+SELECT id FROM a WHERE EXISTS (SELECT FROM c WHERE c.k = a.k AND c.z * 1000000000 < -a.id)

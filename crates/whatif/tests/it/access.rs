@@ -12,13 +12,13 @@ use crate::governing::eventually;
 use crate::http::Http;
 use crate::raw::TIMEOUT;
 
-fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<Connection, String> {
+pub fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<Connection, String> {
     let mut login = Login::default();
     (login.user, login.password) = (user.to_owned(), password.map(str::to_owned));
     Connection::open(&service.addresses()[0], &login, TIMEOUT).map_err(|error| error.to_string())
 }
 
-fn refusal(connection: &mut Connection, sql: &str) -> String {
+pub fn refusal(connection: &mut Connection, sql: &str) -> String {
     connection.run(sql).unwrap().expect_err(sql).code
 }
 
@@ -39,7 +39,7 @@ fn on_loopback_only_the_administrator_needs_no_password() {
 fn an_analyst_can_ask_and_capture_but_not_load_or_drop_what_is_anothers() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER ada WITH PASSWORD 'one' ANALYST").unwrap();
+    administrator.execute("CREATE USER ada WITH PASSWORD 'one' ANALYST IN ROLE pg_read_all_data").unwrap();
     let mut ada = sign_in(&service, "ada", Some("one")).unwrap();
     ada.execute("WHAT IF (UPDATE plans SET rate = 1) SELECT * FROM revenue").unwrap();
     ada.execute("CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls); DROP CAPTURE own")
@@ -110,7 +110,7 @@ fn a_user_cannot_undo_her_own_dropping_by_changing_herself_meanwhile() {
 fn a_user_cannot_raise_her_quotas() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x'; GRANT SELECT ON calls TO ada").unwrap();
     let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
     ada.execute("SET statement_timeout = '1h'; BEGIN").unwrap();
     administrator
@@ -159,6 +159,8 @@ fn guessing_passwords_is_throttled_and_keeps_nobody_else_out() {
     let guesses = (0..200).map(|guess| sign_in(&service, "ada", Some(&guess.to_string())).err().unwrap());
     assert!(guesses.into_iter().any(|error| error.contains("53000")));
     sign_in(&service, "grace", Some("y")).unwrap();
+    (0..300).for_each(|name| drop(sign_in(&service, &name.to_string(), Some("y"))));
+    (0..20).for_each(|_| drop(sign_in(&service, "grace", Some("y")).unwrap()));
 }
 
 #[test]
@@ -184,6 +186,15 @@ fn the_audit_line_names_what_was_read_however_the_text_is_padded() {
     let scenario = "WHAT IF (UPDATE plans SET rate = (SELECT count(*) FROM calls)) SELECT * FROM revenue; SELECT 1";
     service.connect(0).unwrap().execute(scenario).unwrap();
     assert!(service.log().contains(r#""relations":"calls, "#), "{}", service.log_tail());
+    let named = "CREATE SCENARIO s AS (UPDATE plans SET name = 'x'); TABLE s.revenue; SELECT 1";
+    service.connect(0).unwrap().execute(named).unwrap();
+    assert!(service.log().contains(r#""relations":"calls, plans, revenue, s""#), "{}", service.log_tail());
+}
+
+#[test]
+fn pg_stat_activity_keeps_a_leading_comment() {
+    let sql = "/* dashboard 7 */ SELECT query FROM pg_stat_activity";
+    assert_eq!(Service::start(WHATIF, 1).unwrap().connect(0).unwrap().execute(sql).unwrap().scalar(), Some(sql));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 
 use bench::Service;
 
@@ -15,9 +16,15 @@ const SETUP: &str = "
     CREATE CAPTURE revenue AS
     SELECT p.name, sum(c.seconds * p.rate) AS revenue FROM calls c JOIN plans p USING (plan_id) GROUP BY 1 ORDER BY 1
     ALLOW (UPDATE plans SET rate)";
+/// For tools that parse SQL, and so cannot send `WHAT IF`.
+const SCENARIO: &str = "CREATE SCENARIO autumn AS (UPDATE plans SET rate = rate * 2)";
 
 pub fn prepared_service() -> Service {
-    let service = Service::start(WHATIF, 1).unwrap();
+    prepared_cluster(1)
+}
+
+pub fn prepared_cluster(nodes: usize) -> Service {
+    let service = Service::start(WHATIF, nodes).unwrap();
     service.connect(0).unwrap().execute(SETUP).unwrap();
     service
 }
@@ -47,7 +54,57 @@ pub fn output(command: &mut Command) -> String {
 }
 
 pub fn python() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/python/bin/python")
+    installed("python", "python")
+}
+
+/// A program in one of the environments that `make` installs.
+pub fn installed(environment: &str, program: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target").join(environment).join("bin").join(program)
+}
+
+/// Runs a client's checks, and holds its row in `docs/clients.md` to what they print, but for the version.
+/// `WHATIF_BLESS=1` writes the row anew.
+pub fn drive(service: &Service, program: impl AsRef<Path>, arguments: &[&str]) {
+    static PAGE: Mutex<()> = Mutex::new(());
+    service.connect(0).unwrap().execute(SCENARIO).unwrap();
+    let printed = output(client(service, program).args(arguments));
+    let row = printed.lines().last().unwrap();
+    let [_, name, _, checks, _] = row.split('|').collect::<Vec<_>>()[..] else { panic!("{printed}") };
+    let _alone = PAGE.lock();
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/clients.md");
+    let page = std::fs::read_to_string(&path).unwrap();
+    let said = page.lines().find(|line| line.starts_with(&format!("|{name}|"))).expect("the client has a row");
+    if std::env::var_os("WHATIF_BLESS").is_some() {
+        return std::fs::write(path, page.replace(said, row)).unwrap();
+    }
+    assert!(said.ends_with(&format!("|{checks}|")), "docs/clients.md says\n{said}\nbut the checks print\n{row}");
+}
+
+macro_rules! python_clients {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            drive(&prepared_service(), python(), &[concat!("with_", stringify!($name), ".py")]);
+        }
+    )*};
+}
+
+python_clients!(adbc, asyncpg, duckdb, ibis, pandas, pgcli, polars, psql, sqlalchemy);
+
+#[test]
+fn postgres_fdw() {
+    let postgres = oracle::Oracle::start().unwrap();
+    let socket = postgres.socket();
+    let port = socket.extension().unwrap().display();
+    let folder = socket.parent().unwrap().display();
+    let address = format!("host={folder} port={port} user={} dbname=postgres", oracle::SUPERUSER);
+    drive(&prepared_service(), python(), &["with_postgres_fdw.py", &address]);
+}
+
+#[test]
+#[ignore = "`make superset` installs it, and runs this"]
+fn superset() {
+    drive(&prepared_service(), python(), &["with_superset.py", installed("superset", "superset").to_str().unwrap()]);
 }
 
 #[test]
@@ -64,18 +121,9 @@ fn psycopg() {
 }
 
 #[test]
-fn pandas_through_sqlalchemy() {
-    output(client(&prepared_service(), python()).arg("with_pandas.py"));
-}
-
-#[test]
 fn jdbc() {
-    output(client(&prepared_service(), "java").args([
-        "-Duser.timezone=Asia/Tokyo",
-        "-cp",
-        "/usr/share/java/postgresql.jar",
-        "WithJdbc.java",
-    ]));
+    let arguments = ["-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar", "WithJdbc.java"];
+    drive(&prepared_service(), "java", &arguments);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::WHATIF;
 const NODES: usize = 12;
 const ROWS: i64 = 2000;
 /// Only keeps a test that cannot pass from running for ever.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
 
 /// A cluster with a table of the numbers up to `ROWS`, and a capture of their sum whose terms stay in their shards.
 pub fn start(program: &str, nodes: usize) -> Result<Service> {
@@ -75,13 +75,13 @@ pub fn await_health(service: &Service, node: usize) -> Result<()> {
 }
 
 /// The voters, by their place in cluster.json.
-fn voters(service: &Service, node: usize) -> Result<Vec<usize>> {
+pub fn voters(service: &Service, node: usize) -> Result<Vec<usize>> {
     let rows = service.connect(node)?.execute("SELECT sql FROM whatif.nodes WHERE voter")?.rows;
     let addresses = service.addresses();
     Ok((0..addresses.len()).filter(|&node| rows.contains(&vec![Some(addresses[node].clone())])).collect())
 }
 
-fn peer_address(service: &Service, node: usize) -> Result<String> {
+pub fn peer_address(service: &Service, node: usize) -> Result<String> {
     let query = format!("SELECT address FROM whatif.nodes WHERE sql = '{}'", service.addresses()[node]);
     Ok(service.connect(node)?.execute(&query)?.scalar().context("no such node")?.to_owned())
 }
@@ -180,6 +180,27 @@ fn a_paused_node_never_answers_from_a_capture_that_was_replaced_or_dropped() -> 
         service.resume(4)?;
         assert_eq!(factor(&mut sleeper, "total", 0)?, expected);
     }
+    Ok(())
+}
+
+/// The first load is committed, but waits for the paused node. The second finds no file that is new.
+#[test]
+fn a_write_that_finds_its_work_done_waits_until_every_node_knows_of_that() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    fs::write(folder.path().join("rows.csv"), "1\n")?;
+    let path = folder.path().to_string_lossy();
+    let service = Service::start_with_flags(&std::env::temp_dir(), WHATIF, 7, &["--import-folder", &path])?;
+    let (mut first, mut second) = (service.connect(0)?, service.connect(1)?);
+    first.execute("CREATE TABLE inbox (n bigint)")?;
+    await_health(&service, 0)?;
+    let load = format!("COPY inbox FROM '{path}/' (FORMAT csv)");
+    service.pause(6)?;
+    let paused_at = Instant::now();
+    first.send(&load)?;
+    await_answer(&service, 1, "SELECT count(*) FROM inbox", "1")?;
+    second.execute(&load)?;
+    // A lease is renewed with 5.5 s left of it, or on a busy machine a little less.
+    assert!(paused_at.elapsed() > Duration::from_secs(3), "the paused node could still have answered without the row");
     Ok(())
 }
 

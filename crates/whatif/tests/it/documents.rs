@@ -8,7 +8,7 @@ use std::path::Path;
 use bench::Service;
 
 use crate::WHATIF;
-use crate::clients::{client, output, python};
+use crate::clients::{client, drive, installed, output, prepared_cluster, python};
 
 const FENCE: &str = "```";
 const MARK: &str = "=====";
@@ -50,6 +50,18 @@ fn check(page: &str, service: &Service) {
 #[test]
 fn the_reference() {
     check("sql.md", &Service::start(WHATIF, 1).unwrap());
+}
+
+#[test]
+fn the_page_on_access() {
+    check("access.md", &Service::start(WHATIF, 1).unwrap());
+}
+
+#[test]
+fn dbt_and_its_page() {
+    let service = prepared_cluster(3);
+    drive(&service, python(), &["with_dbt.py", installed("dbt", "dbt").to_str().unwrap()]);
+    check("dbt.md", &service);
 }
 
 #[test]

@@ -240,8 +240,32 @@ fn a_sweep_in_one_plan_equals_its_points_asked_one_by_one() {
         ["on", "off"].map(|switch| connection.execute(&format!("SET fast_paths = {switch}; {sql}")).unwrap());
     assert!(quick.equals(&plain, true));
 
-    let metrics = http.get("/metrics").1;
-    let taken =
-        metrics.lines().find_map(|line| line.strip_prefix("whatif_sweeps_in_one_plan_total ")?.parse::<u32>().ok());
-    assert!(taken > Some(40), "{taken:?}");
+    let taken = || {
+        let metrics = http.get("/metrics").1;
+        metrics.lines().find_map(|line| line.strip_prefix("whatif_sweeps_in_one_plan_total ")?.parse::<u32>().ok())
+    };
+    let before = taken();
+    assert!(before > Some(40), "{before:?}");
+
+    // Each point changes few terms, so the corrections of all are made in one pass.
+    connection
+        .execute(
+            "SET merge_limit_terms = 20; SET long_scan_terms = 20;
+             CREATE CAPTURE bills AS
+             SELECT kind, sum(round(greatest(0, seconds - included_seconds / 100) * rate, 2) + monthly_fee) AS billed
+             FROM calls JOIN customers USING (customer_id) LEFT JOIN plans USING (plan_id) GROUP BY 1
+             ALLOW (UPDATE plans SET rate, included_seconds; UPDATE calls SET seconds)",
+        )
+        .unwrap();
+    for scenario in
+        ["UPDATE plans SET rate = rate * 1.5 WHERE plan_id = $n", "UPDATE calls SET seconds = 9000 WHERE call_id = $n"]
+    {
+        for select in ["*", "sum(billed)"] {
+            let sql = format!("WHAT IF ({scenario}) SWEEP $n FROM 0 TO 20 SELECT {select} FROM bills");
+            let [quick, plain] =
+                ["on", "off"].map(|switch| connection.execute(&format!("SET fast_paths = {switch}; {sql}")).unwrap());
+            assert!(quick.equals(&plain, false), "{sql}\n{quick}\n{plain}");
+        }
+    }
+    assert_eq!(taken(), before.map(|before| before + 4));
 }

@@ -335,3 +335,73 @@ fn terms_keep_the_scale_of_each_number() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_ranking_under_new_factors_reads_only_its_best_runs() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.table("rates (k int, rate numeric(6, 2)) DISTRIBUTED REPLICATED", 11, |k| vec![k, k + 1])?;
+    let changes = [
+        "UPDATE rates SET rate = rate * 1.37 + k",
+        "UPDATE rates SET rate = rate - 3",
+        "UPDATE rates SET rate = nullif(rate, 4) / 3",
+        "UPDATE rates SET k = k + 1",
+        "UPDATE rates SET k = k / 2",
+    ];
+    // With inserted facts the runs find their partners by their own key, and without by another column.
+    for allow in ["UPDATE rates SET k, rate; UPDATE f SET x", "UPDATE rates SET k, rate; UPDATE f SET x; INSERT INTO f"]
+    {
+        for order in ["DESC", "ASC"] {
+            let query = format!(
+                "SELECT a, b, sum((x - 100) * rate) FROM f JOIN a USING (a) JOIN rates USING (k)
+                 GROUP BY 1, 2 HAVING sum(x) > 50 ORDER BY 3 {order}, 1, 2 LIMIT 7"
+            );
+            star.capture(&query, allow)?;
+            for statement in changes {
+                assert!(star.is_corrected(&query, statement)?, "{statement} under {allow}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_row_of_a_product_meets_the_stored_inner_results() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT count(*), sum(best) FROM (
+                     SELECT a, min(bill) AS best FROM (
+                         SELECT a, b.b, sum(abs(x - 3 * b.b - m)) AS bill FROM f, b GROUP BY 1, 2) offers
+                     GROUP BY 1) advice";
+    star.capture(query, "UPDATE b SET m; INSERT INTO b")?;
+    assert!(star.is_corrected(query, "INSERT INTO b VALUES (200, -130)")?);
+    // Some lose their least bill, and the next is not stored.
+    star.ask(query, "UPDATE b SET m = 900 WHERE b = 170").map(drop)
+}
+
+#[test]
+fn columns_that_only_statements_read_stay_in_the_tables_own_files() -> Result<()> {
+    for nodes in [1, 3] {
+        let mut star = Star::on(nodes)?;
+        let unread = Vec::from_iter((0..40).map(|column| format!("u{column} int"))).join(", ");
+        let row =
+            |id| [vec![id, id % 200, id % 5], Vec::from_iter((0..41).map(|at| scattered(id, at, 30_000)))].concat();
+        star.table(&format!("wide (id int, b int, kind int, x int, {unread}) DISTRIBUTED BY (id)"), FACTS, row)?;
+        let query = "SELECT m, sum(x) FROM wide JOIN b USING (b) GROUP BY 1";
+        star.client.execute("SET shrink_thresholds = 10")?;
+        star.capture(query, "DELETE FROM wide; UPDATE wide SET x; UPDATE b SET m")?;
+        let bytes: u64 =
+            star.client.execute("SELECT bytes FROM whatif.captures")?.scalar().context("no capture")?.parse()?;
+        assert!(bytes < 30 * FACTS, "{bytes}");
+
+        assert!(star.ask(query, "DELETE FROM wide WHERE id = 7 OR kind = 3")?.contains("level 1,"));
+        let any_column = Vec::from_iter((0..40).map(|column| format!("u{column} < 300"))).join(" OR ");
+        let statements = format!("UPDATE wide SET x = 0 WHERE {any_column}; UPDATE b SET m = 1 WHERE b < 50");
+        assert!(star.ask(query, &statements)?.contains("the tables' own files"));
+        star.client.execute("INSERT INTO wide SELECT * FROM wide WHERE id < 100; REFRESH CAPTURE c")?;
+        star.ask(query, &statements)?;
+        let scenario = format!("WHAT IF ({statements}) SELECT * FROM c");
+        let before = star.client.execute(&scenario)?;
+        star.client.execute("DROP TABLE wide, b")?;
+        assert!(star.client.execute(&scenario)?.equals(&before, false));
+    }
+    Ok(())
+}

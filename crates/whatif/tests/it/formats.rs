@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
+use crate::access::sign_in;
 use crate::cluster::{await_health, capture, factors, start, under_load};
 
 const CONTENT: [&str; 9] = [
@@ -26,7 +27,7 @@ const CONTENT: [&str; 9] = [
     "CREATE CAPTURE longest AS SELECT id, seconds FROM calls WHERE seconds > 0 ORDER BY 2 DESC LIMIT 2
      ALLOW (UPDATE calls SET seconds)",
     "CREATE SCENARIO autumn AS (UPDATE plans SET rate = rate * 2)",
-    "CREATE USER ada PASSWORD 'a long phrase'",
+    "CREATE USER ada PASSWORD 'a long phrase' IN ROLE pg_read_all_data, pg_capture_anywhere",
 ];
 
 /// Each with the first two columns of its answer.
@@ -79,6 +80,11 @@ fn a_data_folder_of_every_format_opens() -> Result<()> {
         for (question, expected) in QUESTIONS {
             assert_eq!(answer(&mut client, question)?, expected, "format {version}: {question}");
         }
+        let mut ada = sign_in(&service, "ada", Some("a long phrase")).map_err(anyhow::Error::msg)?;
+        for (question, expected) in QUESTIONS {
+            assert_eq!(answer(&mut ada, question)?, expected, "format {version}, as an analyst: {question}");
+        }
+        ada.execute("CREATE CAPTURE public.own AS SELECT count(*) FROM calls")?;
         client.execute("INSERT INTO calls VALUES (6, 1, '2026-03-01', 160, true); ALTER USER ada ADMINISTRATOR")?;
         assert_eq!(answer(&mut client, QUESTIONS[0].0)?, "6|310");
     }

@@ -5,13 +5,13 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bench::Service;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
 use crate::WHATIF;
-use crate::cluster::{await_answer, await_health, capture, factors, fill};
+use crate::cluster::{await_answer, await_health, capture, factors, fill, under_load};
 
 const MIB: u64 = 1 << 20;
 /// Only what is used of it takes memory.
@@ -63,6 +63,11 @@ fn as_root(words: &[&str], folder: &Path) -> Result<()> {
     Ok(())
 }
 
+fn is_logged(service: &Service, words: &str) -> Result<bool> {
+    let logs = (0..service.node_count()).map(|node| std::fs::read(service.data(node).with_extension("log")));
+    Ok(logs.collect::<Result<Vec<_>, _>>()?.iter().any(|log| String::from_utf8_lossy(log).contains(words)))
+}
+
 fn loads_stop_at_the_reserve_and_a_drop_makes_room(nodes: usize) -> Result<()> {
     let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
     let service = fill(Service::start_in(disk.0.path(), WHATIF, nodes)?)?;
@@ -110,6 +115,47 @@ fn a_lone_node_keeps_a_reserve() -> Result<()> {
 #[test]
 fn a_cluster_keeps_a_reserve() -> Result<()> {
     loads_stop_at_the_reserve_and_a_drop_makes_room(5)
+}
+
+/// The catalog is busy, and the disk has so much free that the nodes expect nothing.
+fn a_disk_that_is_filled_at_once_costs_no_read_and_no_drop(nodes: usize) -> Result<()> {
+    let Some(disk) = Disk::mount(2 * AMPLE_BYTES)? else { return Ok(()) };
+    let mut service = fill(Service::start_in(disk.0.path(), WHATIF, nodes)?)?;
+    let mut client = service.connect(0)?;
+    (0..20).try_for_each(|table| client.execute(&format!("CREATE TABLE doomed_{table} (n bigint)")).map(drop))?;
+    await_health(&service, 0)?;
+    under_load(&mut service, &[nodes - 1], |_| {
+        ensure!((0..100).any(|_| disk.fill().is_ok()));
+        (0..20).try_for_each(|table| client.execute(&format!("DROP TABLE doomed_{table}")).map(drop))
+    })?;
+    assert!(nodes == 1 || !is_logged(&service, "voter has exited")?);
+    Ok(())
+}
+
+#[test]
+fn a_lone_node_outlives_a_disk_that_is_filled_at_once() -> Result<()> {
+    a_disk_that_is_filled_at_once_costs_no_read_and_no_drop(1)
+}
+
+#[test]
+fn no_voter_exits_when_every_disk_is_filled_at_once() -> Result<()> {
+    a_disk_that_is_filled_at_once_costs_no_read_and_no_drop(5)
+}
+
+/// A voter still needs a block now and then, for a snapshot. A signal stands in for that.
+#[test]
+fn a_voter_that_exits_on_a_full_disk_starts_again_in_its_place() -> Result<()> {
+    let Some(disk) = Disk::mount(SHORT_BYTES)? else { return Ok(()) };
+    let service = fill(Service::start_in(disk.0.path(), WHATIF, 5)?)?;
+    await_health(&service, 0)?;
+    ensure!((0..100).any(|_| disk.fill().is_ok()));
+    let node = service.process_status(1, "Pid").context("the node runs")?;
+    ensure!(Command::new("pkill").args(["-KILL", "-P", &node.to_string()]).status()?.success());
+    service.connect(0)?.execute("DROP CAPTURE total")?;
+    await_health(&service, 0)?;
+    assert!(is_logged(&service, "which starts again")?);
+    assert!(!is_logged(&service, "removing a member")?);
+    Ok(())
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bench::Campaign;
-use bench::fuzz::{self, Options, Step, Verdict, WAYS};
+use bench::fuzz::{self, Options, REFRESH_WAYS, Step, Verdict, WAYS};
 
 use crate::WHATIF;
 
@@ -18,7 +18,8 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, with_
     assert_eq!(report.differences(), 0, "{report}");
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
     assert!(!with_changes || changes >= report.cases, "too few changes were made:\n{report}");
-    assert!(WAYS.iter().all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
+    let mut ways = WAYS.iter().chain(REFRESH_WAYS.iter().filter(|_| with_changes));
+    assert!(ways.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
 
 #[test]

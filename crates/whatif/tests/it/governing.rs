@@ -113,8 +113,9 @@ fn the_largest_statement_fails_and_the_node_stays_within_its_memory() {
 #[test]
 fn a_timeout_frees_the_cores_wherever_the_statement_is() {
     let service = larkspur(3);
-    let in_catalog =
-        "SELECT sum(a.oid + b.oid + c.oid + d.oid + e.oid) FROM pg_type a, pg_type b, pg_type c, pg_type d, pg_type e";
+    // It keeps no row, or it would run out of memory at about the same time.
+    let in_catalog = "SELECT count(*) FROM pg_type a, pg_type b, pg_type c, pg_type d, pg_type e
+        WHERE a.oid + b.oid + c.oid + d.oid + e.oid < 0";
     let on_shards =
         "SELECT count(*) FROM calls WHERE translate(repeat('a', 1000) || call_id, repeat('b', 10000000), 'c') = ''";
     for sql in
@@ -159,4 +160,20 @@ fn a_capture_cannot_have_a_huge_definition() {
     let service = larkspur(1);
     assert_eq!(refusal(start(&service, 0, &hostile::LARGE_MANIFEST)), "53400");
     assert_eq!(scalar(&mut connect(&service, 0), "SELECT state FROM whatif.captures WHERE name = 'padded'"), "failed");
+}
+
+#[test]
+fn cursors_that_nobody_reads_give_their_memory_back() {
+    let service = larkspur(1);
+    let mut forgetful = connect(&service, 0);
+    let sorted = "SELECT repeat('x', 100) || call_id FROM calls ORDER BY 1";
+    let mut declare =
+        |number| forgetful.run(&format!("DECLARE c{number} CURSOR WITH HOLD FOR {sorted}; FETCH c{number}"));
+    // Until there is no room for one more, or the first have already been swept.
+    (0..20).take_while(|number| declare(*number).unwrap().is_ok()).for_each(drop);
+    let mut other = connect(&service, 0);
+    eventually("there is room", || {
+        other.run(&format!("SELECT count(*) FROM ({sorted} OFFSET 1) rows")).unwrap().is_ok()
+    });
+    assert_eq!(forgetful.run("FETCH ALL c0").unwrap().unwrap_err().code, "53200");
 }

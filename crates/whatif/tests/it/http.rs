@@ -1,11 +1,12 @@
 //! The HTTP API, on loopback. `access.rs` has it behind TLS.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 
 use bench::Service;
 use serde_json::{Value, json};
 
+use crate::WHATIF;
 use crate::clients::{client, output, prepared_service, python};
 
 pub struct Http {
@@ -45,6 +46,15 @@ impl Http {
 }
 
 #[test]
+fn the_metrics_tell_how_far_behind_each_capture_is() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    assert!(http.get("/metrics").1.contains("whatif_capture_behind_seconds{capture=\"revenue\"} 0\n"));
+    http.sql(json!({ "sql": "INSERT INTO plans SELECT * FROM plans LIMIT 1" }));
+    assert!(http.get("/metrics").1.contains("whatif_capture_behind_rows{capture=\"revenue\"} 1\n"));
+}
+
+#[test]
 fn statements_run_and_numbers_come_back_as_text() {
     let mut service = prepared_service();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
@@ -70,14 +80,31 @@ fn another_site_cannot_use_the_administrators_browser() {
 }
 
 #[test]
-fn the_workbench_in_a_browser() {
+fn a_body_is_loaded_whole_or_not_at_all() {
     let mut service = prepared_service();
-    // Its sums have more digits than a float.
-    let capture = "CREATE CAPTURE usage AS
-        SELECT p.name, date_trunc('month', c.started_at)::date AS month,
-               sum((c.seconds * 1e18 + 1) * p.rate) AS revenue
-        FROM calls c JOIN plans p USING (plan_id) GROUP BY 1, 2 ALLOW (UPDATE plans SET rate BY (name); WHY NOT)";
-    service.connect(0).unwrap().execute(capture).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let head = |content_type: &str| {
+        let sql = "CREATE+TABLE+t+(a+int);COPY+t+FROM+STDIN";
+        format!("POST /api/copy?sql={sql} HTTP/1.1\r\nHost: localhost\r\nContent-Type: {content_type}")
+    };
+    let bytes = head("application/octet-stream");
+    assert_eq!(http.request(&head("text/plain"), "1\n").0, 400);
+    assert_eq!(http.request(&bytes, "1\nx\n").0, 400);
+
+    let mut broken = TcpStream::connect(&http.address).unwrap();
+    write!(broken, "{bytes}\r\nContent-Length: 9\r\n\r\n1\n").unwrap();
+    broken.shutdown(Shutdown::Write).unwrap();
+    broken.read_to_end(&mut vec![]).ok();
+    assert_eq!(http.sql(json!({ "sql": "SELECT * FROM t" })).1["error"]["code"], "42P01");
+
+    let (status, response) = http.request(&bytes, "1\n2\n");
+    assert!(status == 200 && response.contains("COPY 2"), "{response}");
+    assert_eq!(http.sql(json!({ "sql": "SELECT sum(a) FROM t" })).1["results"][0]["rows"], json!([["3"]]));
+}
+
+#[test]
+fn the_workbench_in_a_browser() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
     output(client(&service, python()).args(["workbench.py", &http.address]));
 }

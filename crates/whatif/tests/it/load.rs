@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bench::load::{self, Options, Pattern, Target};
 use bench::{Login, Service};
-use larkspur::Generator;
+use larkspur::{Generator, Workload};
 
 use crate::WHATIF;
 
 fn set_up(service: &Service, pattern: Pattern) -> (Target, Options) {
     let target = Target::new(service.addresses(), Login::default()).unwrap();
     let options = Options {
+        workload: Workload::larkspur(),
         generator: Generator::new(50_000, 1),
         copies: 2,
         pattern,
@@ -21,7 +22,7 @@ fn set_up(service: &Service, pattern: Pattern) -> (Target, Options) {
         seed: 1,
     };
     load::fill_tables(&target, &options.generator, drop).unwrap();
-    load::capture_all(&target, options.copies, &[], drop).unwrap();
+    load::capture_all(&target, &options.workload, options.copies, &[], drop).unwrap();
     (target, options)
 }
 

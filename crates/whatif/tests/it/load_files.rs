@@ -44,6 +44,11 @@ fn copy(folder: &std::path::Path) -> String {
     format!("COPY items FROM '{}' (FORMAT csv)", folder.display())
 }
 
+/// Loads all files, however often they were loaded before.
+fn copy_again(folder: &std::path::Path) -> String {
+    copy(folder).replace("FORMAT csv", "FORMAT csv, FORCE")
+}
+
 fn number(service: &Service, query: &str) -> Result<u64> {
     Ok(service.connect(0)?.execute(query)?.scalar().expect("one value").parse()?)
 }
@@ -73,7 +78,7 @@ fn a_shard_gets_one_file_from_all_readers_and_heavy_keys_are_split() -> Result<(
     assert_loaded(&service, 1)?;
 
     fs::write(folder.join("bad.csv"), "1,2,three\nfour,5,six\n")?;
-    let failure = service.connect(0)?.run(&copy(&folder))?.unwrap_err();
+    let failure = service.connect(0)?.run(&copy_again(&folder))?.unwrap_err();
     assert!(failure.code == "22P02" && failure.message.contains("bad.csv"), "{failure:?}");
     assert_eq!(fact("rows")?, ROWS);
     Ok(())
@@ -81,13 +86,24 @@ fn a_shard_gets_one_file_from_all_readers_and_heavy_keys_are_split() -> Result<(
 
 #[test]
 fn no_row_is_lost_or_doubled_when_nodes_are_killed_and_paused() -> Result<()> {
+    load_under_faults(1)
+}
+
+#[test]
+fn nor_in_two_hops() -> Result<()> {
+    load_under_faults(2)
+}
+
+fn load_under_faults(hops: u32) -> Result<()> {
     let (mut service, folder) = start(NODES)?;
     let mut client = service.connect(0)?;
+    client.execute(&format!("SET exchange_hops = {hops}"))?;
     let delays_ms = [30, 150, 400, 900];
     for (turn, delay_ms) in delays_ms.into_iter().enumerate() {
         let victim = NODES - 1 - turn;
+        let statement = if turn == 0 { copy(&folder) } else { copy_again(&folder) };
         std::thread::scope(|scope| {
-            let loading = scope.spawn(|| client.execute(&copy(&folder)));
+            let loading = scope.spawn(|| client.execute(&statement));
             std::thread::sleep(Duration::from_millis(delay_ms));
             if turn % 2 == 0 { service.kill(victim) } else { service.pause(victim) }?;
             loading.join().expect("it does not panic")
@@ -95,14 +111,21 @@ fn no_row_is_lost_or_doubled_when_nodes_are_killed_and_paused() -> Result<()> {
         service.restart(victim)?;
         await_health(&service, victim)?;
     }
+    // All the files are known by now, so this adds nothing.
+    client.execute(&copy(&folder))?;
     assert_loaded(&service, delays_ms.len() as u64)
 }
 
 #[test]
 fn files_that_only_one_node_may_read_are_loaded_by_it() -> Result<()> {
     let (service, folder) = start(1)?;
-    service.connect(0)?.execute(&copy(&folder))?;
-    assert_loaded(&service, 1)
+    let mut client = service.connect(0)?;
+    for hops in [1, 2] {
+        client.execute(&format!("SET exchange_hops = {hops}"))?;
+        client.execute(&copy_again(&folder))?;
+    }
+    assert!(number(&service, "SELECT segments FROM whatif.tables WHERE name = 'items'")? <= 4 * SHARDS);
+    assert_loaded(&service, 2)
 }
 
 #[test]
@@ -112,4 +135,40 @@ fn a_full_disk_does_not_stop_a_load() -> Result<()> {
     service.connect(NODES - 1)?;
     service.connect(0)?.execute(&copy(&folder))?;
     assert_loaded(&service, 1)
+}
+
+#[test]
+fn the_rows_of_a_large_query_go_straight_to_their_shards() -> Result<()> {
+    let (service, folder) = start(NODES)?;
+    let mut client = service.connect(0)?;
+    client.execute(&copy(&folder))?;
+    client.execute("CREATE TABLE by_number DISTRIBUTED BY (n) AS SELECT note, n, key FROM items")?;
+    client.execute("SET exchange_hops = 2")?;
+    client.execute("SET gather_limit_rows = 100")?;
+    client.execute("INSERT INTO items SELECT n, a.key, b.note FROM by_number a JOIN items b USING (n)")?;
+    assert!(number(&service, "SELECT segments FROM whatif.tables WHERE name = 'by_number'")? <= 2 * SHARDS);
+    assert_loaded(&service, 2)
+}
+
+/// A paused node closes no connection, so the tasks of the queries that it leads hear nothing of their end.
+#[test]
+fn the_tasks_of_a_query_that_was_given_up_hold_up_no_other() -> Result<()> {
+    let (mut service, folder) = start(0)?;
+    for node in 0..NODES {
+        // So little memory is enough for one core, and so for one reader.
+        service.restart_with_flags(node, &["--import-folder", &folder.to_string_lossy(), "--memory-mib", "512"])?;
+        await_health(&service, node)?;
+    }
+    let mut client = service.connect(0)?;
+    client.execute("SET exchange_hops = 2")?;
+    client.execute("SET statement_timeout = '100s'")?;
+    for victim in [3, 4] {
+        std::thread::scope(|scope| {
+            let loading = scope.spawn(|| client.execute(&copy_again(&folder)));
+            std::thread::sleep(Duration::from_millis(200));
+            service.pause(victim)?;
+            loading.join().expect("it does not panic")
+        })?;
+    }
+    assert_loaded(&service, 2)
 }

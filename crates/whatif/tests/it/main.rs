@@ -1,10 +1,14 @@
 //! Tests of the built program, from outside.
 
 mod access;
+mod backups;
+mod catalog;
+mod certificates;
 mod clients;
 mod cluster;
 mod demo;
 mod dialect;
+mod disasters;
 mod documents;
 mod existence;
 mod explore;
@@ -16,6 +20,7 @@ mod golden;
 mod governing;
 mod hostile;
 mod http;
+mod lakes;
 mod load;
 mod load_files;
 mod operations;
@@ -23,6 +28,8 @@ mod protocol;
 mod provisioning;
 mod pruning;
 mod raw;
+mod refresh;
+mod rights;
 mod shuffle;
 mod tpch;
 mod why_not;

@@ -29,9 +29,11 @@ fn start() -> Service {
     service
 }
 
+/// The shuffles of every other node make two hops.
 fn connect(service: &Service, node: usize) -> Connection {
     let mut client = service.connect(node).unwrap();
     client.execute("SET gather_limit_rows = 100").unwrap();
+    client.execute(&format!("SET exchange_hops = {}", 1 + node % 2)).unwrap();
     client
 }
 
@@ -115,7 +117,7 @@ fn a_capture_that_shuffles_answers_scenarios() {
 }
 
 #[test]
-fn a_gather_stands_in_for_a_scenario_whose_shuffle_cannot_be_staged() {
+fn a_scenario_that_shuffles_needs_no_room_on_a_disk() {
     let mut service = start();
     let mut client = connect(&service, 0);
     client.execute("SET merge_limit_terms = 0").unwrap();

@@ -7,8 +7,17 @@ use crate::WHATIF;
 
 #[test]
 fn explanations_are_those_of_brute_force() {
-    let campaign = Campaign { binary: WHATIF.into(), nodes: 1, threads: 4, seeds: 0..150 };
-    let tally = why_not::run(&campaign, |seed, script| {
+    agrees_with_brute_force(0..150, false);
+}
+
+#[test]
+fn explanations_are_the_same_after_a_refresh() {
+    agrees_with_brute_force(150..250, true);
+}
+
+fn agrees_with_brute_force(seeds: std::ops::Range<u64>, with_changes: bool) {
+    let campaign = Campaign { binary: WHATIF.into(), nodes: 1, threads: 4, seeds };
+    let tally = why_not::run(&campaign, with_changes, |seed, script| {
         println!("seed {seed}:\n{script}");
         Ok(())
     });

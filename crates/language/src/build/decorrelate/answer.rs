@@ -10,6 +10,8 @@ use crate::build::expr::{any_value, bigint, boolean_call, is_null, not, size, sp
 
 /// An expression is no longer written into those above it once they have this many nodes.
 const MAX_INLINED_NODES: usize = 200;
+/// A row of more columns is compared with every row of a subquery. Each one doubles the joins that avoid that.
+const MAX_PAIRS_SPLIT: usize = 3;
 
 /// What is asked of a subquery's rows.
 #[derive(Clone)]
@@ -125,11 +127,14 @@ impl Decorrelator<'_> {
 
     /// Whether the comparison is NULL for any of the rows.
     fn is_ever_null(&mut self, plan: &mut Plan, rows: &Plan, comparison: &Expr) -> Result<Expr> {
-        let (copy, mut comparison) = (self.builder.copy_plan(rows)?, self.builder.copy_expr(comparison)?);
-        substitute(
-            &mut comparison,
-            &rows.columns().into_iter().zip(copy.columns().into_iter().map(Expr::from)).collect(),
-        );
+        if let Some(cases) = ways_to_be_null(comparison) {
+            let mark = |case: Expr| {
+                let (copy, case) = self.copied(rows, &case)?;
+                self.mark(plan, copy, case)
+            };
+            return cases.into_iter().map(mark).collect::<Result<Vec<_>>>().map(Expr::any);
+        }
+        let (copy, comparison) = self.copied(rows, comparison)?;
         let (value, member) = match comparison {
             Expr::Call { function, args, .. } if function.is_comparison() => (args[0].clone(), args[1].clone()),
             of_rows => return self.mark(plan, copy, is_null(of_rows)),
@@ -139,6 +144,14 @@ impl Decorrelator<'_> {
         let counts = self.summarize(plan, copy, vec![Aggregate::count_rows(), members])?;
         let any = boolean_call(Function::Greater, vec![counts[0].clone(), bigint(0)]);
         Ok(Expr::any([boolean_call(Function::Greater, counts), Expr::all([any, is_null(value)])]))
+    }
+
+    /// A copy of the rows, and of an expression over them.
+    fn copied(&mut self, rows: &Plan, expr: &Expr) -> Result<(Plan, Expr)> {
+        let copy = self.builder.copy_plan(rows)?;
+        let mut expr = self.builder.copy_expr(expr)?;
+        substitute(&mut expr, &rows.columns().into_iter().zip(copy.columns().into_iter().map(Expr::from)).collect());
+        Ok((copy, expr))
     }
 
     /// For each row of `plan`, the aggregates of the `rows` that the subquery has for it.
@@ -154,6 +167,22 @@ impl Decorrelator<'_> {
         *plan = plan.take().join(kind, rows.aggregate(keys, aggregates), on);
         Ok(results)
     }
+}
+
+/// For `(a, b) = (x, y)`: conditions of which one holds exactly if it is NULL. Each says which pairs have a NULL and
+/// that the others are equal, so it has keys to hash on, which the whole has not.
+fn ways_to_be_null(comparison: &Expr) -> Option<Vec<Expr>> {
+    let Expr::Call { function: Function::And, args: pairs, .. } = comparison else { return None };
+    let is_equality = |pair: &Expr| matches!(pair, Expr::Call { function: Function::Equal, .. });
+    if pairs.len() > MAX_PAIRS_SPLIT || !pairs.iter().all(is_equality) || comparison.can_fail() {
+        return None;
+    }
+    let has_null = |pair: &Expr| Expr::any(pair.args().iter().cloned().map(is_null));
+    let way = |with_null: usize| {
+        let test = |(at, pair): (usize, &Expr)| if with_null >> at & 1 == 1 { has_null(pair) } else { pair.clone() };
+        Expr::all(pairs.iter().enumerate().map(test))
+    };
+    Some((1..1 << pairs.len()).map(way).collect())
 }
 
 /// An aggregate's column after a left join, with the value that it has for no rows where nothing matched.

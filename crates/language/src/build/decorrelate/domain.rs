@@ -25,19 +25,16 @@ impl CorrelationDomain {
 
     /// The conditions that match an outer row with the rows that were computed for it.
     pub fn matches(&self, keys: &[Column]) -> Result<Vec<Expr>> {
-        identical(&self.outer, keys)
+        Ok(identical(&self.outer, keys))
     }
 }
 
 /// 1.0 and 1.00 are equal, but a subquery may tell them apart, and both may be in the domain.
-fn identity(column: &Column) -> Result<Expr> {
-    Expr::from(*column).cast(if column.ty.has_synonyms() { Type::Text } else { column.ty })
-}
-
-fn identical(left: &[Column], right: &[Column]) -> Result<Vec<Expr>> {
+fn identical(left: &[Column], right: &[Column]) -> Vec<Expr> {
+    let spelled = |column: &Column| Expr::from(*column).spelled();
     left.iter()
         .zip(right)
-        .map(|(left, right)| Ok(boolean_call(Function::Same, vec![identity(left)?, identity(right)?])))
+        .map(|(left, right)| boolean_call(Function::Same, vec![spelled(left), spelled(right)]))
         .collect()
 }
 
@@ -135,7 +132,7 @@ impl Decorrelator<'_> {
             grouped.push((partial, aggregate));
         }
         let (values, keys) = self.domain_values(domain)?;
-        let on = identical(&keys, &found)?;
+        let on = identical(&keys, &found);
         let joined = values.join(JoinKind::Left, input.aggregate(found, grouped), on);
         Ok((results.into_iter().fold(joined, |plan, (column, value)| plan.extend(column, value)), keys))
     }
@@ -158,7 +155,7 @@ impl Decorrelator<'_> {
             return Ok((left.join(kind, right, on), keys));
         }
         let right_keys = self.push_in_place(domain, &mut right)?;
-        on.splice(..0, identical(&keys, &right_keys)?);
+        on.splice(..0, identical(&keys, &right_keys));
         let mut plan = left.join(kind, right, on);
         if kind == JoinKind::Full {
             for (key, right_key) in keys.iter_mut().zip(right_keys) {
@@ -171,7 +168,7 @@ impl Decorrelator<'_> {
 
     /// Keeps the rows of each value of the domain in partitions of their own.
     fn partition_by(&mut self, keys: &[Column], input: &mut Plan, window: &mut Window) -> Result<()> {
-        let identities = keys.iter().map(identity).collect::<Result<_>>()?;
+        let identities = keys.iter().map(|key| Expr::from(*key).spelled()).collect();
         window.partition.extend(self.builder.materialize(input, identities));
         Ok(())
     }

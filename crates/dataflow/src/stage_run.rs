@@ -1,0 +1,522 @@
+//! One execution of one stage, on this node. A "run" in this file is such an execution, over some of the shards, and not
+//! a run of terms.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
+use arrow::array::RecordBatch;
+use cluster::{LatencyClass, Shard};
+use exact::{Error, Result, Type, Value, Vector};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tables::{Format, Found, Relation, from_cluster, hashes_of};
+use term_executor::{Answer, Batch, Limits, Outcome, Remainder, SourcePiece, Trace};
+
+use crate::budget::Held;
+use crate::input::{Input, Inputs, batch_of, statistics};
+use crate::node::{Batches, Dataflow};
+use crate::pools::{Permit, Priority, PriorityPool};
+use crate::scratch::{ExchangeId, Rows, Slot};
+use crate::table_file::TableFile;
+use crate::wire::{SentRows, compacted, from_arrow, to_arrow};
+
+/// How many rows each executor gets through on one node in about ten milliseconds.
+const INTERACTIVE_TERMS: u64 = 500_000;
+const INTERACTIVE_TABLE_ROWS: u64 = 50_000;
+/// However far the thresholds shrink, the term executor has this much memory. Most plans over tiny tables then fit it.
+const JOB_BYTES_MIN: usize = 8 << 10;
+const BATCH_ROWS: usize = 8192;
+/// How many segments are fetched or verified at once.
+const OPENING: usize = 8;
+
+/// Which executor a stage is given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Executor {
+    /// DataFusion. It reads anything, and spills.
+    Tables,
+    /// [`term_executor`]. It leaves to the other a stage that it cannot read, and operators that it declines.
+    Terms,
+}
+
+#[derive(Clone)]
+pub(crate) struct StageRun {
+    pub dataflow: Dataflow,
+    pub plan: Arc<Plan>,
+    /// Only those that the plan reads.
+    pub inputs: Arc<Inputs>,
+    pub executor: Executor,
+    pub priority: Priority,
+    /// Whether the table executor may use several cores for one run.
+    is_parallel: bool,
+}
+
+/// A source's rows, within an executor's reach.
+enum Opened {
+    Parts(Vec<SourcePiece>),
+    Parquet(Vec<table_executor::TableFile>),
+    Scan(table_executor::Scan),
+}
+
+type AllOpened = BTreeMap<Source, Opened>;
+
+pub(crate) enum Started {
+    Terms(Answer),
+    /// Does nothing until it is polled.
+    Tables(table_executor::Batches),
+    /// Likewise, for the operators that the term executor has declined.
+    Remainder(table_executor::Batches, Trace),
+}
+
+impl StageRun {
+    pub fn new(dataflow: Dataflow, plan: Plan, inputs: &Inputs, executor: Executor) -> StageRun {
+        let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
+        let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
+        let priority = priority(&plan, &inputs, executor, &dataflow);
+        StageRun { dataflow, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority, is_parallel: false }
+    }
+
+    /// The same step, for work that no analyst waits for.
+    pub fn in_background(self) -> StageRun {
+        StageRun { priority: Priority::Bulk, ..self }
+    }
+
+    pub fn latency(&self) -> LatencyClass {
+        if self.priority == Priority::Bulk { LatencyClass::Batch } else { LatencyClass::Interactive }
+    }
+
+    pub fn pool(&self) -> &PriorityPool {
+        self.dataflow.node.pools.of(self.priority)
+    }
+
+    /// The pool for the table executor. It is slower than the term executor, so the same rows may get a lower priority.
+    fn table_pool(&self) -> &PriorityPool {
+        let priority = priority(&self.plan, &self.inputs, Executor::Tables, &self.dataflow);
+        self.dataflow.node.pools.of(self.priority.max(priority))
+    }
+
+    /// The same step, for rows whose order does not matter. Its runs on a node then share out all the cores.
+    pub fn on_all_cores(self) -> StageRun {
+        StageRun { is_parallel: true, ..self }
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.plan.columns().iter().map(|column| column.ty).collect()
+    }
+
+    /// All its rows. There are no `shards` for a stage that runs once.
+    pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
+        // Bulk work is little enough at a time, and must not keep room from scenarios while it waits for a core.
+        let read = if self.priority == Priority::Bulk { vec![] } else { self.sharded_terms(shards) };
+        let _room = self.dataflow.node.open_terms.room_for(&read).await?;
+        let mut held = self.dataflow.node.transit.hold();
+        let (mut batches, trace) = match self.start(shards, None).await? {
+            Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
+            Started::Tables(batches) => (batches, None),
+            Started::Remainder(batches, trace) => (batches, Some(trace)),
+        };
+        let types = self.types();
+        let collecting = async move {
+            while let Some(batch) = batches.try_next().await? {
+                let column = |(array, ty): (_, &Type)| Vector::from_arrow(&compacted(array), *ty);
+                let columns = batch.columns().iter().zip(&types).map(column).collect();
+                held.push(Batch { rows: batch.num_rows(), columns })?;
+            }
+            Ok((held, trace))
+        };
+        let pool = self.table_pool();
+        let _permit = pool.permit(self.waits_for_others()).await?;
+        pool.spawn(collecting).await
+    }
+
+    /// The segments of terms that it reads of these shards.
+    fn sharded_terms(&self, shards: &[Shard]) -> Vec<cluster::Segment> {
+        let relations = self.inputs.values().filter_map(Input::relation);
+        let terms = relations.filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
+        Vec::from_iter(terms.flat_map(|terms| terms.files_for(shards)).map(|file| file.segment))
+    }
+
+    /// The rows of a stage that runs once, as they come.
+    pub async fn stream(&self) -> Result<(Batches, Option<Trace>)> {
+        match self.start(&[], None).await? {
+            Started::Terms(answer) => {
+                // The rows count against the budget for as long as the client takes to read them.
+                let mut held = self.dataflow.node.transit.hold();
+                held.push(answer.batch.clone())?;
+                Ok((slices(answer.batch).inspect(move |_| _ = &held).boxed(), Some(answer.trace)))
+            }
+            started => {
+                let trace = if let Started::Remainder(_, trace) = &started { Some(trace.clone()) } else { None };
+                let pool = self.table_pool();
+                let open = pool.stream_permit().await?;
+                let batches = self.batches(started).inspect(move |_| _ = &open).boxed();
+                Ok((pool.stream(pool.permit(self.waits_for_others()).await?, batches), trace))
+            }
+        }
+    }
+
+    pub fn batches(&self, started: Started) -> Batches {
+        let types = self.types();
+        match started {
+            Started::Terms(answer) => slices(answer.batch),
+            Started::Tables(batches) | Started::Remainder(batches, _) => {
+                batches.map_ok(move |batch| from_arrow(&batch, &types)).boxed()
+            }
+        }
+    }
+
+    /// Both executors prepare the replicated inputs anew for each run, so they get as few runs as will fill the cores.
+    /// The term executor needs a run for each core, and so does the table executor where rows are to keep their order.
+    fn shards_a_run(&self, shards: usize) -> usize {
+        match (self.executor, self.priority) {
+            (_, Priority::Interactive) => shards.max(1),
+            _ if self.reads_terms_anew(shards) => 1,
+            // One run decodes a lake's files on one core.
+            _ if self.inputs.values().filter_map(Input::relation).any(|it| it.format == Format::External) => {
+                shards.div_ceil(self.dataflow.node.cores).max(1)
+            }
+            (Executor::Terms, _) if !self.is_better_by_shard(shards) => {
+                shards.div_ceil(self.dataflow.node.cores).max(1)
+            }
+            (Executor::Tables, _) if self.is_parallel && !self.is_better_by_shard(shards) => shards.max(1),
+            _ => 1,
+        }
+    }
+
+    /// How the table executor is to run these shards.
+    fn options(&self, shards: &[Shard]) -> table_executor::Options {
+        let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
+        let shards_here = (cluster.shard_count() as usize).div_ceil(cluster.node_count().max(1));
+        let runs_at_once = if shards.is_empty() { 1 } else { shards_here.div_ceil(shards.len()) };
+        table_executor::Options {
+            parallelism: if self.is_parallel { node.cores.div_ceil(runs_at_once) } else { 1 },
+            statistics: share_of(statistics(&self.inputs), shards.len() as u64, cluster.shard_count().into()),
+            thresholds: *thresholds,
+        }
+    }
+
+    /// Whether the terms of so many shards will not stay open, so that each run must hold a copy of its own.
+    fn reads_terms_anew(&self, shards: usize) -> bool {
+        let Dataflow { cluster, node, .. } = &self.dataflow;
+        self.inputs.values().any(|input| {
+            let terms =
+                input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
+            terms.is_some_and(|terms| {
+                let bytes_here = terms.bytes() / u64::from(cluster.shard_count()) * shards as u64;
+                !matches!(input, Input::Committed(..)) || !node.open_terms.could_hold(bytes_here)
+            })
+        })
+    }
+
+    /// The outputs of the runs for these shards, in order. A run holds its inputs from before it gets its permit, so
+    /// only a few are under way at once.
+    pub async fn run_all<'a, T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        shards: &'a [Shard],
+        run: impl Fn(&'a [Shard]) -> F,
+    ) -> Result<Vec<T>, E> {
+        let numbered = |(number, shards)| run(shards).map_ok(move |output| (number, output));
+        let runs: Vec<_> = shards.chunks(self.shards_a_run(shards.len())).enumerate().map(numbered).collect();
+        let mut outputs: Vec<_> =
+            stream::iter(runs).buffer_unordered(self.dataflow.node.cores + 1).try_collect().await?;
+        outputs.sort_unstable_by_key(|(number, _)| *number);
+        Ok(outputs.into_iter().map(|(_, output)| output).collect())
+    }
+
+    /// Whether running several shards together would build hash tables of all their rows, where one shard's would stay in
+    /// the cache, and whether that outweighs preparing the other inputs anew for each shard.
+    fn is_better_by_shard(&self, shards: usize) -> bool {
+        let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
+        let reads_shards =
+            |plan: &Plan| plan.sources().iter().filter_map(|source| self.inputs.get(source)).any(is_sharded);
+        let builds_hash_table = |plan: &Plan| match plan {
+            Plan::Join { right, .. } => reads_shards(right),
+            Plan::Aggregate { input, additive: false, .. } | Plan::Window { input, .. } => reads_shards(input),
+            _ => false,
+        };
+        let rows =
+            |sharded| self.inputs.values().filter(|input| is_sharded(input) == sharded).map(Input::rows).sum::<u64>();
+        let rows_here = rows(true) * shards as u64 / u64::from(self.dataflow.cluster.shard_count());
+        let builds_hash_tables = match self.executor {
+            Executor::Tables => self.plan.contains(&builds_hash_table),
+            Executor::Terms => self.plan.inputs().into_iter().any(|input| input.contains(&builds_hash_table)),
+        };
+        builds_hash_tables && rows(false) * shards as u64 <= rows_here
+    }
+
+    pub fn waits_for_others(&self) -> bool {
+        self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
+    }
+
+    /// Opens the inputs and tries the term executor, which waits for a permit unless the caller has one.
+    pub async fn start(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<Started> {
+        let opened = self.open_all(shards).await?;
+        let parts = |(source, opened): (&Source, &Opened)| match opened {
+            Opened::Parts(parts) => Some((source.clone(), parts.clone())),
+            _ => None,
+        };
+        if self.executor == Executor::Terms
+            && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
+        {
+            let plan = self.plan.clone();
+            let thresholds = self.dataflow.thresholds;
+            let limits =
+                Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds };
+            let permit = match permit {
+                Some(permit) => permit.clone(),
+                None => self.pool().permit(false).await?,
+            };
+            return Ok(match self.pool().compute(permit, move || term_executor::run(&plan, &inputs, limits)).await? {
+                Outcome::Answered(answer) => Started::Terms(answer),
+                Outcome::Declined(Remainder { plan, inputs, trace }) => {
+                    tracing::debug!(%trace, "the term executor leaves some operators to the table executor");
+                    metrics::counter!("whatif_fast_fallbacks_total").increment(1);
+                    let opened = inputs.into_iter().map(|(source, parts)| (source, Opened::Parts(parts))).collect();
+                    Started::Remainder(self.on_tables(Arc::new(plan), shards, opened), trace)
+                }
+            });
+        }
+        Ok(self.start_on_tables(shards, opened))
+    }
+
+    /// With the rows of one source from elsewhere.
+    pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: table_executor::Scan) -> Result<Started> {
+        let mut opened = self.open_all(shards).await?;
+        opened.insert(source.clone(), Opened::Scan(rows));
+        Ok(self.start_on_tables(shards, opened))
+    }
+
+    fn start_on_tables(&self, shards: &[Shard], opened: AllOpened) -> Started {
+        Started::Tables(self.on_tables(self.plan.clone(), shards, opened))
+    }
+
+    fn on_tables(&self, plan: Arc<Plan>, shards: &[Shard], opened: AllOpened) -> table_executor::Batches {
+        let inputs = opened.into_iter().map(|(source, opened)| (source, opened.into_table_input())).collect();
+        let batches = self.dataflow.node.table_executor.run(plan, inputs, self.options(shards));
+        // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
+        let step = self.clone();
+        batches.inspect(move |_| _ = &step).boxed()
+    }
+
+    async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
+        let mut opened = AllOpened::new();
+        for (source, input) in self.inputs.iter() {
+            opened.insert(source.clone(), self.open(source, input, shards).await?);
+        }
+        let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
+        opened.insert(Source::FirstShard, Opened::Parts(vec![SourcePiece::Rows(first_shard)]));
+        if scans(&self.plan, &Source::OwnHashes) > 0 {
+            let ends = |shard: &Shard| hashes_of(*shard, self.dataflow.cluster.shard_count()).map(Value::Int).to_vec();
+            let ranges = batch_of(&[Type::Int8; 2], &Vec::from_iter(shards.iter().map(ends)));
+            opened.insert(Source::OwnHashes, Opened::Parts(vec![SourcePiece::Rows(ranges)]));
+        }
+        Ok(opened)
+    }
+
+    async fn open(&self, source: &Source, input: &Input, shards: &[Shard]) -> Result<Opened> {
+        let relation = match input {
+            Input::Rows(held) => return Ok(Opened::Parts(held.parts())),
+            Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
+            Input::Shuffled { exchange, .. } => {
+                let kept = shards.iter().map(|shard| self.dataflow.node.scratch.get(*exchange, Slot::Shard(*shard)));
+                return Opened::of_scratch(kept.collect::<Result<_>>()?);
+            }
+            stored => stored.relation().expect("it is stored"),
+        };
+        let Dataflow { cluster, node, .. } = &self.dataflow;
+        let mut files = relation.files_for(shards);
+        Ok(match relation.format {
+            Format::Parquet => {
+                let selection = Selection::of(&self.plan, source);
+                files.retain(|file| selection.may_overlap(&|position| file.bounds(position)));
+                let opening: Vec<_> = files.into_iter().map(|file| TableFile::open(cluster, file)).collect();
+                Opened::Parquet(stream::iter(opening).buffered(OPENING).try_collect().await?)
+            }
+            Format::External => Opened::Scan(self.scan_external(source, relation, shards)?),
+            Format::Terms => {
+                let segments: Vec<_> = files.iter().map(|file| (file.segment, file.masks.clone())).collect();
+                let parts = stream::iter(segments).map(|(segment, masks)| async move {
+                    let terms = match input {
+                        Input::Committed(..) => node.open_terms.get(cluster, segment).await,
+                        // A running capture would otherwise hold all its levels at once.
+                        _ => node.open_terms.get_once(cluster, segment).await,
+                    };
+                    terms.map(|terms| SourcePiece::Terms(terms.select(relation.positions.clone()).masked(&masks)))
+                });
+                Opened::Parts(parts.buffered(OPENING).try_collect().await?)
+            }
+        })
+    }
+
+    pub fn request(&self) -> Result<StepRequest> {
+        let sent = |input: &Input| match input {
+            Input::Committed(found, place) => Ok(match &found.snapshot {
+                Some(snapshot) => Sent::Committed(snapshot.id(), *place),
+                None => Sent::Staged(found.entry.relations[*place].clone()),
+            }),
+            Input::Staged(relation) => Ok(Sent::Staged(relation.clone())),
+            Input::Shuffled { relation, exchange, .. } => Ok(Sent::Shuffled(relation.clone(), *exchange)),
+            Input::Rows(held) => SentRows::new(held).map(Sent::Rows),
+            Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
+        };
+        let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));
+        Ok(StepRequest {
+            plan: self.plan.clone(),
+            inputs: inputs.collect::<Result<_>>()?,
+            executor: self.executor,
+            priority: self.priority,
+            thresholds: self.dataflow.thresholds,
+        })
+    }
+}
+
+/// The statistics of so many of all the shards.
+fn share_of(mut sources: Sources, shards: u64, shard_count: u64) -> Sources {
+    for statistics in sources.values_mut() {
+        let key = match statistics.distribution {
+            Distribution::Replicated => continue,
+            Distribution::Sharded { key, .. } => key,
+            Distribution::Scattered { .. } => None,
+        };
+        statistics.rows = (statistics.rows * shards).div_ceil(shard_count);
+        if let Some(key) = key.and_then(|key| statistics.columns.get_mut(key)) {
+            key.distinct = (key.distinct * shards).div_ceil(shard_count);
+        }
+    }
+    sources
+}
+
+/// How often the plan reads the source.
+pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
+    let mut count = 0;
+    plan.walk(&mut |plan| count += usize::from(matches!(plan, Plan::Scan { source, .. } if source == wanted)));
+    count
+}
+
+fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflow) -> Priority {
+    let nodes = dataflow.cluster.node_count();
+    let interactive_rows = dataflow.thresholds.shrink(if executor == Executor::Terms {
+        INTERACTIVE_TERMS
+    } else {
+        INTERACTIVE_TABLE_ROWS
+    });
+    let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
+    let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
+    let mut rows: u64 = inputs.values().map(share).sum();
+    if executor == Executor::Terms {
+        return if rows <= interactive_rows { Priority::Interactive } else { Priority::Scan };
+    }
+    if rows <= interactive_rows {
+        // Small tables can have a large product.
+        let sources = statistics(inputs);
+        plan.walk(&mut |plan| {
+            if matches!(plan, Plan::Join { .. }) {
+                rows = rows.max(algebra::estimate_rows(plan, &sources) as u64);
+            }
+        });
+    }
+    let is_terms = |input: &Input| input.relation().is_some_and(|relation| relation.format == Format::Terms);
+    if rows <= interactive_rows {
+        Priority::Interactive
+    } else if inputs.values().any(is_terms) {
+        Priority::Scan
+    } else {
+        Priority::Bulk
+    }
+}
+
+impl Opened {
+    /// Rows that were spilled would not fit in memory now either, so they are read a segment at a time.
+    fn of_scratch(kept: Vec<Arc<Rows>>) -> Result<Opened> {
+        let parts =
+            |kept: Vec<Arc<Rows>>| kept.into_iter().flat_map(Rows::segments).map(|terms| terms.map(SourcePiece::Terms));
+        if kept.iter().all(|rows| rows.is_in_memory()) {
+            return parts(kept).collect::<Result<_>>().map(Opened::Parts);
+        }
+        Ok(Opened::Scan(Arc::new(move |positions| {
+            let positions = positions.to_vec();
+            Ok(stream::iter(parts(kept.clone())).map_ok(move |part| scan_part(&part, &positions)).try_flatten().boxed())
+        })))
+    }
+
+    fn into_table_input(self) -> table_executor::Input {
+        match self {
+            Opened::Parquet(files) => table_executor::Input::Parquet(files),
+            Opened::Scan(scan) => table_executor::Input::Scan(scan),
+            Opened::Parts(parts) => table_executor::Input::Scan(Arc::new(move |positions| {
+                let positions = positions.to_vec();
+                Ok(stream::iter(parts.clone()).flat_map(move |part| scan_part(&part, &positions)).boxed())
+            })),
+        }
+    }
+}
+
+pub(crate) fn scan_part(part: &SourcePiece, positions: &[usize]) -> stream::BoxStream<'static, Result<RecordBatch>> {
+    let batches = match part {
+        SourcePiece::Terms(terms) => stream::iter(terms.decode(positions)).boxed(),
+        SourcePiece::Computed(computed) => stream::iter(computed.decode(positions)).boxed(),
+        SourcePiece::Rows(Batch { rows, columns }) => slices(Batch {
+            rows: *rows,
+            columns: positions.iter().map(|position| columns[*position].clone()).collect(),
+        }),
+    };
+    batches.map_ok(|batch| to_arrow(&batch)).boxed()
+}
+
+fn slices(batch: Batch) -> Batches {
+    let mut start = 0;
+    let slices = std::iter::from_fn(move || {
+        let slice =
+            |rows| Batch { rows, columns: batch.columns.iter().map(|column| column.slice(start, rows)).collect() };
+        let most_rows = Some(BATCH_ROWS.min(batch.rows - start)).filter(|rows| *rows > 0);
+        let mut candidates = std::iter::successors(most_rows, |rows| Some(rows / 2)).map(slice);
+        let next = candidates.find(|slice| slice.rows == 1 || slice.size_bytes() <= table_executor::BATCH_BYTES_MAX)?;
+        start += next.rows;
+        Some(Ok(next))
+    });
+    stream::iter(slices).boxed()
+}
+
+/// A [`StageRun`] on its way to another node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StepRequest {
+    plan: Arc<Plan>,
+    inputs: Vec<(Source, Sent)>,
+    executor: Executor,
+    priority: Priority,
+    thresholds: Thresholds,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Sent {
+    Committed(cluster::Segment, usize),
+    Staged(Arc<Relation>),
+    Rows(SentRows),
+    Shuffled(Arc<Relation>, ExchangeId),
+}
+
+impl StepRequest {
+    pub async fn resolve(self, dataflow: &Dataflow) -> Result<StageRun> {
+        let mut inputs = Inputs::new();
+        for (source, sent) in self.inputs {
+            let input = match sent {
+                Sent::Committed(id, place) => {
+                    Input::Committed(Found::new(dataflow.cluster.snapshot(id).await.map_err(from_cluster)?)?, place)
+                }
+                Sent::Staged(relation) => Input::Staged(relation),
+                Sent::Shuffled(relation, exchange) => Input::Shuffled { relation, exchange, exchanger: None },
+                Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(dataflow.node.transit.hold())?)),
+            };
+            inputs.insert(source, input);
+        }
+        let StepRequest { plan, executor, priority, thresholds, .. } = self;
+        Ok(StageRun {
+            dataflow: Dataflow { thresholds, ..dataflow.clone() },
+            plan,
+            inputs: Arc::new(inputs),
+            executor,
+            priority,
+            is_parallel: false,
+        })
+    }
+}
