@@ -4,7 +4,7 @@ WHATIF := target/release/whatif
 PYTHON := target/python
 SPEED_PYTHON := target/speed/python
 JOBS := 1
-REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt
+REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 .PHONY: build demo test promises speed lint build-tools test-tools
