@@ -132,28 +132,44 @@ impl Controller<'_> {
     }
 
     async fn redraw_map(&mut self, view: &View) -> Result<()> {
-        let settings = self.settings;
-        let mut map = Map::clone(&view.map);
-        if view.map_stamp == 0 {
-            let voting = self.catalog.backend.voting();
-            let lacks_voters = voting.is_some_and(|voting| {
-                let heard = self.heartbeats.values().filter(|heard| heard.heartbeat.votes).count();
-                voting.voters < voters_wanted(settings.founders) || heard < dedicated_voters(settings.founders)
-            });
-            if self.heartbeats.len() < settings.founders || lacks_voters {
-                return Ok(());
-            }
-            map = Map::found(settings.incarnation, settings.shard_count, settings.founders);
-        }
+        let map = if view.map_stamp == 0 { self.found() } else { Some(Map::clone(&view.map)) };
+        let Some(mut map) = map else { return Ok(()) };
         let mut change = Transaction::default().expect(record::MAP, view.map_stamp);
+        let mut moves_shards = self.mark_liveness(view, &mut map, &mut change);
+        moves_shards |= self.admit(view, &mut map);
+        moves_shards |= self.dedicate_voters(&mut map);
+        if moves_shards {
+            map.balance();
+        } else if let Some(used) = self.take_usage(&map) {
+            map.level_work(&used);
+        }
+        self.strike_off(&mut map, &mut change);
+        if map != *view.map {
+            self.catalog.transact(&change.put(record::MAP, &map)).await?;
+            self.catalog.refresh().await?;
+        }
+        Ok(())
+    }
+
+    /// A new cluster's map, without members, once all its founders and voters are there.
+    fn found(&self) -> Option<Map> {
+        let settings = self.settings;
+        let lacks_voters = self.catalog.backend.voting().is_some_and(|voting| {
+            let heard = self.heartbeats.values().filter(|heard| heard.heartbeat.votes).count();
+            voting.voters < voters_wanted(settings.founders) || heard < dedicated_voters(settings.founders)
+        });
+        (self.heartbeats.len() >= settings.founders && !lacks_voters)
+            .then(|| Map::found(settings.incarnation, settings.shard_count, settings.founders))
+    }
+
+    /// Marks members up, down, lost and retiring. Tells whether shards must move.
+    fn mark_liveness(&self, view: &View, map: &mut Map, change: &mut Transaction) -> bool {
         let outage = map.members.values().filter(|member| member.liveness == Liveness::Down).count();
         let lost_after = if outage > (map.members.len() / 3).max(2) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER };
         let lease = map.lease();
-        let mut unknown: BTreeSet<_> = self.heartbeats.keys().collect();
         let mut moves_shards = false;
         let mut is_first_to_limp = true;
         for member in map.members.values_mut() {
-            unknown.remove(&member.address);
             let Some(heard) = self.heartbeats.get(&member.address) else { continue };
             let steps_aside = match heard.heartbeat.fitness {
                 Fitness::Fit => false,
@@ -168,7 +184,8 @@ impl Controller<'_> {
                 _ if heard.fresh && !steps_aside => Liveness::Up,
                 (Liveness::Up, silent) if (steps_aside || silent > lease) && change.expected.len() < BATCH_MAX => {
                     // Its lease has run out or been waived, unless it has renewed it in this very moment.
-                    change = change.expect(&format!("{}{}", record::HEARTBEATS, member.address), heard.stamp);
+                    let heartbeat = format!("{}{}", record::HEARTBEATS, member.address);
+                    *change = std::mem::take(change).expect(&heartbeat, heard.stamp);
                     Liveness::Down
                 }
                 (Liveness::Down, silent) if silent > lease + lost_after => Liveness::Lost,
@@ -183,37 +200,45 @@ impl Controller<'_> {
             member.is_limping = liveness == Liveness::Down && heard.heartbeat.fitness == Fitness::Limping;
             member.label.clone_from(&heard.heartbeat.label);
         }
-        // One heartbeat may be a late copy from a node that has since retired. Two show a living one.
-        for (address, heard) in unknown.into_iter().map(|address| (address, &self.heartbeats[address])) {
+        moves_shards
+    }
+
+    /// Lets in the nodes that ask to join. Tells whether there were any.
+    fn admit(&self, view: &View, map: &mut Map) -> bool {
+        let members: BTreeSet<_> = view.map.members.values().map(|member| &member.address).collect();
+        let mut has_admitted = false;
+        for (address, heard) in self.heartbeats.iter().filter(|(address, _)| !members.contains(address)) {
+            // One heartbeat may be a late copy from a node that has since retired. Two show a living one.
             if heard.heartbeat.joining && (heard.has_asked_before || view.map_stamp == 0) {
                 map.admit(address.clone(), heard.heartbeat.label.clone());
-                moves_shards = true;
+                has_admitted = true;
             }
         }
+        has_admitted
+    }
+
+    /// Frees a large cluster's voters of their shards. Tells whether shards must move.
+    fn dedicate_voters(&self, map: &mut Map) -> bool {
+        let mut moves_shards = false;
         let dedicates_voters = dedicated_voters(map.node_count()) > 0;
         for member in map.members.values_mut() {
             let is_dedicated_voter =
                 dedicates_voters && self.heartbeats.get(&member.address).is_some_and(|heard| heard.heartbeat.votes);
             moves_shards |= std::mem::replace(&mut member.is_dedicated_voter, is_dedicated_voter) != is_dedicated_voter;
         }
-        if moves_shards {
-            map.balance();
-        } else if let Some(used) = self.take_usage(&map) {
-            map.level_work(&used);
-        }
+        moves_shards
+    }
+
+    /// Takes a node that has retired off the map.
+    fn strike_off(&self, map: &mut Map, change: &mut Transaction) {
         let gone =
             map.members.iter().find(|(id, member)| member.retiring && !member.is_up() && !map.holds_shards(**id));
         if let Some((&id, member)) = gone {
             let [heartbeat, retiring] =
                 [record::HEARTBEATS, record::RETIRING].map(|keys| format!("{keys}{}", member.address));
-            change = change.set(&heartbeat, None).set(&retiring, None);
+            *change = std::mem::take(change).set(&heartbeat, None).set(&retiring, None);
             map.members.remove(&id);
         }
-        if map != *view.map {
-            self.catalog.transact(&change.put(record::MAP, &map)).await?;
-            self.catalog.refresh().await?;
-        }
-        Ok(())
     }
 
     /// How busy each node that is up has been since this last gave an answer, if that is long enough to tell.
