@@ -1,9 +1,11 @@
 //! What every part of a node shares: its settings, and the signal to stop.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
+
+use crate::disk::folder::Folder;
 
 /// The pause before something that failed is tried again.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -20,6 +22,10 @@ pub(crate) struct Settings {
     pub label: String,
     /// Differs from one start to the next.
     pub incarnation: u64,
+    #[allow(dead_code)]
+    pub folder: Arc<dyn Folder>,
+    /// The cluster's id, from the folder's claim or else from the first map. It never changes.
+    pub cluster: Arc<OnceLock<u64>>,
     /// With `shard_count`, what the cluster is founded with, if it does not exist yet.
     pub founders: usize,
     pub shard_count: u32,
@@ -37,6 +43,12 @@ impl Context {
     /// Runs something in the background until the node stops.
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    /// `None` until this node or its folder has known a cluster.
+    #[allow(dead_code)]
+    pub fn cluster(&self) -> Option<u64> {
+        self.settings.cluster.get().copied()
     }
 
     pub fn unreachable_timeout(&self) -> Duration {

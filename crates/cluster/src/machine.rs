@@ -19,7 +19,7 @@ use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
 use crate::control::fitness::watch_for_limping;
-use crate::disk::folder::{check_format, claim_folder, lock_folder, was_claimed};
+use crate::disk::folder::{check_format, claim_folder, claimed_cluster, lock_folder, was_claimed};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
@@ -63,6 +63,9 @@ impl Machine {
         std::fs::create_dir_all(data)?;
         let lock = Mutex::new(Some(lock_folder(data).await?));
         check_format(data)?;
+        if let Some(cluster) = claimed_cluster(data)? {
+            settings.cluster.get_or_init(|| cluster);
+        }
         let other_kind = if config.peering.is_some() { embedded::FILE } else { voter::FOLDER };
         if data.join(other_kind).exists() {
             let problem = "a node cannot change between running alone and in a cluster";
@@ -184,6 +187,8 @@ fn settings(config: &Config) -> Result<Settings> {
         address: config.peering.as_ref().map_or(ADDRESS_ALONE.into(), |peering| peering.address.clone()),
         label: config.label.clone(),
         incarnation: RandomState::new().hash_one(std::process::id()),
+        folder: Arc::new(config.data.clone()),
+        cluster: Arc::default(),
         unreachable_timeout: config.unreachable_timeout,
         busy_for: Arc::new(busy_for),
         founders,

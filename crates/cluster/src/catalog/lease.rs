@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::record::{Fitness, Heartbeat, Revision};
+use super::record::{Fitness, Heartbeat, Progress, Revision};
 use super::snapshot::Pins;
 use super::view::{Binding, Bindings, KnownProposal, State, View};
 use super::{Catalog, FORGETS_AFTER, Outcome, Read, Stored, Transaction, record};
@@ -76,6 +76,7 @@ struct Cache {
     has_gap: bool,
     controller: Option<ControllerSeen>,
     has_joined: bool,
+    highest_seen: Progress,
     /// What the next heartbeat will say.
     fitness: Fitness,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
@@ -214,6 +215,12 @@ impl CatalogClient {
     /// The latest view, which may be stale.
     pub fn view(&self) -> View {
         self.cache.lock().view.clone()
+    }
+
+    /// The furthest that this node has seen the catalog come.
+    #[allow(dead_code)]
+    pub fn highest_seen(&self) -> Progress {
+        self.cache.lock().highest_seen
     }
 
     /// Has the heartbeats say this from now on. A node that is leaving stays so.
@@ -391,6 +398,7 @@ impl CatalogClient {
         }
         if with_map && let Some(map) = outcome.get(record::MAP)? {
             view.map = Arc::new(map);
+            self.context.settings.cluster.get_or_init(|| view.map.cluster);
             view.me = view.map.find(&self.context.settings.address);
             self.backend.follow(&view.map);
         }

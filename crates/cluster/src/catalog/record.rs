@@ -16,6 +16,9 @@ pub const MAP: &str = "map";
 pub const CONTROLLER: &str = "controller";
 /// Written by every transaction.
 pub const TICK: &str = "tick";
+/// A `u64`, absent for 0, that an operator raises to have the nodes accept a catalog that is behind what they saw.
+#[allow(dead_code)]
+pub const EPOCH: &str = "epoch";
 /// A [`Heartbeat`] for each address.
 pub const HEARTBEATS: &str = "heartbeats/";
 
@@ -40,6 +43,15 @@ pub const RETIRING: &str = "state/retiring/";
 
 pub fn name_key(name: &str) -> String {
     format!("{NAMES}{name}")
+}
+
+/// How far a catalog has come. Unlike its revision, this does not grow while nothing happens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// See [`EPOCH`].
+    pub epoch: u64,
+    /// How many changes to names and values have been enacted.
+    pub changes: u64,
 }
 
 /// What a node says each time that it renews its lease.

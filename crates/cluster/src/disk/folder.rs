@@ -1,19 +1,75 @@
 //! A node's folder belongs to one process at a time, and to one cluster and one format for good.
+//!
+//! What else a node must remember of itself is a small record in a file of its own, which an older folder simply lacks.
+
+#![allow(dead_code)]
 
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use async_trait::async_trait;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
+use super::blocking;
 use crate::context::RETRY_AFTER;
+use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 const LOCK_FILE: &str = "lock";
 const CLAIM_FILE: &str = "cluster-id";
 /// How long an earlier process may take to die and let go of the folder and the ports.
 pub(crate) const PREDECESSOR_DIES_WITHIN: Duration = Duration::from_secs(5);
+
+/// The small files of a node's folder, for which a simulation can stand in.
+#[async_trait]
+pub(crate) trait Folder: Send + Sync {
+    async fn load(&self, file: &str) -> Result<Option<Vec<u8>>>;
+    /// A crash leaves the old content or the new.
+    async fn save(&self, file: &str, content: Vec<u8>) -> Result<()>;
+}
+
+/// What a folder has of one record.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Recalled<T> {
+    Missing,
+    Damaged,
+    Found(T),
+}
+
+impl<T> Recalled<T> {
+    pub fn found(self) -> Option<T> {
+        if let Recalled::Found(record) = self { Some(record) } else { None }
+    }
+}
+
+impl dyn Folder {
+    /// Syncs a record. It is written twice over, so that damage is not taken for another record.
+    pub async fn remember(&self, file: &str, record: &(impl Serialize + Sync)) -> Result<()> {
+        self.save(file, encode(record).repeat(2)).await
+    }
+
+    pub async fn recall<T: DeserializeOwned>(&self, file: &str) -> Result<Recalled<T>> {
+        let Some(twice) = self.load(file).await? else { return Ok(Recalled::Missing) };
+        Ok(once(&twice).and_then(|record| decode(record).ok()).map_or(Recalled::Damaged, Recalled::Found))
+    }
+}
+
+#[async_trait]
+impl Folder for PathBuf {
+    async fn load(&self, file: &str) -> Result<Option<Vec<u8>>> {
+        let path = self.join(file);
+        blocking(move || read_if_present(&path)).await
+    }
+
+    async fn save(&self, file: &str, content: Vec<u8>) -> Result<()> {
+        let path = self.join(file);
+        blocking(move || Ok(replace_file(&path, &content)?)).await
+    }
+}
 
 /// The process that runs a node on this folder, if any does.
 pub fn process_using(folder: &Path) -> Result<Option<u32>> {
@@ -58,6 +114,11 @@ pub(crate) fn check_format(folder: &Path) -> Result<()> {
     Err(Error::Invalid(format!("{} cannot be used: {problem}; {remedy}", folder.display())))
 }
 
+/// The cluster that a folder is tied to, unless its claim is missing or damaged.
+pub(crate) fn claimed_cluster(folder: &Path) -> Result<Option<u64>> {
+    Ok(read_claim(folder)?.and_then(|claim| u64::from_str_radix(claim.trim_end().rsplit(' ').next()?, 16).ok()))
+}
+
 /// Ties a folder to its cluster. To any other catalog, all its segments would look like garbage.
 pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
     let claim = format!("format {} cluster {cluster:016x}\n", format::VERSION);
@@ -73,12 +134,21 @@ pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
 
 /// None if it is missing or damaged. It is written twice, so that damage is not taken for another cluster or format.
 fn read_claim(folder: &Path) -> Result<Option<String>> {
-    let twice = match std::fs::read(folder.join(CLAIM_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        twice => twice?,
-    };
+    let twice = read_if_present(&folder.join(CLAIM_FILE))?.unwrap_or_default();
+    Ok(once(&twice).filter(|claim| claim.ends_with(b"\n")).map(|claim| String::from_utf8_lossy(claim).into_owned()))
+}
+
+/// What was written twice over, if both halves still agree.
+fn once(twice: &[u8]) -> Option<&[u8]> {
     let (first, second) = twice.split_at(twice.len() / 2);
-    Ok((first == second && first.ends_with(b"\n")).then(|| String::from_utf8_lossy(first).into_owned()))
+    (first == second).then_some(first)
+}
+
+fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        content => Ok(Some(content?)),
+    }
 }
 
 pub(crate) fn sync_folder(folder: &Path) -> std::io::Result<()> {

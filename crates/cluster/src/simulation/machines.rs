@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::world::{Machine, World};
 use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
+use crate::disk::folder::Folder;
 use crate::disk::{Disk, Receiver};
 use crate::transport::message::{Network, Reply, Request, Responder};
 use crate::{Error, Result, Segment};
@@ -167,6 +168,19 @@ impl Disk for Port {
 
     async fn free_bytes(&self) -> Result<u64> {
         self.on_disk(|machine| if machine.is_full { 0 } else { u32::MAX.into() }).await
+    }
+}
+
+#[async_trait]
+impl Folder for Port {
+    async fn load(&self, file: &str) -> Result<Option<Vec<u8>>> {
+        self.on_disk(|machine| machine.folder.files.get(file).cloned()).await
+    }
+
+    async fn save(&self, file: &str, content: Vec<u8>) -> Result<()> {
+        let saved =
+            self.on_disk(|machine| (!machine.is_full).then(|| machine.folder.files.insert(file.into(), content)));
+        saved.await?.map(drop).ok_or_else(|| Error::DiskFull("the disk is full".into()))
     }
 }
 

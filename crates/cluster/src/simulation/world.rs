@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +39,7 @@ pub struct World {
 pub struct Machine {
     pub node: Option<Arc<Node>>,
     pub disk: BTreeMap<Segment, Bytes>,
+    pub folder: SmallFiles,
     pub is_paused: bool,
     pub is_full: bool,
     pub is_cut_from_catalog: bool,
@@ -47,8 +48,16 @@ pub struct Machine {
     /// Counts the times that its disk lost something.
     pub losses: u64,
     old_disk: BTreeMap<Segment, Bytes>,
+    old_folder: SmallFiles,
     is_serving: bool,
     has_left: bool,
+}
+
+/// What a machine's folder has beside its segments.
+#[derive(Clone, Default)]
+pub struct SmallFiles {
+    pub claim: Option<u64>,
+    pub files: BTreeMap<String, Vec<u8>>,
 }
 
 pub fn address(node: usize) -> String {
@@ -148,21 +157,25 @@ impl World {
     fn start(self: &Arc<Self>, index: usize) {
         // Some nodes are much busier than others, so that shards are handed over in the midst of faults.
         let (started, slowness) = (Instant::now(), 1 + index as u32 % 3);
+        let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
+        let claim = self.machines.lock()[index].folder.claim;
         let settings = Settings {
             address: address(index),
             label: String::new(),
             incarnation: self.draw(0..u64::MAX),
+            folder: port.clone(),
+            cluster: Arc::new(claim.map_or_else(OnceLock::new, OnceLock::from)),
             founders: self.founders,
             shard_count: if self.founders > 8 { 16 } else { 6 },
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),
         };
-        let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
         let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
         self.machines.lock()[index].node = Some(node.clone());
         let world = self.clone();
         node.context.clone().spawn(async move {
             node.join(|_| Ok(())).await.unwrap();
+            world.machines.lock()[index].folder.claim = node.context.cluster();
             node.gatherer.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
             world.machines.lock()[index].is_serving = true;
             node.repair.drained.cancelled().await;
@@ -193,12 +206,15 @@ impl World {
 
     pub fn wipe(&self, node: usize) {
         self.kill(node);
-        self.lose(node, |machine| machine.disk.clear());
+        self.lose(node, |machine| (machine.disk, machine.folder) = Default::default());
     }
 
     pub fn restore_old_disk(&self, node: usize) {
         self.kill(node);
-        self.lose(node, |machine| machine.disk = machine.old_disk.clone());
+        self.lose(node, |machine| {
+            machine.disk = machine.old_disk.clone();
+            machine.folder = machine.old_folder.clone();
+        });
     }
 
     /// The store turns damage into absence, so this is what flipped bits and cut-off files look like here.
@@ -237,6 +253,7 @@ impl World {
                 let machine = &mut self.machines.lock()[node];
                 (machine.is_paused, machine.is_full, machine.is_cut_from_catalog) = (false, false, false);
                 machine.old_disk = machine.disk.clone();
+                machine.old_folder = machine.folder.clone();
                 machine.node.is_none()
             };
             if is_dead {
