@@ -58,7 +58,7 @@ impl Node {
         }
         Ok(Node {
             cores,
-            pools: PriorityPools::new(cores),
+            pools: PriorityPools::new(cores, share(6)),
             transit: Budget::new(share(4)),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),

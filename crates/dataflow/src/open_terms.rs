@@ -12,20 +12,24 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use cluster::{Cluster, Place, Segment};
-use exact::Result;
+use exact::{Error, Result};
 use parking_lot::Mutex;
 use tables::from_cluster;
 use term_executor::Terms;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 /// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
 /// After so long without use, a segment gives way to one of its own kind.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
+/// Segments that do not stay open may together take one in so many parts of the limit, on top of it.
+const ROOM_ONE_IN: usize = 4;
 
 pub struct OpenTerms {
     limit_bytes: usize,
     state: Mutex<State>,
+    /// For the segments that runs have read for themselves alone.
+    room_mib: Semaphore,
 }
 
 #[derive(Default)]
@@ -50,7 +54,20 @@ pub(crate) async fn read_terms(cluster: &Cluster, segment: Segment) -> Result<Te
 
 impl OpenTerms {
     pub fn new(limit_bytes: usize) -> OpenTerms {
-        OpenTerms { limit_bytes, state: Mutex::default() }
+        OpenTerms { limit_bytes, state: Mutex::default(), room_mib: Semaphore::new(room_mib(limit_bytes)) }
+    }
+
+    /// Waits until a run may hold those of these segments that are not open, and do not fit. A run reads its inputs before it
+    /// waits for a core, so without this every scenario in a long queue would hold a copy.
+    pub async fn room_for(&self, segments: &[Segment]) -> Result<SemaphorePermit<'_>> {
+        let bytes = {
+            let state = self.state.lock();
+            let closed = segments.iter().filter(|segment| !state.open.contains_key(segment));
+            let bytes: u64 = closed.map(Segment::bytes).sum();
+            if self.could_hold(state.bytes as u64 + bytes) { 0 } else { bytes }
+        };
+        let mib = (bytes >> 20).min(room_mib(self.limit_bytes) as u64);
+        self.room_mib.acquire_many(mib as u32).await.map_err(Error::internal)
     }
 
     pub async fn get(&self, cluster: &Cluster, segment: Segment) -> Result<Terms> {
@@ -96,6 +113,10 @@ impl OpenTerms {
     }
 }
 
+fn room_mib(limit_bytes: usize) -> usize {
+    (limit_bytes / ROOM_ONE_IN) >> 20
+}
+
 fn is_replicated(segment: &Segment) -> bool {
     segment.place() == Place::Replicated
 }
@@ -126,5 +147,21 @@ impl State {
     fn retain(&mut self, keep: impl Fn(&Segment, &Open) -> bool) {
         self.open.retain(|segment, open| keep(segment, open));
         self.bytes = self.open.values().map(|open| open.bytes).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_run_that_needs_no_room_waits_for_nobody() {
+        let terms = OpenTerms::new(4 << 20);
+        let _all = terms.room_mib.acquire().await.unwrap();
+        let mut waiting = terms.room_mib.acquire().boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        assert!(terms.room_for(&[]).now_or_never().is_some());
     }
 }

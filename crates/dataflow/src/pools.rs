@@ -18,6 +18,7 @@ const READ_AHEAD: usize = 2;
 /// In each pool. A statement has a job for each of the node's shards.
 const MAX_WAITING_JOBS: usize = 4096;
 const MAX_WAITERS: usize = 3;
+const JOB_BYTES_MAX: usize = 256 << 20;
 /// Streams that a client has yet to read to the end. Each holds batches in every operator of its plan.
 const MAX_STREAMS: usize = 16;
 /// The wait for a stream has a limit, since the clients that hold them all may never read on.
@@ -27,13 +28,15 @@ const MAX_STREAM_WAIT: Duration = Duration::from_secs(60);
 pub struct PriorityPools([PriorityPool; 3]);
 
 impl PriorityPools {
-    pub(crate) fn new(cores: usize) -> PriorityPools {
+    /// The scans that run at once share `scans_bytes`. The other priorities' jobs are sized to match.
+    pub(crate) fn new(cores: usize, scans_bytes: usize) -> PriorityPools {
+        let job_bytes = (scans_bytes / (cores + 1)).min(JOB_BYTES_MAX);
         // Each quantum is well above what a job of that priority usually takes.
         PriorityPools([
             // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
-            PriorityPool::new(Priority::Interactive, cores + 15, 64 << 20, Duration::from_millis(10)),
-            PriorityPool::new(Priority::Scan, cores + 1, 256 << 20, Duration::from_millis(500)),
-            PriorityPool::new(Priority::Bulk, cores, 256 << 20, Duration::from_secs(2)),
+            PriorityPool::new(Priority::Interactive, cores + 15, job_bytes / 4, Duration::from_millis(10)),
+            PriorityPool::new(Priority::Scan, cores + 1, job_bytes, Duration::from_millis(500)),
+            PriorityPool::new(Priority::Bulk, cores, job_bytes, Duration::from_secs(2)),
         ])
     }
 
@@ -134,7 +137,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_short_job_passes_an_endless_one_which_stops_when_abandoned() {
-        let pools = PriorityPools::new(1);
+        let pools = PriorityPools::new(1, 1 << 30);
         let interactive = pools.of(Priority::Interactive);
         let bulk = pools.of(Priority::Bulk);
         let endless = bulk.compute::<()>(bulk.permit(false).await.unwrap(), || {
@@ -149,7 +152,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_is_not_the_end_of_a_stream() {
-        let pools = PriorityPools::new(1);
+        let pools = PriorityPools::new(1, 1 << 30);
         let items = futures::stream::iter([1, 0]).map(|divisor| Ok(1 / divisor)).boxed();
         let bulk = pools.of(Priority::Bulk);
         let read: Result<Vec<i32>> = bulk.stream(bulk.permit(false).await.unwrap(), items).try_collect().await;

@@ -23,8 +23,7 @@ impl Release {
     /// Releases what the process holds in common, and what the calling thread holds for itself.
     pub fn now(self) {
         if self.is_due {
-            // SAFETY: the call takes no pointers, and any thread may make it at any time.
-            unsafe { libmimalloc_sys::mi_collect(true) };
+            scheduler::release_memory();
         }
     }
 }

@@ -106,6 +106,9 @@ impl Step {
 
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
+        // Bulk work is little enough at a time, and must not keep room from scenarios while it waits for a core.
+        let read = if self.priority == Priority::Bulk { vec![] } else { self.sharded_terms(shards) };
+        let _room = self.dataflow.node.open_terms.room_for(&read).await?;
         let mut held = self.dataflow.node.transit.hold();
         let (mut batches, trace) = match self.start(shards, None).await? {
             Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
@@ -124,6 +127,13 @@ impl Step {
         let pool = self.table_pool();
         let _permit = pool.permit(self.waits_for_others()).await?;
         pool.spawn(collecting).await
+    }
+
+    /// The segments of terms that it reads of these shards.
+    fn sharded_terms(&self, shards: &[Shard]) -> Vec<cluster::Segment> {
+        let relations = self.inputs.values().filter_map(Input::relation);
+        let terms = relations.filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
+        Vec::from_iter(terms.flat_map(|terms| terms.files_for(shards)).map(|file| file.segment))
     }
 
     /// The rows of a stage that runs once, as they come.

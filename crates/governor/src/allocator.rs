@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicIsize, AtomicPtr};
 
+use crate::alarm;
 use crate::scope::{Meter, with_current};
 
 const LARGE_BYTES: usize = 32 << 10;
@@ -113,7 +114,7 @@ fn settle_and_arm() {
 pub(crate) fn settle() {
     let bytes = UNSETTLED_BYTES.take();
     if bytes != 0 {
-        ALLOCATED_BYTES.fetch_add(bytes, Relaxed);
+        alarm::note(ALLOCATED_BYTES.fetch_add(bytes, Relaxed) + bytes);
         with_current(|scope| scope.meter.bytes.fetch_add(bytes, Relaxed));
     }
 }
@@ -129,7 +130,7 @@ impl Drop for SettleAtExit {
 
 #[inline(never)]
 fn charge_large(block: *mut u8, bytes: isize) {
-    ALLOCATED_BYTES.fetch_add(bytes, Relaxed);
+    alarm::note(ALLOCATED_BYTES.fetch_add(bytes, Relaxed) + bytes);
     if let Some(meter) = with_current(|scope| scope.meter.clone()) {
         meter.bytes.fetch_add(bytes, Relaxed);
         replace_owner(block, Some(meter));

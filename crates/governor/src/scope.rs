@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize};
 
+use crate::alarm;
 use crate::allocator::settle;
 
 thread_local! {
@@ -38,6 +39,7 @@ impl Meter {
 pub struct Scope {
     pub(crate) meter: Arc<Meter>,
     is_abandoned: AtomicBool,
+    pub(crate) owes_alarm: AtomicBool,
 }
 
 /// The work was left unfinished. Whatever it was changing must be dropped.
@@ -47,7 +49,7 @@ pub struct Stopped;
 impl Scope {
     /// A scope for work of the statement that has this meter.
     pub fn new(meter: Arc<Meter>) -> Scope {
-        Scope { meter, is_abandoned: AtomicBool::new(false) }
+        Scope { meter, is_abandoned: AtomicBool::new(false), owes_alarm: AtomicBool::new(false) }
     }
 
     /// Ends its work at the next checkpoint. The rest of the statement goes on.
@@ -97,15 +99,18 @@ pub fn has_unwound() -> bool {
 /// that outlives the statement is half changed.
 #[inline]
 pub fn checkpoint() {
-    if with_current(Scope::must_stop) == Some(true) {
-        unwind();
+    if with_current(|scope| scope.must_stop() | scope.owes_alarm.load(Relaxed)) == Some(true) {
+        interrupt();
     }
 }
 
 #[cold]
-fn unwind() {
+fn interrupt() {
+    if with_current(|scope| scope.owes_alarm.swap(false, Relaxed)) == Some(true) {
+        alarm::sound();
+    }
     // A destructor that unwinds while another unwinding is under way aborts the process.
-    if !std::thread::panicking() {
+    if with_current(Scope::must_stop) == Some(true) && !std::thread::panicking() {
         with_current(|scope| scope.meter.has_unwound.store(true, Relaxed));
         resume_unwind(Box::new(Stopped));
     }

@@ -1,7 +1,7 @@
 //! The counting allocator, as a program's own.
 
 use std::hint::black_box;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use governor::{Counting, Meter, Scope, checkpoint};
 
@@ -53,4 +53,15 @@ fn abandoning_a_scope_leaves_the_statements_others_alone() {
 #[should_panic = "broken"]
 fn a_panic_is_not_taken_for_a_stop() {
     metered().1.run(|| panic!("broken")).ok();
+}
+
+#[test]
+fn work_that_allocates_past_the_mark_sounds_the_alarm_itself() {
+    static GREEDY: LazyLock<Arc<Meter>> = LazyLock::new(Arc::default);
+    governor::set_alarm(1 << 30, || GREEDY.stop());
+    let outcome = Scope::new(GREEDY.clone()).run(|| {
+        let _block = black_box(Vec::<u8>::with_capacity(1 << 30));
+        checkpoint();
+    });
+    assert!(outcome.is_err());
 }

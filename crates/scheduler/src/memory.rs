@@ -1,33 +1,73 @@
-//! Near the node's limit, the largest statement fails and the others go on.
+//! Keeps the process within its limit, by what the kernel counts.
 //!
-//! Operators that can spill have budgets of their own, and should never get here. This is for whatever no budget foresaw.
+//! | Resident, of the limit | What is done |
+//! |---|---|
+//! | Over a half | The process turns frugal (see [`resident`]), until it is back under a quarter. |
+//! | Over three quarters | Free blocks go back to the kernel at every look. |
+//! | Over all of it even so, or with seven eighths allocated | The largest statement fails, and the others go on. |
+//!
+//! Operators that can spill have budgets of their own, and should never get that far. This is for whatever no budget foresaw.
+//!
+//! The watchdog looks at each tick, and so does any statement that has made the process grow by a step since the last look.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use exact::{Code, Error};
+use parking_lot::Mutex;
 
-use crate::Account;
+use crate::{Account, resident};
 
-/// The part of the limit that is left for the program, for stacks, for the allocator's free blocks, and for what a
-/// statement allocates between two ticks of the watchdog.
+/// The part of the limit that is left for stacks, and for the free space between the allocator's blocks.
 const MARGIN_ONE_IN: usize = 8;
+/// The step, as a part of the limit.
+const STEP_ONE_IN: usize = 32;
 /// Stopping a statement that holds less than this part of the limit would not help.
 const VICTIM_ONE_IN_MIN: usize = 128;
+/// Under this limit a process is always frugal: its idle threads' huge pages alone could fill half of it.
+const LAVISH_LIMIT_BYTES_MIN: usize = 1 << 30;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+/// Two that looked at once would each stop a statement.
+static LOOKING: Mutex<()> = Mutex::new(());
 
-/// Sets what the process should stay under. It has an effect only if the program uses [`governor::Counting`].
+/// Sets what the process should stay under. Statements are stopped only if the program uses [`governor::Counting`].
 pub fn limit_memory(bytes: usize) {
     LIMIT_BYTES.store(bytes, Relaxed);
+    relieve();
 }
 
-/// Stops the largest statement, if memory is short even without those that are stopping already.
+/// Looks at the process's memory, and does what the table above says.
 pub(crate) fn relieve() {
+    let _looking = LOOKING.lock();
     let limit_bytes = LIMIT_BYTES.load(Relaxed);
-    let Some(excess_bytes) = governor::allocated_bytes().checked_sub(limit_bytes - limit_bytes / MARGIN_ONE_IN) else {
-        return;
-    };
+    let resident_bytes = shrink(limit_bytes);
+    let allocated_bytes = governor::allocated_bytes();
+    governor::set_alarm(allocated_bytes + limit_bytes / STEP_ONE_IN, relieve);
+    let used_bytes = resident_bytes.max(allocated_bytes + limit_bytes / MARGIN_ONE_IN);
+    if used_bytes > limit_bytes {
+        stop_the_largest(used_bytes - limit_bytes, limit_bytes);
+    }
+}
+
+/// Gives back free memory if that is due, and tells what is then resident.
+fn shrink(limit_bytes: usize) -> usize {
+    let measure = || resident::bytes().unwrap_or_else(governor::allocated_bytes);
+    let resident_bytes = measure();
+    if resident_bytes > limit_bytes / 2 || limit_bytes < LAVISH_LIMIT_BYTES_MIN {
+        resident::set_frugal(true);
+    } else if resident_bytes < limit_bytes / 4 {
+        resident::set_frugal(false);
+    }
+    if resident_bytes <= limit_bytes / 4 * 3 {
+        return resident_bytes;
+    }
+    resident::release();
+    measure()
+}
+
+/// Unless those that are stopping already will free enough.
+fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
     let accounts = Account::all();
     let stopping = accounts.iter().filter(|account| account.stop_reason().is_some());
     if stopping.map(|account| account.bytes()).sum::<usize>() > excess_bytes {

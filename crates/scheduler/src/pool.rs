@@ -25,7 +25,7 @@ use tokio::runtime::Handle;
 
 use crate::job::Job;
 use crate::thread::OsThread;
-use crate::{CORES, Priority, watchdog};
+use crate::{CORES, Priority, resident, watchdog};
 
 /// Statements and plans are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
@@ -234,6 +234,7 @@ impl Pool {
             watchdog::wake_if_asleep();
             let _runtime = runtime.enter();
             task.run();
+            resident::join_release();
             worker.polls.fetch_add(1, SeqCst);
         }
     }

@@ -40,6 +40,7 @@ fn start_runtime() -> Result<Runtime> {
     let disk_threads = std::thread::available_parallelism()?.get() + SPARE_DISK_THREADS;
     let runtime = Builder::new_multi_thread()
         .enable_all()
+        .on_thread_park(scheduler::join_release)
         .thread_stack_size(STACK_BYTES)
         .max_blocking_threads(disk_threads)
         .thread_keep_alive(Duration::from_secs(u32::MAX.into()))
