@@ -60,8 +60,13 @@ impl Star {
         let rerun = self.client.execute(&format!("WHAT IF ({statements}) {query}"))?;
         let answer = self.client.execute(&scenario)?;
         assert!(answer.equals(&rerun, false), "{statements}\n{answer}\n{rerun}");
-        let explained = self.client.execute(&format!("EXPLAIN {scenario}"))?.to_string();
+        let explained = self.explain(&scenario)?;
         Ok(explained.split("Stage").next().unwrap_or_default().into())
+    }
+
+    /// The whole plan. An answer's own `Display` shows only its first rows.
+    fn explain(&mut self, statement: &str) -> Result<String> {
+        Ok(self.client.execute(&format!("EXPLAIN {statement}"))?.golden_rows().concat().join("\n"))
     }
 
     fn is_corrected(&mut self, query: &str, statements: &str) -> Result<bool> {
@@ -232,7 +237,7 @@ fn inserted_rows_join_their_key_where_it_lies() -> Result<()> {
     let statements = format!("INSERT INTO f VALUES {rows}, (-2, NULL, 0, 0, 1); UPDATE f SET x = x + id % 2");
     star.client.execute("SET gather_limit_rows = 100")?;
     star.ask(query, &statements)?;
-    let explained = star.client.execute(&format!("EXPLAIN WHAT IF ({statements}) SELECT * FROM c"))?.to_string();
+    let explained = star.explain(&format!("WHAT IF ({statements}) SELECT * FROM c"))?;
     assert!(!explained.contains("Shuffle") && !explained.contains("table executor"), "{explained}");
     Ok(())
 }
@@ -250,8 +255,8 @@ fn inserted_keys_of_any_type_find_their_shard() -> Result<()> {
         let rows = Vec::from_iter((0..40).map(|a| format!("(-1, {}, 1)", key.replacen('a', &a.to_string(), 1))));
         let statements = format!("INSERT INTO g VALUES {}; UPDATE g SET x = x + id % 2", rows.join(", "));
         star.ask(query, &statements)?;
-        let explained = star.client.execute(&format!("EXPLAIN WHAT IF ({statements}) SELECT * FROM c"))?.to_string();
-        assert!(explained.contains("Semi join hash("), "{explained}");
+        let explained = star.explain(&format!("WHAT IF ({statements}) SELECT * FROM c"))?;
+        assert!(explained.contains("Semi join hash(") && explained.contains("own hashes"), "{explained}");
     }
     Ok(())
 }
@@ -263,13 +268,12 @@ fn a_join_on_the_hour_alone_is_known_to_multiply() -> Result<()> {
         "CREATE TABLE g (made timestamp, x int); \
          INSERT INTO g SELECT TIMESTAMP '2026-01-01' + id * INTERVAL '7 minutes', x FROM f",
     )?;
-    let explained = star.client.execute(
-        "EXPLAIN SELECT sum(x * z) FROM g JOIN b ON b = x \
+    let explained = star.explain(
+        "SELECT sum(x * z) FROM g JOIN b ON b = x \
          JOIN p ON p.m = b.m AND p.h = extract(hour FROM made)::integer",
     )?;
-    let joins = explained.to_string();
-    let on_hour = joins.lines().find(|line| line.contains("join") && line.contains("extract"));
-    assert!(on_hour.is_some_and(|line| line.contains(';')), "{explained}");
+    let on_hour = Vec::from_iter(explained.lines().filter(|line| line.contains("join") && line.contains("extract")));
+    assert!(!on_hour.is_empty() && on_hour.iter().all(|line| line.contains(';')), "{explained}");
     Ok(())
 }
 
