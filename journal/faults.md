@@ -1,7 +1,7 @@
 # What the faults found
 
 The check in `promises/` was written from the interface alone, before its author had read any of the
-code. [docs/promises.md](../docs/promises.md) has what it does and its figures. This is what it found.
+code. [docs/promises.md](../docs/promises.md) has what it does, and [promise-runs.md](promise-runs.md) its figures. This is what it found.
 The bugs that the simulation found are not here.
 
 ## 1. A file damaged while it is being read (fixed in 0864b1e and cbb41a5)
@@ -237,6 +237,18 @@ neither them nor the code under test.
 | 8d542bf, the check on five nodes with two gone (see below) | Stricter, and right by the interface. |
 | 994cb7c, the planted voter also removes the margin of a fourth voter | **Proved less:** with two bugs planted, nothing shows that the check would catch the one. It is one bug again, and `two_of_four_forget` catches it with the margin in place, on seven nodes. |
 | The planted shard counted twice, fitted to the gather's moved code | The same bug, in the same branch. |
+
+A review of version 0.2 found tests that had given way. A second reader, who wrote neither them nor the code under test, read these.
+
+| Change | Verdict |
+|---|---|
+| dc05f6a, a disk that is filled once keeps the room of its ballast | **Looser,** and it hid `two_short_disks_keep_the_catalog_down`. Undone. Its one new demand, that the ballast returns, is now made after the episode. |
+| ae82155, only the first join on the hour is checked | **Looser,** though it added that there is such a join. Now there must be one, and all are checked. |
+| f50c4f8, `Semi join hash(` in place of `own hashes` | The first wording had failed for a fault of the test: it searched the `Display` of an answer, which ends after 20 rows. So did the test beside it, whose "no `Shuffle` in the plan" **saw only the plan's beginning.** Both now read the whole plan, and both wordings are demanded. |
+| 2c564c3, the fuzzer's errors | Stricter: the same code where the same class had sufficed, and only of the first statement that fails. |
+| 2c564c3, the fuzzer's trailing zeros | Stricter: any difference had passed. Now PostgreSQL's own digits must change in that column. |
+| 2c564c3, other rows are also excused by another order of the tables' rows | Wider, and right. The whole answer must be one that PostgreSQL gives for the same bags of rows, and no order is promised of a table. Without it, `min` of 1.0 and 1.00 cast to text would be a difference. It is counted apart. Kept. |
+| The judge takes `58030` from a node whose disk has failed | It came with that fault, and holds only on that node and in that phase. No record of an older episode is judged otherwise. Only its author has read it. |
 
 ## Mistakes of the check
 

@@ -169,6 +169,29 @@ class Clients:
         scenarios = [workload.what_if(*item, self._rng) for item in self._rushed_captures.items()]
         return [*map(workload.scan, self._rushed_tables), *scenarios]
 
+    @contextmanager
+    def shuffling(self, nodes):
+        """More readers, whose queries move rows between all nodes, or whose scenarios have subqueries."""
+        ended, small, large = threading.Event(), self._tables[0], self._large
+
+        def read(make, seed):
+            session, rng = Session(self._addresses, self._recorder), random.Random(seed)
+            while not ended.wait(rng.uniform(0, 1)):
+                session.send(make(rng), rng.choice(nodes))
+
+        readers = [
+            lambda _: workload.shuffled_join(small),
+            lambda rng: workload.what_if_with_subquery("large", large, rng),
+        ]
+        with ThreadPoolExecutor(len(readers)) as pool:
+            running = [pool.submit(read, make, self._name("reader")) for make in readers]
+            try:
+                yield
+            finally:
+                ended.set()
+            for reader in running:
+                reader.result()
+
     def audit(self, nodes, final=False):
         """Reads back all that should be there, through each of the nodes."""
         for node in nodes:

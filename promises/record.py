@@ -1,6 +1,6 @@
 """The record: all that clients sent and got back, and all that was done to the cluster meanwhile.
 
-It is a folder with two files of JSON lines, and it is all that the judge sees.
+It is a folder with three files of JSON lines, and it is all that the judge sees.
 """
 
 import json
@@ -22,6 +22,8 @@ PROMPT = "prompt"  # Nor does a scenario wait more than 2 s longer than with all
 BESET = "beset"  # Only hostile statements trouble it, so it refuses no write either.
 CALM = "calm"  # The same, with nothing amiss. Its waits are the measure of the others.
 DUTIES = [SAFE, ANSWERING, PROMPT, BESET, CALM]
+
+COPIES = 3
 
 _EPOCH = time.time() - time.monotonic()
 
@@ -68,7 +70,7 @@ class Call:
         return [row[index] for row in self.rows]
 
 
-@dataclass
+@dataclass(eq=False)
 class Event:
     """A `phase` (which lasts until the next), a `fault`, or a `breach` that the lab itself saw."""
 
@@ -79,6 +81,19 @@ class Event:
     duty: str = SAFE
 
 
+@dataclass
+class Census:
+    """How many copies each stored file had on the disks, counted just after all were owed.
+
+    The `last` is taken when the clients have gone, and what nothing names has been collected.
+    """
+
+    owed_at: float
+    copies: dict
+    counted_at: float = field(default_factory=now)
+    last: bool = False
+
+
 class Recorder:
     def __init__(self, folder):
         self._folder, self._lock = Path(folder), threading.Lock()
@@ -86,12 +101,16 @@ class Recorder:
         self._calls = (self._folder / "calls.jsonl").open("w")
         self._events = (self._folder / "events.jsonl").open("a")
         self._events.truncate(0)
+        self._censuses = (self._folder / "censuses.jsonl").open("w")
 
     def call(self, call):
         self._write(self._calls, call)
 
     def event(self, kind, what, nodes=(), duty=SAFE):
         self._write(self._events, Event(kind, now(), what, sorted(nodes), duty))
+
+    def census(self, census):
+        self._write(self._censuses, census)
 
     def _write(self, file, entry):
         with self._lock:
@@ -105,11 +124,12 @@ def add_event(folder, kind, what, nodes=(), duty=SAFE):
 
 
 def read(folder):
-    """The calls and the events of a record, each in the order in which they began."""
+    """The calls, events and censuses of a record, each in the order in which they began."""
 
     def entries(name, kind):
         with (Path(folder) / name).open() as file:
             return [kind(**json.loads(line)) for line in file]
 
     calls = sorted(entries("calls.jsonl", Call), key=lambda call: call.start)
-    return calls, sorted(entries("events.jsonl", Event), key=lambda event: event.time)
+    events = sorted(entries("events.jsonl", Event), key=lambda event: event.time)
+    return calls, events, entries("censuses.jsonl", Census)

@@ -98,6 +98,15 @@ def scan(table):
     return Call("scan", table, sql)
 
 
+def shuffled_join(table):
+    """A join off the distribution key. No sale has two partners, so each mark still counts once."""
+    sql = (
+        "SELECT a.load, sum(a.mark) AS marks, sum(b.shop_id) AS shops "
+        f"FROM {table} a LEFT JOIN {table} b ON b.sale_id = a.sale_id + a.quantity GROUP BY 1"
+    )
+    return Call("scan", table, sql, {"settings": {"gather_limit_rows": 0}})
+
+
 def query(capture, least="$least", relaxed=()):
     """The query of the capture with these facts, with the `relaxed` operators relaxed."""
     conditions = [condition for condition in CONDITIONS if condition not in relaxed] or ["true"]
@@ -172,6 +181,14 @@ def changes_felt(call, capture):
 def what_if(name, table, rng):
     facts, prefix = scenario(table, rng.choice([0, 1, 1, 1, 2, 3]), rng)
     return Call("what if", name, f"{prefix}SELECT * FROM {name}", facts)
+
+
+def what_if_with_subquery(name, table, rng):
+    """It is declared, and its statement reads every shard of the capture's own table."""
+    facts, _ = scenario(table, 0, rng)
+    sold = f"SELECT product_id FROM {table} WHERE sale_id % 99991 = {rng.randrange(1, 99991)}"
+    facts["changes"] = [f"UPDATE products SET price = price * 2 WHERE product_id IN ({sold})"]
+    return Call("what if", name, f"WHAT IF ({facts['changes'][0]}) SELECT * FROM {name}", facts)
 
 
 def rerun(name, table, rng):

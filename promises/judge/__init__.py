@@ -4,13 +4,13 @@ import re
 from collections import Counter
 
 from .. import record
-from . import answers, hostile, listings, service, stock
+from . import answers, copies, hostile, listings, service, stock
 from .history import History
 from .verdict import Verdict
 
 
 def judge(folder, oracle_dsn):
-    calls, events = record.read(folder)
+    calls, events, censuses = record.read(folder)
     history, verdict = History(calls), Verdict(events)
     verdict.figures["faults"] = Counter(event.what for event in events if event.kind == "fault")
     for call in calls:
@@ -22,5 +22,6 @@ def judge(folder, oracle_dsn):
     stock.check(history, oracle_dsn, verdict)
     hostile.check(calls, verdict)
     listings.check(history, verdict)
+    copies.check(calls, censuses, verdict)
     service.check(history, events, verdict)
     return verdict

@@ -1,6 +1,7 @@
 """Refusals and waits are held to what the service owed at the time."""
 
 import bisect
+from collections import defaultdict
 
 from .. import workload
 from ..record import ANSWERING, BESET, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
@@ -13,7 +14,7 @@ EXTRA_WAIT_S = 2
 # These are answers of a kind, and the history says whether they are the right ones.
 ANSWERS = {OK, "42P01", "WI001"}
 REFUSALS = {"WI002", UNSENT, LOST, SILENT}
-CONFLICT, SENT_AWAY = "40001", "57P01"
+CONFLICT, SENT_AWAY, IO_ERROR = "40001", "57P01", "58030"
 
 
 def check(history, events, verdict):
@@ -21,13 +22,21 @@ def check(history, events, verdict):
     writes = [call for call in calls if call.kind not in READS]
     phases = [event for event in events if event.kind == "phase"]
     starts = [phase.time for phase in phases]
+    without_disk = defaultdict(list)
+    for event in events:
+        if (event.kind, event.what) == ("fault", "failed disk"):
+            without_disk[phases[bisect.bisect(starts, event.time) - 1]] += event.nodes
     waits = {duty: [] for duty in DUTIES}
     for call in calls:
         first, last = bisect.bisect(starts, call.start) - 1, bisect.bisect(starts, call.end)
         during = phases[first:last] if first >= 0 else []
         spared = bool(during) and all(call.node not in phase.nodes for phase in during)
         duty = min((phase.duty for phase in during), key=DUTIES.index) if spared else SAFE
-        _check_error(call, spared, verdict)
+        # PostgreSQL's own code is the honest one on a node whose disk has failed, and nowhere else.
+        if call.outcome != IO_ERROR or not any(
+            call.node in without_disk[phase] for phase in during
+        ):
+            _check_error(call, spared, verdict)
         _check_refusal(call, duty, writes, verdict)
         if call.kind == "what if" and call.ok:
             waits[duty].append(call)

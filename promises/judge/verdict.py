@@ -15,6 +15,7 @@ HONEST_ERRORS = "an error has a documented code, and WI002 comes only after the 
 AVAILABLE = "with at most two nodes in trouble no read is refused, and with none no write"
 TIMELY = "with two nodes down, or beside hostile statements, no scenario waits more than 2 s longer"
 RECOVERS = "the cluster becomes whole by itself, and whatif.health is truthful"
+COPIED = "each file is on three disks whenever whatif.health says so, or no disk has been lost"
 PROMISES = [
     DURABLE,
     EXACT,
@@ -28,6 +29,7 @@ PROMISES = [
     AVAILABLE,
     TIMELY,
     RECOVERS,
+    COPIED,
 ]
 
 SHOWN_PER_PROMISE = 5

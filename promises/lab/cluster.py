@@ -8,9 +8,10 @@ import re
 import signal
 import ssl
 import subprocess
+import sys
 import time
-from collections import defaultdict
-from contextlib import closing, suppress
+from collections import Counter, defaultdict
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -25,7 +26,7 @@ class Node:
     def __init__(self, index, listing, disk, logs):
         self.index, self.disk, self.group = index, disk, FIRST_GROUP + index
         self.address, self._command = listing["sql"], listing["command"]
-        self.peer_port = int(listing["peer"].rsplit(":", 1)[1])
+        self.peer, self.peer_port = listing["peer"], int(listing["peer"].rsplit(":", 1)[1])
         self._log, self._process = logs / f"node-{index}.log", None
         self._clock = disk.folder.with_suffix(".clock")
         self.set_clock(0)
@@ -51,9 +52,23 @@ class Node:
                 start_new_session=True,
             )
 
+    @contextmanager
+    def configured(self, **flags):
+        """Other values for flags of its command, whenever it is started. None leaves one out."""
+        usual, self._command = self._command, list(self._command)
+        for flag, value in flags.items():
+            at = self._command.index(f"--{flag}")
+            self._command[at : at + 2] = [] if value is None else [f"--{flag}", value]
+        yield
+        self._command = usual
+
     @property
     def running(self):
-        return self._process.poll() is None
+        return self.exit_status is None
+
+    @property
+    def exit_status(self):
+        return self._process.poll()
 
     def signal(self, number):
         with suppress(ProcessLookupError):
@@ -61,6 +76,10 @@ class Node:
 
     def terminate(self):
         self._process.terminate()
+
+    def signal_alone(self, number):
+        """Signals the node, and spares its voter."""
+        self._process.send_signal(number)
 
     def signal_voter(self, number):
         """Signals what the node has started, and spares the node itself."""
@@ -117,6 +136,7 @@ class Cluster:
     def __init__(self, binary, size, scratch, logs):
         self.network = Network()
         data = scratch / "cluster"
+        self.scratch = scratch
         self._binary, self._credentials = binary, data / "credentials"
         disks = [Disk(data / f"node-{n}", scratch / f"disk-{n}.image") for n in range(size)]
         self.import_folder = scratch / "imports"
@@ -138,6 +158,23 @@ class Cluster:
     def retire(self, node):
         address = f"127.0.0.1:{node.peer_port}"
         run(self._binary, "cluster", "retire", address, "--credentials", self._credentials)
+
+    def foreign_folder(self, node):
+        """What this node's disk held in an earlier cluster, with the same addresses and credentials."""
+        data = self.scratch / "earlier"
+        if not data.exists():
+            arguments = [self._binary, data, self._credentials, len(self.nodes), PORT]
+            run("unshare", "--net", sys.executable, "-m", f"{__package__}.earlier", *arguments)
+        return data / f"node-{node.index}"
+
+    @staticmethod
+    def copies(nodes):
+        """On how many of the nodes' disks each stored file is.
+
+        A file that moves is made before it is removed, so one of two looks sees it.
+        """
+        first = [node.disk.segments() for node in nodes]
+        return Counter(n for node, seen in zip(nodes, first) for n in seen | node.disk.segments())
 
     def voters(self):
         """The nodes that run a voter of the catalog, the leader first."""

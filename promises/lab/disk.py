@@ -7,7 +7,7 @@ import os
 import shutil
 import struct
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 SIZE_BYTES = 2 << 30
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
@@ -70,20 +70,11 @@ class Disk:
         run("cp", "--sparse=always", self._backup, self._image)
         self._mount()
 
-    def free_bytes(self):
-        return shutil.disk_usage(self.folder).free
-
-    def has_ballast(self):
-        return (self.folder / "store/ballast").exists()
-
-    def fill(self, limit_bytes=SIZE_BYTES):
-        """Takes every free block up to a limit, also if it has been called before."""
+    def fill(self):
+        """Takes every free block, also if it has been called before."""
         with self._filler.open("ab") as filler:
             size, step = filler.tell(), SIZE_BYTES
             while step >= 1024:
-                if size + step > limit_bytes:
-                    step //= 2
-                    continue
                 try:
                     os.posix_fallocate(filler.fileno(), size, step)
                     size += step
@@ -91,6 +82,39 @@ class Disk:
                     if error.errno != errno.ENOSPC:
                         raise
                     step //= 2
+
+    def leave_free(self, room_bytes):
+        """Takes all other room, also if it has been called before."""
+        with self._filler.open("ab") as filler, suppress(OSError):
+            if (excess := shutil.disk_usage(self.folder).free - room_bytes) > 0:
+                os.posix_fallocate(filler.fileno(), filler.tell(), excess)
+
+    def has_ballast(self):
+        return (self.folder / "store/ballast").exists()
+
+    def segments(self):
+        """The names of the stored files that are as long as their names say. None, if it has failed."""
+        names = set()
+        with suppress(OSError), os.scandir(self.folder / "store/segments") as entries:
+            for entry in entries:
+                with suppress(OSError):
+                    if str(entry.stat().st_size) == entry.name.split("-")[2]:
+                        names.add(entry.name)
+        return names
+
+    @contextmanager
+    def stalled(self):
+        """Every write blocks. Not even SIGKILL ends a process that waits, so this must be left."""
+        run("fsfreeze", "--freeze", self.folder)
+        try:
+            yield
+        finally:
+            run("fsfreeze", "--unfreeze", self.folder)
+
+    def replace_with_copy_of(self, folder):
+        self.replace_with_empty()
+        run("cp", "--archive", "--sparse=always", f"{folder}/.", self.folder)
+        run("sync", "--file-system", self.folder)
 
     def free(self):
         self._filler.unlink()

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 from ..record import ANSWERING, PROMPT, SAFE
-from . import faults, strain
+from . import catalogs, faults, machines, members, strain
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -467,10 +467,16 @@ STRAIN_DECK = [
     strain.every_disk_full,
     strain.limping,
 ]
-BY_NAME = {episode.__name__: episode for episode in DECK + CELLS_DECK + LATER_DECK + STRAIN_DECK}
+MISHAP_DECK_FROM_SEED = 10_000
+MISHAP_DECK = [*members.DECK, *machines.DECK, *catalogs.DECK]
+BY_NAME = {
+    episode.__name__: episode
+    for episode in DECK + CELLS_DECK + LATER_DECK + STRAIN_DECK + MISHAP_DECK
+}
 
 
 def deck_for(seed, cells):
     later = LATER_DECK * (seed >= LATER_DECK_FROM_SEED)
     strains = STRAIN_DECK * (seed >= STRAIN_DECK_FROM_SEED)
-    return DECK + CELLS_DECK * (cells > 1) + later + strains
+    mishaps = MISHAP_DECK * (seed >= MISHAP_DECK_FROM_SEED)
+    return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps

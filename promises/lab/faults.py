@@ -159,6 +159,17 @@ def blackout(cluster, rng):
         time.sleep(rng.uniform(0, 0.5))
 
 
+@contextmanager
+def all_down(cluster):
+    """Every node is killed, and then started again."""
+    for node in cluster.nodes:
+        node.kill()
+    yield
+    for node in cluster.nodes:
+        if not node.running:
+            node.start()
+
+
 # After these the node is simply down. After the others it is up, and misbehaves.
 OUTAGES = [kill, pause, power_loss, empty_disk, old_disk, isolation]
 AILMENTS = [

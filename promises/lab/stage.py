@@ -4,18 +4,19 @@ import itertools
 import random
 import time
 
-from ..record import CALM, SAFE, now
+from ..record import ANSWERING, CALM, COPIES, SAFE, Census, now
 from ..session import ask, seems_whole_to
 from . import episodes
 
 RECOVERY_S = 120
-FIRST_CALM_S, CALM_S = 5, 1
+FIRST_CALM_S, CALM_S, COLLECTING_S = 5, 1, 3
 
 
 class Stage:
     def __init__(self, cluster, clients, recorder):
         self.cluster, self._clients, self._recorder = cluster, clients, recorder
         self._episode, self._victims = "start", []
+        self._asked_at = now()
 
     def play(self, seed, seconds, deck, end_in_ruin):
         """Deals episodes until the time is up, or the cluster does not recover from one."""
@@ -27,6 +28,7 @@ class Stage:
         self.phase(CALM, [])
         self._clients.set_up()
         self._clients.start()
+        self.count_copies(since=self._asked_at)
         time.sleep(FIRST_CALM_S)
         shuffler, deadline, whole = random.Random(seed), now() + seconds, True
         deals = (card for _ in itertools.count() for card in shuffler.sample(deck, len(deck)))
@@ -38,6 +40,8 @@ class Stage:
             episode(self, rng)
             whole = self._recover(rng)
         self._clients.finish(everyone if whole else everyone[:1])
+        if whole:
+            self._count_copies_at_rest()
         if whole and end_in_ruin:
             self._episode = "ruin"
             self._clients.start()
@@ -49,6 +53,7 @@ class Stage:
             self.phase(SAFE, self.cluster.nodes)
             return False
         self.phase(CALM, [])
+        self.count_copies(since=self._asked_at)
         self._clients.audit([rng.choice(self.cluster.nodes).index])
         # So an old disk is anything from seconds to minutes old.
         rng.choice(self.cluster.nodes).disk.back_up()
@@ -66,12 +71,35 @@ class Stage:
                     self._recorder.event("restart", "it had exited", [node.index])
                     node.kill()
                     node.start()
+            self._asked_at = now()
             if all(seems_whole_to(node.address, len(nodes)) for node in nodes):
                 return True
             time.sleep(0.3)
         health = {node.index: ask(node.address, "SELECT * FROM whatif.health") for node in nodes}
         self.breach(f"not whole again after {RECOVERY_S} s; whatif.health: {health}")
         return False
+
+    def count_copies(self, since):
+        """No write that had ended at that time may lack a copy now."""
+        self._recorder.census(Census(since, self.cluster.copies(self.cluster.nodes)))
+
+    def _count_copies_at_rest(self):
+        time.sleep(COLLECTING_S)
+        self.await_copies(self.cluster.nodes, "with all clients gone")
+        self._recorder.census(Census(now(), self.cluster.copies(self.cluster.nodes), last=True))
+
+    def await_copies(self, nodes, circumstance):
+        """Each file that is now short of copies on these nodes has to get them, or be collected."""
+        deadline, short = now() + RECOVERY_S, set(self.cluster.copies(nodes))
+        while now() < deadline:
+            copies = self.cluster.copies(nodes)
+            short = {name for name in short if 0 < copies[name] < COPIES}
+            if not short:
+                return
+            time.sleep(0.5)
+        self.breach(
+            f"{len(short)} files lack copies for {RECOVERY_S} s, {circumstance}: {min(short)}"
+        )
 
     def await_exit(self, node, order):
         deadline = now() + RECOVERY_S
@@ -121,11 +149,20 @@ class Stage:
         if not self._clients.await_load(RECOVERY_S):
             self.breach(f"no load was acknowledged in {RECOVERY_S} s, {circumstance}")
 
+    def expect_service_without(self, nodes, circumstance):
+        """After a restart of all, the others have to come to read and to write."""
+        if self.await_catalog(self.cluster.others(*nodes)):
+            self.phase(ANSWERING, nodes)
+            self.expect_commit(circumstance)
+
     def attack(self, rng):
         self._clients.attack(rng)
 
     def rush(self, nodes, **patience):
         return self._clients.rush([node.index for node in nodes], **patience)
+
+    def shuffling(self, nodes):
+        return self._clients.shuffling([node.index for node in nodes])
 
     def look_at_rush(self, nodes):
         self._clients.look_at_rush([node.index for node in nodes])

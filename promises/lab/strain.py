@@ -13,7 +13,6 @@ SMALL_CORES, SMALL_MEMORY_MIB = 2, 1024
 # The documents allow a quarter more than `--memory-mib`. Far past that, the lab saves the machine.
 RESIDENT_MIB, FATAL_MIB = SMALL_MEMORY_MIB * 4 // 3, SMALL_MEMORY_MIB * 3
 WINDING_DOWN_S = 15
-EXHAUSTED_BYTES = 1 << 20
 FULL_S, ROT_S, LIMP_S = 60, 15, 20
 
 
@@ -29,7 +28,7 @@ def hostile_statements(stage, rng):
         stage.phase(BESET, [])
         stage.note("hostile statements", nodes)
         peaks = dict.fromkeys(nodes, 0)
-        with _repeating(lambda: _watch_memory(peaks), every_s=0.05):
+        with repeating(lambda: _watch_memory(peaks), every_s=0.05):
             stage.attack(rng)
         for node, peak in peaks.items():
             if peak > RESIDENT_MIB:
@@ -80,22 +79,19 @@ def rot(stage, rng):
 def every_disk_filled_once(stage, rng):
     """Each node gives up its ballast, so the catalog lives and reads go on."""
     nodes = stage.cluster.nodes
+    stage.phase(ANSWERING, [])
+    stage.note("every disk filled once", nodes)
+    for node in nodes:
+        node.disk.fill()
+    time.sleep(FULL_S / 3)
+    for node in nodes:
+        node.disk.free()
+    stage.expect_commit("with room on every disk again")
     deadline = now() + FULL_S
     while not all(node.disk.has_ballast() for node in nodes):
         if now() > deadline:
             return stage.breach(f"a node has room, and no ballast after {FULL_S} s")
         time.sleep(0.3)
-    stage.phase(ANSWERING, [])
-    stage.note("every disk filled once", nodes)
-    for node in nodes:
-        # To the last block, but not the room of a ballast that is given up meanwhile.
-        node.disk.fill(node.disk.free_bytes() + EXHAUSTED_BYTES)
-        if node.disk.free_bytes() > EXHAUSTED_BYTES and node.disk.has_ballast():
-            raise RuntimeError(f"the disk of node {node.index} did not become full")
-    time.sleep(FULL_S / 3)
-    for node in nodes:
-        node.disk.free()
-    stage.expect_commit("with room on every disk again")
 
 
 def every_disk_full(stage, rng):
@@ -103,7 +99,7 @@ def every_disk_full(stage, rng):
     nodes = stage.cluster.nodes
     stage.phase(SAFE, [])
     stage.note("every disk full", nodes)
-    with _repeating(lambda: [node.disk.fill() for node in nodes], every_s=rng.choice([0.2, 5])):
+    with repeating(lambda: [node.disk.fill() for node in nodes], every_s=rng.choice([0.2, 5])):
         time.sleep(FULL_S)
     for node in nodes:
         node.disk.free()
@@ -123,12 +119,12 @@ def limping(stage, rng):
     with ExitStack() as stack:
         for node in victims:
             stage.note("limp", [node])
-            stack.enter_context(_repeating(lambda node=node: stumble(node), every_s=0.03))
+            stack.enter_context(repeating(lambda node=node: stumble(node), every_s=0.03))
         time.sleep(LIMP_S)
 
 
 @contextmanager
-def _repeating(action, every_s):
+def repeating(action, every_s):
     """Does it in the background while the context lasts. If it fails, so does the run."""
     ended = threading.Event()
 

@@ -1,0 +1,111 @@
+# The runs of the promise check
+
+[docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
+
+## The runs of version 0.2
+
+Nine runs at d818ea3 met 315 faults. **Eight passed and one failed, for a defect that is still open.** No answer was wrong and nothing was lost.
+Four ran at a time, beside a build, on 32 cores (load average up to 283). Later commits were not checked.
+
+| Nodes | Seed | Episodes | Faults | Answers compared | Failed |
+|---|---|---|---:|---:|---|
+| 5 | 811 | The short ones, hostile statements, rot, limping, disks filled once, ruin | 49 | 9,478 | |
+| | 812, 813 | Voters that forget or are lost in commits, every disk full | 81 | 10,109 | |
+| 7 | 801 | A mixture | 48 | 10,282 | **With every disk filled at once, the catalog stopped for 20 s, and 14 reads got `WI002`.** |
+| | 815 | As 811 | 35 | 9,982 | |
+| | 814, 816 | As 812 and 813 | 65 | 6,423 | |
+| | 817 | `forgetful_voter`, five times | 25 | 2,765 | |
+| | 1 | `make promises` | 12 | 1,792 | |
+
+Besides those 50,831 answers, 2,378 why-not answers and 15,033 checks of transactions were right, over 888 committed transactions, 414 refreshes
+and 400 loads from files. The longest scenario took 1.0 s with two nodes down, 0.15 s beside hostile statements, and 0.44 s with all up.
+
+The runs named their episodes with `--episodes`, so a seed alone does not repeat one. Five nodes met every episode that needs only one placement group.
+Seven met all but `forgotten_under_living_writers` and the restart and the blackout after `two_voters_lost_in_commits`. No larger cluster was run.
+
+Earlier runs broke three more promises, which were mended before d818ea3. The [journal](faults.md#what-the-check-found-in-version-02) has all four.
+
+## The runs of version 0.1
+
+There were two last sets of runs: 1,479 faults at 93ed84e, and 1,305 at 60dd672, which mends what the first found.
+The runs of a set shared 28 cores and saturated them (load average up to 960), which is why the waits are long. No answer was wrong
+and nothing was lost in either. **Four of the first 17 runs failed, and all 18 of the second set passed.**
+
+| Commit | Nodes | Seeds | Faults | Failed |
+|---|---|---|---:|---|
+| 93ed84e | 5 | 401, 403, 435, 501, 502 | 246 | **403, 501:** after a third voter restarted, the catalog stayed down until a fourth node returned ([bug 9](faults.md)). |
+| | 7 | 303, 402, 503 to 506, 512 | 700 | **512:** the same. |
+| | 12 | 507, 508, 511 | 375 | **508:** one scenario waited 4.4 s with two voters down, where 2.9 s were allowed. |
+| | 26, in two placement groups | 308 | 133 | |
+| | 50, in four placement groups | 350 | 25 | |
+| 60dd672 | 5 | 403, 501, 601, 602, 609 | 313 | |
+| | 7 | 303, 603 to 606, 608, 612, 613 | 592 | |
+| | 12 | 508, 607, 614 | 294 | |
+| | 26, in two placement groups | 611 | 81 | |
+| | 50, in four placement groups | 350 | 25 | |
+
+Seeds 403, 501 and 508 were run again unchanged; 512 and 308 were not. Why 508 waited is not known, so its pass proves little.
+
+The [simulation](simulation.md) ran 100,000 seeds at both commits. Two failed at 93ed84e (26661 and 74069) and one at 60dd672 (74069),
+all for a read of just over 2 s. That was mended in 428a529, where seed 7233 then showed a fault in retiring, mended in fdc7b08. At fdc7b08 all
+100,000 seeds pass, and so did four short runs of this check, with 149 faults (seeds 701 to 704, on 5, 7, 12 and 26 nodes).
+
+Earlier versions met some 4,700 faults. The [journal](faults.md) has every bug, and the runs that failed on the way.
+The tables below are of the first set. In the second, 163,968 answers and 11,536 why-not answers were right, and the longest of
+29,618 scenarios with two nodes down took 3.6 s, against 3.5 s with all up.
+
+| Promise | How the record is held to it | Checks | Broken |
+|---|---|---:|---:|
+| **1.** An acknowledged capture or load survives any two losses. Once a create, replace or drop is acknowledged, no node answers the old way. A node with an old or empty disk catches up before it votes or answers. | Every answer tells which version of the capture and which loads it saw. It must include all that was acknowledged before it was sent, and be no version that had been replaced by then. Everything is read back after each episode, and through every node at the end. | 301,655 | 0 |
+| **2, 3.** An answer equals a full rerun, and is never partial. | PostgreSQL gets exactly those loads, runs the scenario's statements and then the query. Every answer is compared, none is sampled. All answers of one version are held to the same snapshot. | 193,596 | 0 |
+| **4.** A write is whole or absent. After any error but `40003` it never takes effect. | No answer may show a refused write. One in doubt may take effect at any time or never, but may not vanish once seen. Half a load fails the comparison above. | 198,159 | 0 |
+| **4.** An interrupted capture finishes or is reported failed, and `whatif.captures` tells which. | Each listing is held to the history like an answer. A capture that began must end up `committed` or `failed`, and a failed one must never answer. | 12,445 | 0 |
+| **5.** Relaxing the named operators brings the row back. | The sets of the query's four operators are tried on PostgreSQL. The explanations must be exactly the smallest ones, and each `relaxed_sql` must run there and return its `row`. | 13,767 | 0 |
+| Errors have documented codes. `WI002` comes only after `unreachable_timeout`. | Each error's code and wait. No statement on a healthy node goes 60 s without a reply. | 120,952 | 0 |
+| `WI002` comes only when something is unreachable. With two nodes down no declared scenario is refused. | While at most two nodes are down *or misbehave in any way*, the others refuse no read. While nothing is broken, no write is refused either, but for a conflict with another write. | 182,574 | 0 |
+| With two nodes down no scenario waits more than 2 s longer. | Each wait on the other nodes, against the same run's longest wait with all up, plus 2 s. | 36,086 | 1 (seed 508) |
+| The cluster returns by itself, also after everything restarts. `whatif.health` is truthful. | Within 120 s of each episode every node must report 0, and the next episode takes it at its word. It must not call itself whole while a node is down. With three voters back the catalog must answer, and with one node down writes must. No node may exit unless something was done to it. | 446 | 3 (403, 501, 512) |
+
+| Scenarios, by the state of the *other* nodes | Answered | Runs' medians | Worst run's p99 | Longest |
+|---|---:|---:|---:|---:|
+| All up | 44,774 | 16–124 ms | 1,969 ms | 6,074 ms |
+| One or two down | 36,086 | 19–360 ms | 1,568 ms | 4,385 ms |
+| One or two misbehaving | 19,812 | 11–309 ms | 1,559 ms | 2,732 ms |
+
+Of 3,322 scenarios that were sent with `EXPLAIN`, 2,192 read shards on several nodes.
+
+The faults of those runs:
+
+| Fault | Injected |
+|---|---:|
+| Kill; pause | 367; 164 |
+| Stop; retire | 10; 8 |
+| The voter alone dies or freezes | 15 |
+| Power loss; a blackout of all | 207; 28 |
+| Empty disk; old disk | 150; 162 |
+| Full disk | 12 |
+| Flipped bits; cut-off files | 20; 29 |
+| Isolation; split; partial; one-way | 127; 9; 15; 12 |
+| Loss; delay; both everywhere; delay everywhere | 23; 16; 8; 55 |
+| Clock jump | 15 |
+| A worker's panic; a crash inside a commit | 18; 9 |
+
+## Version 0.1 on real machines
+
+At 93ed84e the same clients ran for 10 minutes (seed 202) against 12 one-core virtual machines, about half busy, from a 13th.
+**Every promise was kept**, through 13 faults:
+
+| Fault | Injected |
+|---|---|
+| Power loss, with unsynced writes dropped | of two machines, three times, once without a reset; of all, once |
+| Two machines destroyed at once, and replaced by empty ones | twice: once followed by a power loss of two more, and once during a power loss of all |
+| Partitions | two isolated; four from eight; two from five of the others; one-way |
+| Two paused | once |
+| Delay, loss and reordering | on two machines |
+
+All 14,910 answers and 1,187 why-not answers were right, nothing acknowledged was lost, and no read was refused with two nodes in
+trouble. The longest of 6,225 scenarios with two nodes down took 1.2 s, against 1.4 s with all up. The cluster was whole again 25 s
+after it had lost two machines, and 52 s after the power loss that took two. This was not repeated at a later commit.
+
+The same faults had passed at cdecac3. A first run, at 74b1b4a, also had slow disks and wrong clocks. It found [bug 5](faults.md):
+6 of 8,709 scenarios waited too long, up to 12.1 s.
