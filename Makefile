@@ -4,10 +4,12 @@ WHATIF := target/release/whatif
 PYTHON := target/python
 SPEED_PYTHON := target/speed/python
 JOBS := 1
+# Most of those scripts wait for a cluster, which takes about four cores.
+BUG_JOBS = $(shell echo $$(($$(nproc) / 4 + 1)))
 REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build demo test promises speed lint build-tools test-tools
+.PHONY: build demo test promises bugs speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -19,12 +21,19 @@ demo: build
 test: build-tools test-tools
 	cargo test --release --locked --workspace --no-fail-fast
 	$(MAKE) promises
+	$(MAKE) bugs
 
 # Breaks a cluster under load, and holds it to its promises. See docs/promises.md for longer runs.
 promises: build test-tools
 	@scripts/install faults
 	$(AS_ROOT) $(PYTHON)/bin/python -B -m promises run --seed 1 --seconds 60 \
 	  --episodes two_faults two_down blackout_that_ruins_two_disks forgetful_voter
+
+# The mended bugs that only a script can show, and then the open ones, which are expected to fail. See bugs/README.md.
+bugs: build test-tools
+	@scripts/install faults
+	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended
+	$(AS_ROOT) bugs/all --jobs $$((2 * $(BUG_JOBS))) bugs/open
 
 # Times scenarios against DuckDB, and remakes the README's tables and plot. See docs/speed.md.
 speed: build $(SPEED_PYTHON)/requirements.txt
