@@ -3,7 +3,8 @@
 //! It relies only on what is documented: `whatif node`, `whatif cluster up` and `cluster.json`.
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -118,7 +119,7 @@ impl Service {
         }
         // Not every process is our child, so the sign that they are gone is that the port is free again.
         let deadline = Instant::now() + START_TIMEOUT;
-        while node.pid.is_some() && TcpListener::bind(&node.sql).is_err() {
+        while node.pid.is_some() && !is_free(node.sql.parse()?) {
             ensure!(Instant::now() < deadline, "{} is still taken after a kill", node.sql);
             std::thread::sleep(POLL);
         }
@@ -197,10 +198,10 @@ impl Service {
         ))
     }
 
-    /// For a node that [`Service::connect`] cannot sign in to.
+    /// Waits for the node's own answer, for a node that [`Service::connect`] cannot sign in to.
     pub fn wait_until_listening(&self, node: usize) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
-        while TcpStream::connect(&self.nodes[node].sql).is_err() {
+        while ask_for_tls(&self.nodes[node].sql).is_err() {
             ensure!(Instant::now() < deadline, "node {node} does not listen:\n{}", self.log_tail());
             std::thread::sleep(POLL);
         }
@@ -252,18 +253,52 @@ impl Drop for Service {
     }
 }
 
-/// The first of `count` ports in a row that are free now.
-pub fn free_ports(count: usize) -> Result<u16> {
-    Ok(reserve_ports(count)?.0)
+/// The first thing that a client may ask, which a node answers with one byte whoever asks.
+fn ask_for_tls(address: &str) -> std::io::Result<()> {
+    const REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
+    let mut stream = TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(CONNECT_TIMEOUT))?;
+    stream.write_all(&REQUEST)?;
+    stream.read_exact(&mut [0])
 }
 
-/// The same, kept from other tests even while no node listens on them: each holds the UDP ports of its numbers.
+/// Tells without listening there. A process that another thread starts would hold such a listener until its `exec`, and
+/// so keep a node from its port, or be taken for it.
+fn is_free(address: SocketAddr) -> bool {
+    TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)
+        .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// The first of `count` free ports in a row, which no other test is given while this process lives.
+pub fn free_ports(count: usize) -> Result<u16> {
+    let (first, reservation) = reserve_ports(count)?;
+    reservation.leak();
+    Ok(first)
+}
+
+/// Keeps ports from other tests even while no node listens on them: each holds the UDP ports of its numbers.
 fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
     let count = u16::try_from(count)?;
-    let reserve =
-        |port| UdpSocket::bind(("127.0.0.1", port)).ok().filter(|_| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let reserve = |port| UdpSocket::bind(("127.0.0.1", port)).ok().filter(|_| is_free(([127, 0, 0, 1], port).into()));
     std::iter::repeat_with(|| rand::random_range(PORTS.start..PORTS.end - count))
         .take(MAX_PORT_DRAWS)
         .find_map(|first| Some((first, (first..first + count).map(reserve).collect::<Option<_>>()?)))
         .with_context(|| format!("found no {count} free ports in a row"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_port_stays_reserved_and_a_listener_that_does_not_answer_is_no_node() {
+        let address = SocketAddr::from(([127, 0, 0, 1], free_ports(1).unwrap()));
+        assert!(is_free(address) && UdpSocket::bind(address).is_err());
+        let ghost = TcpListener::bind(address).unwrap();
+        let asking = std::thread::spawn(move || ask_for_tls(&address.to_string()));
+        drop(ghost.accept().unwrap());
+        assert!(asking.join().unwrap().is_err() && !is_free(address));
+    }
 }
