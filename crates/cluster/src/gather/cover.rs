@@ -64,6 +64,9 @@ pub(super) struct Gather<'a> {
     /// Those of its own request, which it passes on.
     pub suspects: Vec<String>,
     pub retained_for: Option<GatherId>,
+    /// A relay gives up as soon as no likely node is left for a shard. The trouble may be in its own links, and it is
+    /// for the coordinator to insist.
+    pub is_relay: bool,
 }
 
 /// What has happened to some shards so far.
@@ -79,6 +82,8 @@ struct History {
     desperate: bool,
     /// Whether a node that lags is still at work on them.
     hedged: bool,
+    /// The role of a relay that has given them up. Only nodes further down the tree are asked then.
+    given_up_by: Option<Role>,
 }
 
 /// Held while a request runs. Only hedged requests wait for one.
@@ -109,6 +114,8 @@ impl Admission {
 enum Miss {
     /// Another copy may do better.
     Here(Error),
+    /// A relay could not reach all the shards.
+    Beyond(Error),
     Anywhere(Error),
 }
 
@@ -174,7 +181,8 @@ impl Gather<'_> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let likely =
             |nodes: Vec<NodeId>| nodes.into_iter().find(untried).filter(|&node| self.peers.suspicion(map, node) == 0);
-        if self.asks == Role::BranchRelay {
+        let may_ask = |role| self.asks <= role && history.given_up_by.is_none_or(|relay| relay < role);
+        if may_ask(Role::BranchRelay) {
             for branch in &self.branches {
                 let is_spanned = branch.iter().filter(|group| groups.contains_key(group)).count() > DIRECT_NODES_MAX;
                 if let Some(branch_relay) =
@@ -186,7 +194,7 @@ impl Gather<'_> {
             }
         }
         for (group, shards) in groups {
-            let is_spanned = self.asks.gathers() && shards.len() > DIRECT_NODES_MAX;
+            let is_spanned = may_ask(Role::Relay) && shards.len() > DIRECT_NODES_MAX;
             if let Some(relay) = is_spanned.then(|| likely(self.peers.relays(&self.view, group))).flatten() {
                 requests.insert((relay, Role::Relay), shards);
                 continue;
@@ -206,7 +214,8 @@ impl Gather<'_> {
                     .copied()
                     .filter(untried)
                     .chain(neighbour)
-                    .min_by_key(|&node| self.peers.suspicion(map, node));
+                    .min_by_key(|&node| self.peers.suspicion(map, node))
+                    .filter(|&node| !self.is_relay || self.peers.suspicion(map, node) == 0);
                 let role = match history {
                     History { hedged: true, .. } => Role::Hedged,
                     _ if history.desperate || holders.len() == 1 => Role::Anyhow,
@@ -249,6 +258,9 @@ impl Gather<'_> {
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
             Some(Miss::Here(error)) => self.replace(node, &shards, history, error).await,
+            Some(Miss::Beyond(error)) => {
+                self.replace(node, &shards, History { given_up_by: Some(role), ..history }, error).await
+            }
             None => self.race(node, request, &shards, self.without(node, &history)).await,
         }
     }
@@ -258,7 +270,8 @@ impl Gather<'_> {
     }
 
     fn without(&self, node: NodeId, history: &History) -> History {
-        let deadline = history.deadline.or(Some(Instant::now() + self.peers.context.unreachable_timeout()));
+        let patience = if self.is_relay { Duration::ZERO } else { self.peers.context.unreachable_timeout() };
+        let deadline = history.deadline.or(Some(Instant::now() + patience));
         History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() }
     }
 
@@ -313,7 +326,7 @@ impl Gather<'_> {
         tokio::select! {
             biased;
             answer = request => answer.map_err(|miss| match miss {
-                Miss::Here(_) => error,
+                Miss::Here(_) | Miss::Beyond(_) => error,
                 Miss::Anywhere(error) => error,
             }),
             () = self.silence(node) => Err(error),
@@ -363,6 +376,7 @@ impl Gather<'_> {
                 Ok(Partial { receipts, outputs: outputs.collect::<Result<_>>().map_err(Miss::Anywhere)? })
             }
             Reply::Failed(error) => Err(blame(error)),
+            Reply::Declined if role.gathers() => Err(Miss::Beyond(Reply::Declined.into_error(address))),
             other => Err(Miss::Here(other.into_error(address))),
         }
     }

@@ -78,6 +78,7 @@ impl Gatherer {
             branches,
             suspects: Vec::new(),
             retained_for,
+            is_relay: false,
         };
         let part = gather.all(shards).await?;
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
@@ -112,7 +113,10 @@ impl Gatherer {
         let work = self.clone().run_hosted(handler.clone(), request);
         Ok(Reply::Ran(match retained_for {
             Some(key) => self.retention.run_once(key, latency, StatementId::inherit(work).boxed()).await?,
-            None => work.await?,
+            None => match work.await {
+                Err(Error::Unreachable(_)) if role.gathers() => return Ok(Reply::Declined),
+                outcome => outcome?,
+            },
         }))
     }
 
@@ -139,6 +143,7 @@ impl Gatherer {
             branches: Vec::new(),
             suspects,
             retained_for,
+            is_relay: role.gathers(),
         };
         let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;

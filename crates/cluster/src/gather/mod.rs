@@ -12,6 +12,8 @@
 //!                                                                  └─ C {4 6 7} ✓
 //! ```
 //!
+//! A relay that cannot reach some shard declines, and its caller then asks those below it directly.
+//!
 //! While an analyst waits, the same is done for a node that merely lags behind its siblings, but with *hedged*
 //! requests. A node runs only one of those at a time, so under overload, when many lag, they add next to nothing.
 //!

@@ -161,3 +161,34 @@ async fn commit(write: Write, staged: Staged) -> Result<()> {
     let change = listing(None, std::slice::from_ref(&staged));
     write.commit(vec![staged], |_| std::future::ready(Ok(Decision::of("name", change.clone())))).await
 }
+
+/// Cuts the first two of a node's relays in another group off from the rest of that group.
+fn cut_off_relays(world: &World, node: &Node) {
+    let view = node.catalog.view();
+    let home = view.map.members[&view.me.unwrap()].group;
+    let other = view.map.members.values().find(|member| member.group != home).unwrap().group;
+    let machine = |node| view.map.address(node).parse::<usize>().unwrap();
+    for relay in node.peers.relays(&view, other).into_iter().take(2).map(machine) {
+        let neighbours = view.map.group(other, 0).into_iter().map(machine);
+        world.cuts.lock().extend(neighbours.flat_map(|neighbour| [(relay, neighbour), (neighbour, relay)]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_cannot_reach_their_group_refuse_no_read() {
+    for (latency, seconds_max) in [(LatencyClass::Interactive, 2), (LatencyClass::Batch, 15)] {
+        let (world, work) = start().await;
+        let (node, shards) = (work.node.clone(), all_shards(&work.node));
+        cut_off_relays(&world, &node);
+        let work = Arc::new(Work { node: node.clone(), job: Job::Toil(vec![0; shards.len()]) });
+        let gather = timeout(Duration::from_secs(seconds_max), node.gatherer.gather(work, &shards, latency));
+        assert!(gather.await.unwrap().is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_cannot_reach_their_group_hide_none_of_it() {
+    let (world, work) = start().await;
+    cut_off_relays(&world, &work.node);
+    assert_eq!(work.node.monitor.health().await.unwrap().nodes_up, 26);
+}

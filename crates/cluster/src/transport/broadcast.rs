@@ -45,11 +45,27 @@ impl Peers {
             for relay in self.relays(view, group) {
                 let request = Request::Relay { requests: requests.clone(), ping_timeout };
                 if let Ok(Reply::Relayed(replies)) = self.ask(view.map.address(relay), request, ping_timeout).await {
-                    return replies;
+                    return self.fill_in(view, requests, replies, ping_timeout).await;
                 }
             }
         }
         self.ask_each(requests, ping_timeout).await
+    }
+
+    /// Asks again, directly, those that were silent to a relay, since the trouble may be in the relay's own links.
+    async fn fill_in(
+        self: &Arc<Self>,
+        view: &View,
+        requests: Vec<(String, Request)>,
+        relayed: Vec<Option<Reply>>,
+        ping_timeout: Duration,
+    ) -> Vec<Option<Reply>> {
+        let is_likely = |address: &str| view.map.find(address).is_some_and(|node| self.suspicion(&view.map, node) == 0);
+        let replies = requests.into_iter().zip(relayed).map(async |((address, request), reply)| match reply {
+            None if is_likely(&address) => self.ask(&address, request, ping_timeout).await.ok(),
+            reply => reply,
+        });
+        join_all(replies).await
     }
 
     /// Asks nodes about segments, and lists for each segment those that have it.
