@@ -9,7 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use cluster::{AnyTask, Decision, Names, Shard, WriteId};
 use dataflow::{Job, JobTask, Priority, Request};
-use exact::{Error, Result, Type};
+use exact::{Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 use tables::{CONFLICT, Entry, File, Found, Kind, NewFiles, Relation, from_cluster, to_cluster};
 
@@ -18,7 +18,8 @@ use crate::writer::{FileContent, FileWriter};
 
 const MIN_RUN: usize = 6;
 const MAX_MERGED_ROWS: u64 = 256 << 10;
-const MAX_MERGED_BYTES: u64 = 16 << 20;
+/// Decoded, since a run is in memory all at once.
+const MAX_MERGED_BYTES: u64 = 32 << 20;
 /// How many times larger than the rest of its run a segment may be.
 const MAX_RATIO: u64 = 2;
 /// Below this many rows, a segment costs the same whatever it holds.
@@ -91,7 +92,7 @@ fn runs(relation: &Relation) -> Vec<Vec<File>> {
             let (mut rows, mut bytes) = (0, 0);
             let joins = |file: &&File| {
                 let in_proportion = rows == 0 || file.rows <= TRIVIAL_ROWS.max(MAX_RATIO * rows);
-                (rows, bytes) = (rows + file.rows, bytes + file.segment.bytes());
+                (rows, bytes) = (rows + file.rows, bytes + merging_bytes(file));
                 in_proportion && rows <= MAX_MERGED_ROWS && bytes <= MAX_MERGED_BYTES
             };
             let len = rest.iter().rev().take_while(joins).count().max(1);
@@ -101,6 +102,12 @@ fn runs(relation: &Relation) -> Vec<Vec<File>> {
         }
     }
     runs
+}
+
+/// What a file takes while it is merged. One that does not say may be of any size, and so stays as it is.
+fn merging_bytes(file: &File) -> u64 {
+    let constants = file.rows * file.constants.iter().map(Value::size_bytes).sum::<usize>() as u64;
+    file.decoded_bytes.map_or(MAX_MERGED_BYTES + 1, |stored| stored + constants)
 }
 
 /// The shard whose holder merges a run. Any will do for a whole table.

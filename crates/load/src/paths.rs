@@ -17,7 +17,11 @@ const NULL_FOLDER: &str = "__HIVE_DEFAULT_PARTITION__";
 const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 
 /// Which of the files under a folder a path with a `*` means.
-pub(crate) struct Glob(Pattern);
+pub(crate) struct Glob {
+    pattern: Pattern,
+    /// Whether it ends in a slash.
+    means_folders: bool,
+}
 
 impl Glob {
     /// The folder before the first `*`, and the rest. A path without one is left as it is.
@@ -25,15 +29,38 @@ impl Glob {
         let Some(star) = path.find('*') else { return Ok((path, None)) };
         let (folder, rest) = path.split_at(path[..star].rfind('/').map_or(0, |slash| slash + 1));
         let invalid = |cause| Error::new(Code::BAD_ARGUMENT, format!("\"{rest}\" is no valid pattern: {cause}"));
-        Ok((folder, Some(Glob(Pattern::new(rest.trim_end_matches('/')).map_err(invalid)?))))
+        let pattern = Pattern::new(rest.trim_end_matches('/')).map_err(invalid)?;
+        Ok((folder, Some(Glob { pattern, means_folders: rest.ends_with('/') && !rest.ends_with("**/") })))
     }
 
-    /// Whether it matches a file with these names below the folder, or a folder that holds the file.
-    pub fn covers(&self, names: &[impl AsRef<str>]) -> bool {
+    /// Whether it matches the file at this path below the folder, or a folder that holds the file.
+    pub fn covers(&self, file: &str) -> bool {
         let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
-        let names: Vec<_> = names.iter().map(AsRef::as_ref).collect();
-        (1..=names.len()).any(|depth| self.0.matches_with(&names[..depth].join("/"), options))
+        let folders = file.match_indices('/').map(|(slash, _)| &file[..slash]);
+        folders.chain((!self.means_folders).then_some(file)).any(|path| self.pattern.matches_with(path, options))
     }
+
+    /// Whether it could cover what is at this path, or anything under it.
+    pub fn may_cover(&self, path: &str) -> bool {
+        let steps = self.pattern.as_str().split('/').take_while(|step| *step != "**");
+        let matches = |(step, name)| Pattern::new(step).map_or(true, |step| step.matches(name));
+        steps.zip(path.split_terminator('/')).all(matches)
+    }
+
+    /// Whether it spells out a name that starts with a dot.
+    pub fn asks_for_dots(&self) -> bool {
+        self.pattern.as_str().split('/').any(|step| step.starts_with('.'))
+    }
+}
+
+/// Whether the path gives its files a column's value, or says that one is compressed.
+pub(crate) fn tells_of_rows(path: &str, is_folder: bool) -> bool {
+    let folder = path.rsplit('/').nth(if is_folder { 0 } else { 1 });
+    folder.is_some_and(|folder| folder.contains('=')) || (!is_folder && is_compressed(path))
+}
+
+fn is_compressed(path: &str) -> bool {
+    path.ends_with(".gz") || path.ends_with(".zst")
 }
 
 /// The target for one file. Folders such as `month=3` just above it give their values to the columns that the file does not supply,
@@ -67,13 +94,12 @@ pub(crate) fn with_folder_values(target: &Target, path: &str, is_in_file: impl F
 
 /// A file's text, whether or not its name ends in `.gz` or `.zst`. One that is cut short is an error.
 pub(crate) fn decompressed(path: &str, bytes: BoxStream<'static, Result<Bytes>>) -> BoxStream<'static, Result<Bytes>> {
-    let is_gzip = path.ends_with(".gz");
-    if !is_gzip && !path.ends_with(".zst") {
+    if !is_compressed(path) {
         return bytes;
     }
     let reader = StreamReader::new(bytes.map_err(std::io::Error::other));
     // Files that were joined end to end are still valid, and all their members count.
-    let decoder = if is_gzip {
+    let decoder = if path.ends_with(".gz") {
         let mut decoder = GzipDecoder::new(reader);
         decoder.multiple_members(true);
         Either::Left(decoder)

@@ -18,6 +18,7 @@ use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use statement::Call;
 use tables::NewFiles;
 use url::Url;
 
@@ -50,7 +51,13 @@ pub(crate) struct Report {
 }
 
 /// Stages the rows at `path` as files of the table.
-pub(crate) async fn stage(loader: &Loader, mut load: Load, path: &str, dialect: Option<Dialect>) -> Result<NewFiles> {
+pub(crate) async fn stage(
+    call: &Call,
+    loader: &Loader,
+    mut load: Load,
+    path: &str,
+    dialect: Option<Dialect>,
+) -> Result<NewFiles> {
     let cluster = &loader.dataflow.cluster;
     if let Some((generator, url)) = generator(loader, path) {
         let items = generator.parts(&url, cluster.shard_count())?;
@@ -60,7 +67,8 @@ pub(crate) async fn stage(loader: &Loader, mut load: Load, path: &str, dialect: 
         let items = files.files.len() as u32;
         SharedLoad::new(loader, load, Origin::Files(files), items).spread(loader)
     };
-    let files = Files::list(loader, path, dialect).await?;
+    let (files, notices) = Files::list(loader, path, dialect).await?;
+    notices.into_iter().for_each(|notice| call.notice(notice));
     if !exchange::is_worthwhile(loader, &load, &files) {
         return directly(load, files).await;
     }

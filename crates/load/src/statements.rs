@@ -58,6 +58,6 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
             permit,
         ))));
     };
-    let loaded = shared::stage(loader, load, path, dialect).await?;
+    let loaded = shared::stage(call, loader, load, path, dialect).await?;
     Ok(Copying::Done(append(call, &found.entry, loaded)))
 }

@@ -20,8 +20,8 @@ const MAX_PARTITIONS_AT_ONCE: usize = 4000;
 pub(crate) struct FileWriter {
     staging: Staging,
     partition_by: Option<Expr>,
-    /// Of each file so far.
-    described: Vec<(Value, Arc<[ColumnBounds]>)>,
+    /// Of each file so far: its partition, its bounds and its decoded bytes.
+    described: Vec<(Value, Arc<[ColumnBounds]>, u64)>,
     summary: Summary,
     thresholds: Thresholds,
 }
@@ -46,8 +46,9 @@ impl FileWriter {
     pub async fn push_file(&mut self, place: Place, partition: Value, batches: Vec<Batch>) -> Result<()> {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.observe(batch));
+        let decoded_bytes = batches.iter().map(Batch::size_bytes).sum::<usize>() as u64;
         self.staging.push(place, &segment::encode(batches, self.thresholds)?, summary.rows).await?;
-        self.described.push((partition, ColumnBounds::of(&summary)));
+        self.described.push((partition, ColumnBounds::of(&summary), decoded_bytes));
         self.summary.merge(&summary);
         Ok(())
     }
@@ -55,8 +56,12 @@ impl FileWriter {
     /// Returns when all files have their copies.
     pub async fn finish(self) -> Result<NewFiles> {
         let written = self.staging.finish(self.summary).await?;
-        let files =
-            written.files().zip(self.described).map(|(file, (partition, columns))| File { partition, columns, ..file });
+        let files = written.files().zip(self.described).map(|(file, (partition, columns, bytes))| File {
+            partition,
+            columns,
+            decoded_bytes: Some(bytes),
+            ..file
+        });
         Ok(NewFiles { files: files.collect(), staged: written.staged(), summary: written.summary, split: vec![] })
     }
 }

@@ -21,6 +21,8 @@ pub struct File {
     pub columns: Arc<[ColumnBounds]>,
     /// The values of the columns after those, which were added to the table later.
     pub constants: Vec<Value>,
+    /// What the stored columns take in memory, if that is known.
+    pub decoded_bytes: Option<u64>,
 }
 
 /// Certain bounds on one column of one file. They need not be tight.
@@ -34,7 +36,7 @@ pub struct ColumnBounds {
 impl File {
     /// A file of which only the length is known.
     pub fn new(segment: Segment, rows: u64) -> File {
-        File { segment, rows, partition: Value::Null, columns: Arc::default(), constants: vec![] }
+        File { segment, rows, partition: Value::Null, columns: Arc::default(), constants: vec![], decoded_bytes: None }
     }
 
     /// Absent for a file of a replicated relation.

@@ -1,17 +1,12 @@
-//! `COPY` from local files, from S3 and from generators.
+//! `COPY` from local files and from generators.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::symlink;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Int32Array, RecordBatch, StringArray};
-use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use arrow::array::{ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Int32Array, RecordBatch, StringArray};
 use exact::{Code, Result};
-use object_store::aws::AmazonS3Builder;
 use parquet::arrow::ArrowWriter;
 use parquet::data_type::Int96Type;
 use parquet::file::writer::SerializedFileWriter;
@@ -20,8 +15,8 @@ use url::Url;
 
 use crate::node::Node;
 
-const CREATE: &str = "CREATE TABLE t (n bigint, price numeric(6,1), name text) DISTRIBUTED BY (n)";
-const TOTALS: &str = "SELECT count(*), sum(n), sum(price), count(DISTINCT name) FROM t";
+pub const CREATE: &str = "CREATE TABLE t (n bigint, price numeric(6,1), name text) DISTRIBUTED BY (n)";
+pub const TOTALS: &str = "SELECT count(*), sum(n), sum(price), count(DISTINCT name) FROM t";
 
 /// Rows in other types than the table's.
 fn rows(numbers: Range<i32>) -> RecordBatch {
@@ -34,8 +29,11 @@ fn rows(numbers: Range<i32>) -> RecordBatch {
     RecordBatch::try_from_iter(columns).unwrap()
 }
 
-fn parquet(numbers: Range<i32>) -> Vec<u8> {
-    let rows = rows(numbers);
+pub fn parquet(numbers: Range<i32>) -> Vec<u8> {
+    parquet_of(rows(numbers))
+}
+
+fn parquet_of(rows: RecordBatch) -> Vec<u8> {
     let mut writer = ArrowWriter::try_new(vec![], rows.schema(), None).unwrap();
     writer.write(&rows).unwrap();
     writer.into_inner().unwrap()
@@ -194,7 +192,7 @@ async fn only_allowed_folders_are_read() {
     client.run("CREATE TABLE t (line text)").await;
     fs::write(node.import("../secret"), "secret\n").unwrap();
     fs::create_dir(node.import("links")).unwrap();
-    std::os::unix::fs::symlink(node.import("../secret"), node.import("links/link")).unwrap();
+    symlink(node.import("../secret"), node.import("links/link")).unwrap();
     for path in ["../secret", "../absent", "links/link", "links"] {
         assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import(path).display())).await, "42501", "{path}");
     }
@@ -202,45 +200,78 @@ async fn only_allowed_folders_are_read() {
     assert_eq!(client.code(&format!("COPY t FROM '{}'", node.import("absent").display())).await, "58P01");
 }
 
-type Bucket = Arc<BTreeMap<String, Vec<u8>>>;
-
-/// As much of S3 as a reader needs.
-async fn serve_bucket(bucket: Bucket) -> String {
-    async fn list(State(bucket): State<Bucket>, Query(query): Query<BTreeMap<String, String>>) -> String {
-        let object = |(key, content): (&String, &Vec<u8>)| {
-            let modified = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
-            format!("<Contents><Key>{key}</Key><Size>{}</Size>{modified}</Contents>", content.len())
-        };
-        let objects: String = bucket.iter().filter(|(key, _)| key.starts_with(&query["prefix"])).map(object).collect();
-        format!("<ListBucketResult>{objects}</ListBucketResult>")
+/// Writes files whose one line is their name.
+fn write_named(node: &Node, names: &[&str]) {
+    for name in names {
+        fs::create_dir_all(node.import(name).parent().unwrap()).unwrap();
+        fs::write(node.import(name), format!("{name}\n")).unwrap();
     }
-    async fn read(State(bucket): State<Bucket>, Path(key): Path<String>, headers: HeaderMap) -> Response {
-        let Some(content) = bucket.get(&key) else { return StatusCode::NOT_FOUND.into_response() };
-        let Some(range) = headers.get(header::RANGE) else { return content.clone().into_response() };
-        let (first, last) = range.to_str().unwrap().trim_start_matches("bytes=").split_once('-').unwrap();
-        let part = content[first.parse::<usize>().unwrap()..=last.parse().unwrap()].to_vec();
-        let range = format!("bytes {first}-{last}/{}", content.len());
-        (StatusCode::PARTIAL_CONTENT, [(header::CONTENT_RANGE, range)], part).into_response()
-    }
-    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read)).with_state(bucket);
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, routes).into_future());
-    endpoint
 }
 
 #[tokio::test]
-async fn parquet_and_csv_are_loaded_from_s3() {
-    let objects = [("t/a", parquet(0..50)), ("t/b", parquet(50..100)), ("t.csv", b"n,price,name\n100,1,x\n".to_vec())];
-    let endpoint = serve_bucket(Arc::new(objects.map(|(key, content)| (key.to_owned(), content)).into())).await;
-    let s3 = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_skip_signature(true);
-    let node = Node::start_with(|options| options.s3 = s3).await;
+async fn no_file_is_left_out_in_silence() {
+    let node = Node::start().await;
     let mut client = node.client();
-    client.run(CREATE).await;
-    assert_eq!(client.run("COPY t FROM 's3://lake/t/' (FORMAT parquet)").await, "COPY 100");
-    assert_eq!(client.run("COPY t FROM 's3://lake/t.csv' (FORMAT csv, HEADER)").await, "COPY 1");
-    assert_eq!(client.code("COPY t FROM 's3://lake/absent/' (FORMAT parquet)").await, "58P01");
-    assert_eq!(client.run(TOTALS).await, "101|5050|131.0|4");
+    client.run("CREATE TABLE t (name text)").await;
+    write_named(&node, &["a/1.csv", "a/_2.csv", "a/_day=3/3.csv", "a/4.csv#4", "b/1.csv", "b/old/2.csv"]);
+    write_named(&node, &["b/.1.csv.crc", "b/_SUCCESS", "b/_temporary/0/1.csv", "b/_notes.txt"]);
+    for (path, loaded, left_out) in [
+        ("a", "a/1.csv a/4.csv#4 a/_2.csv a/_day=3/3.csv", None),
+        ("a/*.csv", "a/1.csv a/_2.csv", None),
+        ("a/*/", "a/_day=3/3.csv", None),
+        ("a/4.csv#4", "a/4.csv#4", None),
+        ("b/.*", "b/.1.csv.crc", None),
+        ("b", "b/1.csv b/old/2.csv", Some(r#"".1.csv.crc", "_SUCCESS", "_temporary/0/1.csv", "_notes.txt""#)),
+    ] {
+        client.run("TRUNCATE t").await;
+        let notices = client.notices_of(&format!("COPY t FROM '{}'", node.import(path).display())).await;
+        assert_eq!(client.run("SELECT string_agg(name, ' ' ORDER BY name) FROM t").await, loaded, "{path}");
+        assert_eq!(notices, Vec::from_iter(left_out.map(|it| format!("not taken for data, and not loaded: {it}"))));
+    }
+    symlink(node.import("unmounted/5.csv"), node.import("a/5.csv")).unwrap();
+    assert!(client.try_run(&format!("COPY t FROM '{}'", node.import("a").display())).await.is_err());
+    assert_eq!(client.run(&format!("COPY t FROM '{}'", node.import("a/1*").display())).await, "COPY 1");
+}
+
+#[tokio::test]
+async fn a_folder_gives_its_value_through_a_link() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (name text, month int)").await;
+    write_named(&node, &["disk/month=7/part"]);
+    symlink(node.import("disk/month=7"), node.import("month=3")).unwrap();
+    symlink(node.import("disk/month=7"), node.import("latest")).unwrap();
+    for (path, month) in [("month=3", "3"), ("month=3/part", "3"), ("month=3/./*", "3"), ("latest", "7")] {
+        client.run(&format!("TRUNCATE t; COPY t (name) FROM '{}'", node.import(path).display())).await;
+        assert_eq!(client.run("SELECT month FROM t").await, month, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn no_error_tells_what_is_behind_a_link_that_leaves_the_allowed_folders() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (name text)").await;
+    write_named(&node, &["../outside/secret", "in/part"]);
+    symlink(node.import("../outside"), node.import("in/link")).unwrap();
+    for path in ["in", "in/*/s*", "in/*/absent*", "in/link/", "in/link/absent"] {
+        let error = client.error(&format!("COPY t FROM '{}'", node.import(path).display())).await;
+        assert!(error.code == Code::NOT_PERMITTED && !error.message.contains("secret"), "{path}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn dictionaries_of_any_type_are_loaded() {
+    let node = Node::start().await;
+    let coded = |values: ArrayRef| Arc::new(DictionaryArray::new(Int32Array::from(vec![1, 0, 1]), values)) as ArrayRef;
+    let prices = Decimal128Array::from(vec![125, 250]).with_precision_and_scale(30, 2).unwrap();
+    let columns =
+        [("price", coded(Arc::new(prices))), ("paid", coded(Arc::new(BooleanArray::from(vec![false, true]))))];
+    fs::write(node.import("file"), parquet_of(RecordBatch::try_from_iter(columns).unwrap())).unwrap();
+    let mut client = node.client();
+    client.run("CREATE TABLE t (price numeric(6,2), paid boolean)").await;
+    client.run(&format!("COPY t FROM '{}' (FORMAT parquet)", node.import("file").display())).await;
+    assert_eq!(client.run("SELECT * FROM t ORDER BY 1").await, "1.25|f\n2.50|t\n2.50|t");
 }
 
 struct Tens;

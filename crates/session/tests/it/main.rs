@@ -2,6 +2,7 @@
 
 mod changes;
 mod copy_files;
+mod copy_s3;
 mod copy_text;
 mod limits;
 mod names;

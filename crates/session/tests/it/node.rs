@@ -74,6 +74,14 @@ impl Client {
         Ok(last.expect("there is a statement"))
     }
 
+    /// The notices of a statement that succeeds.
+    pub async fn notices_of(&mut self, sql: &str) -> Vec<String> {
+        let (sender, heard) = std::sync::mpsc::channel();
+        let notices: session::Notices = Arc::new(move |notice| drop(sender.send(notice)));
+        self.session.execute(&language::parse(sql).unwrap()[0], &[], &notices).await.unwrap();
+        heard.try_iter().collect()
+    }
+
     /// Sends several statements as the server does those of one message.
     pub async fn script(&mut self, sql: &str) -> Result<()> {
         for statement in language::parse(sql)? {

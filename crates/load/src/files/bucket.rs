@@ -1,0 +1,214 @@
+//! Objects on S3, or on a store that speaks its protocol.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use exact::Result;
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use object_store::path::Path as Key;
+use object_store::{
+    ClientOptions, GetOptions, OBJECT_STORE_COALESCE_DEFAULT, ObjectMeta, ObjectStore, ObjectStoreExt, coalesce_ranges,
+    collect_bytes,
+};
+
+use super::selection::Selection;
+use super::{Content, File, Listing, lake, unreadable};
+use crate::loader::Loader;
+use crate::paths::Glob;
+
+pub(super) struct Bucket(AmazonS3);
+
+impl Bucket {
+    pub fn new(loader: &Loader, name: &str) -> Result<Bucket> {
+        let store = loader.loads.origins.s3.clone().with_bucket_name(name).with_http_connector(StrictConnector);
+        store.build().map(Bucket).map_err(unreadable)
+    }
+
+    /// A last slash means a folder. Without one, an object of that name is meant, if there is one and it is not empty.
+    pub async fn list(&self, written: &str, glob: Option<Glob>) -> Result<Listing> {
+        if written.starts_with('/') {
+            return Err(unreadable("a key cannot start with a slash"));
+        }
+        let key = Key::parse(written).map_err(unreadable)?;
+        let object = match written.is_empty() || written.ends_with('/') {
+            true => None,
+            false => Some(self.0.head(&key).await),
+        };
+        let just = |found: &ObjectMeta| Listing { files: vec![describe(found)], notices: vec![] };
+        match &object {
+            Some(Ok(found)) if found.size > 0 => return Ok(just(found)),
+            Some(Err(cause)) if !is_closed_to_us(cause) => return Err(unreadable(cause)),
+            _ => {}
+        }
+        let listing = self.list_folder(&key, glob).await?;
+        match object {
+            Some(Ok(found)) if listing.files.is_empty() => Ok(Listing { notices: listing.notices, ..just(&found) }),
+            Some(Err(cause @ object_store::Error::PermissionDenied { .. })) if listing.files.is_empty() => {
+                Err(unreadable(cause))
+            }
+            _ => Ok(listing),
+        }
+    }
+
+    async fn list_folder(&self, folder: &Key, glob: Option<Glob>) -> Result<Listing> {
+        let above = lake::metadata_folders_above(folder.as_ref());
+        let notices = try_join_all(above.iter().map(|folder| self.probe(folder))).await?;
+        let mut selection = Selection::new(folder.as_ref(), glob);
+        let mut under = self.0.list(Some(folder));
+        while let Some(found) = under.try_next().await.map_err(unreadable)? {
+            selection.add(describe(&found))?;
+        }
+        let mut listing = selection.finish();
+        listing.notices.extend(notices.into_iter().flatten().next());
+        Ok(listing)
+    }
+
+    async fn probe(&self, metadata_folder: &str) -> Result<Option<String>> {
+        let files = self.0.list(Some(&Key::parse(metadata_folder).map_err(unreadable)?));
+        match files.take(lake::MAX_PROBED_FILES).map_ok(|file| file.location.to_string()).try_collect().await {
+            Err(cause) if !is_closed_to_us(&cause) => Err(unreadable(cause)),
+            files => lake::judge(metadata_folder, files.ok()),
+        }
+    }
+
+    pub fn object(self, file: &File) -> Result<Object> {
+        Ok(Object { store: self.0, key: Key::parse(&file.key).map_err(unreadable)?, listed: file.clone() })
+    }
+}
+
+/// A failed listing has its cause only in its text.
+fn is_closed_to_us(error: &object_store::Error) -> bool {
+    use object_store::Error::{NotFound, PermissionDenied};
+    matches!(error, NotFound { .. } | PermissionDenied { .. }) || error.to_string().contains("403 Forbidden")
+}
+
+fn describe(found: &ObjectMeta) -> File {
+    File {
+        key: found.location.to_string(),
+        bytes: found.size,
+        modified_us: found.last_modified.timestamp_micros(),
+        // Stores differ in how they quote it.
+        version: found.e_tag.as_ref().map(|tag| tag.trim_start_matches("W/").trim_matches('"').to_owned()),
+    }
+}
+
+pub(super) struct Object {
+    store: AmazonS3,
+    key: Key,
+    listed: File,
+}
+
+/// How far a read has got.
+struct Progress {
+    left: Range<u64>,
+    response: Option<BoxStream<'static, object_store::Result<Bytes>>>,
+    /// Where the response began.
+    asked_from: u64,
+}
+
+impl Object {
+    async fn ask(&self, range: Range<u64>) -> Result<BoxStream<'static, object_store::Result<Bytes>>> {
+        let is_whole = range == (0..self.listed.bytes);
+        let options = GetOptions { range: (!is_whole).then(|| range.into()), ..GetOptions::default() };
+        let response = self.store.get_opts(&self.key, options).await.map_err(unreadable)?;
+        let mut found = describe(&response.meta);
+        // A header gives the time in whole seconds, if at all.
+        if found.modified_us == 0 || found.modified_us.abs_diff(self.listed.modified_us) < 1_000_000 {
+            found.modified_us = self.listed.modified_us;
+        }
+        self.listed.expect(&found).map(|()| response.into_stream())
+    }
+
+    /// The library bounds a request's whole time. A read that is still making progress then goes on with another.
+    fn read(self: Arc<Self>, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        let progress = Progress { asked_from: range.start, left: range, response: None };
+        stream::try_unfold((self, progress), async |(object, mut progress)| {
+            Ok(object.next_piece(&mut progress).await?.map(|piece| (piece, (object, progress))))
+        })
+        .boxed()
+    }
+
+    async fn next_piece(&self, Progress { left, response, asked_from }: &mut Progress) -> Result<Option<Bytes>> {
+        while !left.is_empty() {
+            if response.is_none() {
+                *response = Some(self.ask(left.clone()).await?);
+                *asked_from = left.start;
+            }
+            match response.as_mut().expect("it was just asked for").next().await {
+                Some(Ok(piece)) if piece.len() as u64 <= left.end - left.start => {
+                    left.start += piece.len() as u64;
+                    return Ok(Some(piece));
+                }
+                Some(Err(_)) if left.start > *asked_from => *response = None,
+                Some(Err(cause)) => return Err(unreadable(cause)),
+                Some(Ok(_)) | None => return Err(self.listed.changed()),
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[async_trait]
+impl Content for Object {
+    fn stream(self: Arc<Self>) -> BoxStream<'static, Result<Bytes>> {
+        let whole = 0..self.listed.bytes;
+        self.read(whole)
+    }
+
+    async fn ranges(self: Arc<Self>, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
+        let fetch = |range: Range<u64>| collect_bytes(self.clone().read(range.clone()), Some(range.end - range.start));
+        coalesce_ranges(&ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await
+    }
+}
+
+#[derive(Debug)]
+struct StrictConnector;
+
+impl HttpConnector for StrictConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Strict(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+/// Refuses the answers that the library would misread. It takes any XML for the last page of a listing, and any answer
+/// to a resumed read for the rest of the object.
+#[derive(Debug)]
+struct Strict(HttpClient);
+
+#[async_trait]
+impl HttpService for Strict {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let refuse = |problem: &str| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(problem)));
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let range = request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned);
+        let response = self.0.execute(request).await?;
+        if !response.status().is_success() {
+            return Ok(response);
+        }
+        if let Some(range) = range {
+            let given = response.headers().get("content-range").and_then(|given| given.to_str().ok());
+            if !given.is_some_and(|given| given.trim().starts_with(&format!("{}/", range.replace('=', " ")))) {
+                return refuse("the store did not give the part of the object that was asked for");
+            }
+        }
+        if !is_listing {
+            return Ok(response);
+        }
+        let (head, body) = response.into_parts();
+        let page = body.bytes().await?;
+        let has = |text: &str| memchr::memmem::find(&page, text.as_bytes()).is_some();
+        let has_token = has("NextContinuationToken>") && !has("NextContinuationToken></");
+        if !has("ListBucket") || (has("IsTruncated>true") && !has_token) {
+            return refuse("the store did not give the whole list of the folder's objects");
+        }
+        Ok(HttpResponse::from_parts(head, page.into()))
+    }
+}

@@ -1,0 +1,66 @@
+//! Telling a lake table's folder from a folder of plain files.
+//!
+//! Such a folder keeps the files of older versions beside the current ones, and only the table's metadata says which
+//! rows count. Loading all its files would bring deleted rows back, so it is refused.
+
+use exact::{Error, Result};
+use itertools::Itertools;
+
+/// How many files of a folder are looked at, if it only has the name of a table's metadata.
+pub(super) const MAX_PROBED_FILES: usize = 1000;
+
+struct LakeFormat {
+    name: &'static str,
+    /// Directly under the table's root.
+    metadata_folder: &'static str,
+    /// Tells by the path below that folder.
+    is_metadata: fn(path: &str) -> bool,
+}
+
+const FORMATS: [LakeFormat; 5] = [
+    LakeFormat { name: "Delta", metadata_folder: "_delta_log", is_metadata: |_| true },
+    LakeFormat { name: "Hudi", metadata_folder: ".hoodie", is_metadata: |_| true },
+    LakeFormat {
+        name: "Iceberg",
+        metadata_folder: "metadata",
+        is_metadata: |path| {
+            let is_manifest = path.ends_with(".avro") && (path.starts_with("snap-") || path.contains("-m"));
+            !path.contains('/') && (path.contains(".metadata.json") || is_manifest)
+        },
+    },
+    LakeFormat { name: "Spark streaming", metadata_folder: "_spark_metadata", is_metadata: |_| true },
+    LakeFormat { name: "Paimon", metadata_folder: "snapshot", is_metadata: |path| path == "LATEST" },
+];
+
+/// Fails if the file is a lake table's metadata.
+pub(super) fn refuse_metadata(key: &str) -> Result<()> {
+    for (slash, _) in key.match_indices('/') {
+        let (root, folder) = key[..slash].rsplit_once('/').unwrap_or(("", &key[..slash]));
+        let is_its = |format: &&LakeFormat| format.metadata_folder == folder && (format.is_metadata)(&key[slash + 1..]);
+        if let Some(format) = FORMATS.iter().find(is_its) {
+            let hint = "They may hold rows that were deleted. Export the table's current rows, and load those.";
+            let what = format!("loading the files of the {} table at \"/{root}\"", format.name);
+            return Err(Error::unsupported(what).with_hint(hint));
+        }
+    }
+    Ok(())
+}
+
+/// Where the metadata would be if the folder lay inside a lake table, as a partition or Iceberg's `data` does.
+pub(super) fn metadata_folders_above(folder: &str) -> Vec<String> {
+    let names: Vec<_> = folder.split('/').filter(|name| !name.is_empty()).collect();
+    let places = (0..names.len()).cartesian_product(&FORMATS);
+    places.map(|(depth, format)| names[..depth].iter().chain([&format.metadata_folder]).join("/")).collect()
+}
+
+/// Judges one of those folders by its first files, which are `None` if we may not list it. Gives a notice if they do not tell.
+pub(super) fn judge(metadata_folder: &str, files: Option<Vec<String>>) -> Result<Option<String>> {
+    files.iter().flatten().try_for_each(|key| refuse_metadata(key))?;
+    let is_unknown = files.is_none_or(|files| files.len() >= MAX_PROBED_FILES);
+    Ok(is_unknown.then(|| {
+        format!(
+            "\"/{metadata_folder}\" could not be searched, so it is not known whether these files belong to a lake table; \
+             if they do, they may hold rows that were deleted"
+        )
+    }))
+}

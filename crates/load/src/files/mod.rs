@@ -1,0 +1,177 @@
+//! Files to load: on S3, or under a folder that the node was told it may read.
+//!
+//! A load takes exactly the bytes of the files that its path names, each of one version, or it fails. So the listing
+//! notes each file's version, every read is held to that, and whatever the listing leaves out is told in a notice.
+
+mod bucket;
+mod lake;
+mod local;
+mod pages;
+mod parquet_file;
+mod selection;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use dataflow::Batches;
+use exact::{Code, Error, Result};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use self::bucket::Bucket;
+use crate::delimited::{self, Dialect};
+use crate::loader::Loader;
+use crate::paths::{Glob, decompressed, with_folder_values};
+use crate::target::Target;
+
+/// How much of the files each node reads in one round, if they are many. A node that is lost costs a round.
+const ROUND_BYTES_A_NODE: u64 = 512 << 20;
+const NO_SUCH_FILE: Code = Code::new(b"58P01");
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Files {
+    /// Absent for local files. Credentials are not sent: each node has its own.
+    bucket: Option<String>,
+    /// Absent for Parquet.
+    dialect: Option<Dialect>,
+    /// By name.
+    pub files: Vec<File>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct File {
+    /// Its path, without the first slash.
+    key: String,
+    bytes: u64,
+    modified_us: i64,
+    /// Differs for any other content: an object's ETag, or a local file's inode and the time of its last change.
+    version: Option<String>,
+}
+
+impl File {
+    fn name(&self) -> &str {
+        self.key.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// Fails unless `found` is this very file.
+    fn expect(&self, found: &File) -> Result<()> {
+        let is_same = match (&self.version, &found.version) {
+            (Some(listed), Some(found)) => listed == found,
+            _ => self.modified_us == found.modified_us,
+        };
+        if is_same && self.bytes == found.bytes { Ok(()) } else { Err(self.changed()) }
+    }
+
+    fn changed(&self) -> Error {
+        Error::new(NO_SUCH_FILE, format!("\"/{}\" changed while it was loaded", self.key))
+            .with_hint("No rows were loaded. Load it again once it is written.")
+    }
+}
+
+/// A file that is open. What it gives is of the version that was listed.
+#[async_trait]
+trait Content: Send + Sync {
+    /// The whole file, in pieces.
+    fn stream(self: Arc<Self>) -> BoxStream<'static, Result<Bytes>>;
+
+    /// The ranges must lie within the file.
+    async fn ranges(self: Arc<Self>, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>>;
+}
+
+/// What a path names.
+#[derive(Default)]
+struct Listing {
+    files: Vec<File>,
+    /// What the user must know of it.
+    notices: Vec<String>,
+}
+
+impl Files {
+    /// One file, or those that are under a folder or match a pattern. Also gives the notices that are due.
+    pub async fn list(loader: &Loader, path: &str, dialect: Option<Dialect>) -> Result<(Files, Vec<String>)> {
+        let (folder, glob) = Glob::split(path)?;
+        // Not by `Url`, which would cut a key off at `#` or `?`, and decode it.
+        let on_s3 = folder.split_once("://").filter(|(scheme, _)| scheme.eq_ignore_ascii_case("s3"));
+        let (bucket, Listing { mut files, notices }) = if let Some((_, place)) = on_s3 {
+            let (bucket, key) = place.split_once('/').unwrap_or((place, ""));
+            (Some(bucket.to_owned()), Bucket::new(loader, bucket)?.list(key, glob).await?)
+        } else if let Ok(url) = Url::parse(folder) {
+            let hint = "COPY reads STDIN, s3://bucket/prefix, or an absolute path on the server.";
+            return Err(Error::unsupported(format_args!("loading from {}://", url.scheme())).with_hint(hint));
+        } else {
+            (None, local::list(loader, folder, glob).await?)
+        };
+        if files.is_empty() {
+            let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
+            return Err(Error { hint: notices.into_iter().next(), ..error });
+        }
+        files.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok((Files { bucket, dialect, files }, notices))
+    }
+
+    /// The size of them all.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).sum()
+    }
+
+    /// The files in runs, of which each but the last has one for every shard, and enough for every node to read.
+    pub fn rounds(&self, nodes: usize, shards: u32) -> Vec<Files> {
+        let mut rounds = vec![];
+        let mut rest = &self.files[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fitting = rest.iter().take_while(|file| {
+                bytes += file.bytes;
+                bytes <= ROUND_BYTES_A_NODE * nodes as u64
+            });
+            let (round, later) = rest.split_at(fitting.count().max(shards as usize).min(rest.len()));
+            rounds.push(Files { bucket: self.bucket.clone(), dialect: self.dialect.clone(), files: round.to_vec() });
+            rest = later;
+        }
+        rounds
+    }
+
+    /// The rows of the files at these positions, one after the other.
+    pub fn read_all(self: Arc<Self>, loader: Loader, positions: Vec<usize>, target: Arc<Target>) -> Batches {
+        let read = move |position: usize| {
+            let (files, loader, target) = (self.clone(), loader.clone(), target.clone());
+            async move { files.read(&loader, &files.files[position], target).await }
+        };
+        futures::stream::iter(positions).then(read).try_flatten().boxed()
+    }
+
+    /// Fails unless this node may read the file, and sees the same one as the node that listed it.
+    pub async fn check(&self, loader: &Loader, file: &File) -> Result<()> {
+        if self.bucket.is_none() {
+            local::open(loader, file).await?;
+        }
+        Ok(())
+    }
+
+    async fn open(&self, loader: &Loader, file: &File) -> Result<Arc<dyn Content>> {
+        Ok(match &self.bucket {
+            Some(bucket) => Arc::new(Bucket::new(loader, bucket)?.object(file)?),
+            None => Arc::new(local::open(loader, file).await?),
+        })
+    }
+
+    pub async fn read(&self, loader: &Loader, file: &File, target: Arc<Target>) -> Result<Batches> {
+        let content = self.open(loader, file).await?;
+        let origin = format!("file {}", file.name());
+        let Some(dialect) = self.dialect.clone() else {
+            return parquet_file::read(content, file, target, origin).await;
+        };
+        let target = Arc::new(with_folder_values(&target, &file.key, |_| true)?);
+        let batches = delimited::read(loader, decompressed(&file.key, content.stream()), dialect, target);
+        Ok(batches.map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error }).boxed())
+    }
+}
+
+/// Not an I/O error of ours: no other node would do better.
+fn unreadable(cause: impl std::fmt::Display) -> Error {
+    Error::new(NO_SUCH_FILE, format!("could not read the files to load: {cause}"))
+}

@@ -1,0 +1,146 @@
+//! The rows of another program's Parquet file.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema};
+use bytes::Bytes;
+use dataflow::Batches;
+use exact::{Code, Error, Result, Type};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use parquet::arrow::ParquetRecordBatchStreamBuilder;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::async_reader::AsyncFileReader;
+use parquet::basic::Type as PhysicalType;
+use parquet::errors::{ParquetError, Result as ParquetResult};
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::schema::types::TypePtr;
+
+use super::{Content, File, pages};
+use crate::paths::with_folder_values;
+use crate::target::Target;
+
+const BATCH_BYTES: i64 = 1 << 20;
+const MAX_BATCH_ROWS: i64 = 16 << 10;
+/// A row group is fetched whole.
+const MAX_ROW_GROUP_BYTES: i64 = 512 << 20;
+
+pub(super) async fn read(
+    content: Arc<dyn Content>,
+    file: &File,
+    target: Arc<Target>,
+    origin: String,
+) -> Result<Batches> {
+    let malformed = {
+        let (target, origin) = (target.clone(), origin.clone());
+        move |cause: ParquetError| {
+            let ours = std::error::Error::source(&cause).and_then(|source| source.downcast_ref::<Error>()).cloned();
+            ours.unwrap_or_else(|| target.refusal(Error::new(Code::BAD_COPY, format!("{cause}")), &origin))
+        }
+    };
+    let ranges = Ranges { content, bytes: file.bytes, columns: HashMap::new() };
+    let builder = contain(ranges.open()).await.map_err(&malformed)?;
+    let is_in_file = |name: &str| builder.schema().fields().iter().any(|field| field.name().eq_ignore_ascii_case(name));
+    let target = with_folder_values(&target, &file.key, is_in_file)?;
+    target.places_in(builder.schema(), &origin)?;
+    let groups = builder.metadata().row_groups();
+    if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
+        let message = format!("{origin} has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
+        return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
+    }
+    let row_bytes = groups.iter().map(|group| group.total_byte_size() / group.num_rows().max(1)).max();
+    let batch_rows = (BATCH_BYTES / row_bytes.unwrap_or(1).max(1)).clamp(1, MAX_BATCH_ROWS);
+    let batches = builder.with_batch_size(batch_rows as usize).build().map_err(&malformed)?;
+    let batches = futures::stream::try_unfold(batches, |mut batches| async {
+        Ok(contain(batches.try_next()).await?.map(|batch| (batch, batches)))
+    });
+    let mut rows = 0;
+    let adopt = move |foreign: Result<RecordBatch>| {
+        target.adopt(&foreign?, &origin, rows).inspect(|batch| rows += batch.rows as u64)
+    };
+    Ok(batches.map_err(malformed).map(adopt).boxed())
+}
+
+/// A Parquet file, read a range at a time.
+struct Ranges {
+    content: Arc<dyn Content>,
+    bytes: u64,
+    /// For the range of each column of each row group, its size when uncompressed.
+    columns: HashMap<Range<u64>, i64>,
+}
+
+impl Ranges {
+    async fn open(mut self) -> ParquetResult<ParquetRecordBatchStreamBuilder<Ranges>> {
+        let noted = ArrowReaderMetadata::load_async(&mut self, ArrowReaderOptions::new()).await?;
+        let stored = noted.parquet_schema().root_schema().get_fields();
+        let fields = noted.schema().fields().iter().zip(stored).map(|(field, column)| as_read(field, column));
+        let schema = Schema::new(fields.collect::<Vec<_>>());
+        let footer = match schema.fields() == noted.schema().fields() {
+            true => noted,
+            false => {
+                let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+                ArrowReaderMetadata::try_new(noted.metadata().clone(), options)?
+            }
+        };
+        for column in footer.metadata().row_groups().iter().flat_map(|group| group.columns()) {
+            let (start, bytes) = column.byte_range();
+            self.columns.insert(start..start.saturating_add(bytes), column.uncompressed_size());
+        }
+        Ok(ParquetRecordBatchStreamBuilder::new_with_metadata(self, footer))
+    }
+}
+
+/// The type in which a column is read.
+fn as_read(noted: &Field, stored: &TypePtr) -> Field {
+    noted.clone().with_data_type(match noted.data_type() {
+        // Spark's timestamps, in microseconds. In nanoseconds, those after 2262 would wrap around.
+        _ if stored.is_primitive() && stored.get_physical_type() == PhysicalType::INT96 => Type::Timestamp.arrow(),
+        // The reader cannot make a dictionary of every type, and we have no use for one.
+        DataType::Dictionary(_, values) if !values.is_string() => values.as_ref().clone(),
+        other => other.clone(),
+    })
+}
+
+impl AsyncFileReader for Ranges {
+    fn get_bytes(&mut self, range: Range<u64>) -> BoxFuture<'_, ParquetResult<Bytes>> {
+        self.get_byte_ranges(vec![range]).map(|ranges| Ok(ranges?.remove(0))).boxed()
+    }
+
+    fn get_byte_ranges(&mut self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, ParquetResult<Vec<Bytes>>> {
+        async move {
+            // The file itself gives the ranges, and what they ask for is allocated.
+            let asked =
+                ranges.iter().fold(0, |sum: u64, range| sum.saturating_add(range.end.wrapping_sub(range.start)));
+            if ranges.iter().any(|range| range.end > self.bytes) || asked > MAX_ROW_GROUP_BYTES as u64 {
+                return Err(ParquetError::EOF("its footer points outside it".into()));
+            }
+            let read = self.content.clone().ranges(ranges.clone()).await;
+            let read = read.map_err(|cause| ParquetError::External(cause.into()))?;
+            let is_sound = |(range, bytes): (&Range<u64>, &Bytes)| {
+                self.columns.get(range).is_none_or(|uncompressed| pages::are_plausible(bytes, *uncompressed))
+            };
+            match ranges.iter().zip(&read).all(is_sound) {
+                true => Ok(read),
+                false => Err(ParquetError::General("the header of a page is damaged".into())),
+            }
+        }
+        .boxed()
+    }
+
+    fn get_metadata<'a>(
+        &'a mut self,
+        _: Option<&'a ArrowReaderOptions>,
+    ) -> BoxFuture<'a, ParquetResult<Arc<ParquetMetaData>>> {
+        let bytes = self.bytes;
+        ParquetMetaDataReader::new().load_and_finish(self, bytes).map(|metadata| metadata.map(Arc::new)).boxed()
+    }
+}
+
+/// The Parquet reader panics on some damaged files, and those are only bad input. What it has touched must be dropped after an error.
+async fn contain<T>(reading: impl Future<Output = ParquetResult<T>>) -> ParquetResult<T> {
+    let damaged = || Err(ParquetError::General("the file is damaged".into()));
+    scheduler::contain_panics(reading).await.unwrap_or_else(damaged)
+}

@@ -1,0 +1,105 @@
+//! Which of the files under a folder are data.
+//!
+//! Programs leave markers, checksums and unfinished files beside their data, under names that start with `_` or `.`.
+//! But data can have such a name too, as `_unassigned.csv` and `_day=2/` do. So a name with `_` is left out only if it is
+//! a known marker, or ends otherwise than the data beside it. Nothing is left out in silence.
+
+use std::collections::BTreeSet;
+
+use exact::{Code, Error, Result};
+use itertools::Itertools;
+
+use super::{File, Listing, lake};
+use crate::paths::Glob;
+
+const MAX_FILES: usize = 100_000;
+/// Of Hadoop, Spark, Hive and Impala.
+const MARKERS: [&str; 6] =
+    ["_SUCCESS", "_metadata", "_common_metadata", "_temporary", "_logs", "_impala_insert_staging"];
+const MARKER_PREFIXES: [&str; 4] = ["_started_", "_committed_", "_tmp.", "_task_tmp."];
+const NAMES_SHOWN: usize = 5;
+
+/// Takes what is found under one folder.
+pub(super) struct Selection {
+    /// How much of a key is the folder's, with its slash.
+    folder_bytes: usize,
+    glob: Option<Glob>,
+    files: Vec<File>,
+    /// Some of the names.
+    left_out: Vec<String>,
+    left_out_count: usize,
+}
+
+impl Selection {
+    pub fn new(folder: &str, glob: Option<Glob>) -> Selection {
+        let folder_bytes = if folder.is_empty() { 0 } else { folder.len() + 1 };
+        Selection { folder_bytes, glob, files: vec![], left_out: vec![], left_out_count: 0 }
+    }
+
+    fn below<'a>(&self, key: &'a str) -> &'a str {
+        key.get(self.folder_bytes..).unwrap_or_default()
+    }
+
+    pub fn add(&mut self, file: File) -> Result<()> {
+        lake::refuse_metadata(&file.key)?;
+        let below = self.below(&file.key);
+        if file.bytes == 0 || self.glob.as_ref().is_some_and(|glob| !glob.covers(below)) {
+            return Ok(());
+        }
+        if self.is_no_data(below) {
+            self.leave_out(&file.key);
+            return Ok(());
+        }
+        self.files.push(file);
+        if self.files.len() > MAX_FILES {
+            let message = format!("the path names more than {MAX_FILES} files");
+            return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Load its folders one by one."));
+        }
+        Ok(())
+    }
+
+    /// Fails unless what could not be looked at is sure to hold nothing that the path names.
+    pub fn add_unreadable(&self, key: &str, cause: Error) -> Result<()> {
+        let below = self.below(key);
+        let may_be_named = self.glob.as_ref().is_none_or(|glob| glob.may_cover(below));
+        if may_be_named && !self.is_no_data(below) { Err(cause) } else { Ok(()) }
+    }
+
+    /// For a pipe, a socket or a device.
+    pub fn add_special(&mut self, key: &str) {
+        if self.glob.as_ref().is_none_or(|glob| glob.covers(self.below(key))) {
+            self.leave_out(key);
+        }
+    }
+
+    fn is_no_data(&self, below: &str) -> bool {
+        let hides_dots = !self.glob.as_ref().is_some_and(Glob::asks_for_dots);
+        let is_marker = |name: &str| MARKERS.contains(&name) || MARKER_PREFIXES.iter().any(|it| name.starts_with(it));
+        below.split('/').any(|name| is_marker(name) || (hides_dots && name.starts_with('.')))
+    }
+
+    fn leave_out(&mut self, key: &str) {
+        self.left_out_count += 1;
+        if self.left_out.len() < NAMES_SHOWN {
+            self.left_out.push(format!("\"{}\"", self.below(key)));
+        }
+    }
+
+    pub fn finish(mut self) -> Listing {
+        let ending = |file: &File| file.name().rsplit_once('.').map(|(_, ending)| ending.to_owned());
+        let (doubtful, mut files): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut self.files).into_iter().partition(|file| file.name().starts_with('_'));
+        let endings: BTreeSet<_> = files.iter().map(ending).collect();
+        for file in doubtful {
+            if endings.is_empty() || endings.contains(&ending(&file)) {
+                files.push(file);
+            } else {
+                self.leave_out(&file.key);
+            }
+        }
+        let more = self.left_out_count - self.left_out.len();
+        let names = self.left_out.into_iter().chain((more > 0).then(|| format!("and {more} more"))).join(", ");
+        let notice = (!names.is_empty()).then(|| format!("not taken for data, and not loaded: {names}"));
+        Listing { files, notices: notice.into_iter().collect() }
+    }
+}

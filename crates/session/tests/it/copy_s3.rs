@@ -1,0 +1,193 @@
+//! `COPY` from S3, and from stores that misbehave.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use futures::{StreamExt, stream};
+use object_store::RetryConfig;
+use object_store::aws::AmazonS3Builder;
+
+use crate::copy_files::{CREATE, TOTALS, parquet};
+use crate::node::{Client, Node};
+
+/// As much of S3 as a reader needs.
+#[derive(Default)]
+struct Bucket {
+    objects: BTreeMap<String, Vec<u8>>,
+    /// Only keys that start so may be read and listed.
+    granted: &'static str,
+    /// What every listing that finds something gets in its place.
+    spoilt_listing: Option<fn(objects: &str) -> String>,
+    /// Takes the place of the first object to be read, once it has been.
+    successor: Option<Vec<u8>>,
+    /// A response is broken off after so many bytes.
+    cut_after: Option<usize>,
+    ignores_ranges: bool,
+}
+
+type Shared = Arc<Mutex<Bucket>>;
+
+fn tag(content: &[u8]) -> String {
+    let mut hasher = DefaultHasher::new();
+    content.hash(&mut hasher);
+    format!("\"{}\"", hasher.finish())
+}
+
+async fn list(State(bucket): State<Shared>, Query(query): Query<BTreeMap<String, String>>) -> Response {
+    let (bucket, prefix) = (bucket.lock().unwrap(), &query["prefix"]);
+    if !prefix.starts_with(bucket.granted) {
+        return StatusCode::FORBIDDEN.into_response();
+    }
+    let object = |(key, content): (&String, &Vec<u8>)| {
+        let (modified, tag) = ("<LastModified>2026-01-01T00:00:00Z</LastModified>", tag(content));
+        format!("<Contents><Key>{key}</Key><Size>{}</Size><ETag>{tag}</ETag>{modified}</Contents>", content.len())
+    };
+    let objects: String = bucket.objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(object).collect();
+    match bucket.spoilt_listing.filter(|_| !objects.is_empty()) {
+        Some(spoil) => spoil(&objects).into_response(),
+        None => format!("<ListBucketResult>{objects}</ListBucketResult>").into_response(),
+    }
+}
+
+async fn read(State(bucket): State<Shared>, Path(key): Path<String>, headers: HeaderMap) -> Response {
+    let mut bucket = bucket.lock().unwrap();
+    if !key.starts_with(bucket.granted) {
+        return StatusCode::FORBIDDEN.into_response();
+    }
+    let Some(content) = bucket.objects.get(&key).cloned() else { return StatusCode::NOT_FOUND.into_response() };
+    if let Some(successor) = bucket.successor.take() {
+        bucket.objects.insert(key, successor);
+    }
+    let mut response = Response::builder().header(header::ETAG, tag(&content));
+    let mut part = &content[..];
+    if let Some(range) = headers.get(header::RANGE).filter(|_| !bucket.ignores_ranges) {
+        let (first, last) = range.to_str().unwrap().trim_start_matches("bytes=").split_once('-').unwrap();
+        part = &content[first.parse::<usize>().unwrap()..=last.parse().unwrap()];
+        let range = format!("bytes {first}-{last}/{}", content.len());
+        response = response.status(StatusCode::PARTIAL_CONTENT).header(header::CONTENT_RANGE, range);
+    }
+    let response = response.header(header::CONTENT_LENGTH, part.len());
+    let Some(bytes) = bucket.cut_after.filter(|bytes| *bytes < part.len()) else {
+        return response.body(part.to_vec().into()).unwrap();
+    };
+    if bucket.ignores_ranges {
+        bucket.cut_after = None;
+    }
+    // The server sends what it has once the body keeps it waiting.
+    let cut = stream::once(tokio::task::yield_now()).map(|()| Err(std::io::Error::other("cut")));
+    response.body(Body::from_stream(stream::iter([Ok(part[..bytes].to_vec())]).chain(cut))).unwrap()
+}
+
+/// A node whose S3 tries a request so many times again, and whose table `lines` takes any text.
+async fn start(objects: &[(&str, &[u8])], max_retries: usize) -> (Node, Client, Shared) {
+    let objects = objects.iter().map(|(key, content)| (key.to_string(), content.to_vec())).collect();
+    let bucket = Arc::new(Mutex::new(Bucket { objects, ..Bucket::default() }));
+    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes.with_state(bucket.clone())).into_future());
+    let retry = RetryConfig { max_retries, retry_timeout: Duration::MAX, ..RetryConfig::default() };
+    let s3 = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_skip_signature(true);
+    let node = Node::start_with(|options| options.s3 = s3.with_retry(retry)).await;
+    let mut client = node.client();
+    client.run(&format!("{CREATE}; CREATE TABLE lines (line text)")).await;
+    (node, client, bucket)
+}
+
+/// The lines that a path gives, or the code of its error.
+async fn lines(client: &mut Client, path: &str) -> String {
+    match client.try_run(&format!("TRUNCATE lines; COPY lines FROM 's3://lake/{path}'")).await {
+        Ok(_) => client.run("SELECT string_agg(line, ' ' ORDER BY line) FROM lines").await,
+        Err(error) => error.code.as_str().to_owned(),
+    }
+}
+
+#[tokio::test]
+async fn parquet_and_csv_are_loaded() {
+    let objects = [("t/a", &*parquet(0..50)), ("t/b", &parquet(50..100)), ("t.csv", b"n,price,name\n100,1,x\n")];
+    let (_node, mut client, _) = start(&objects, 0).await;
+    assert_eq!(client.run("COPY t FROM 's3://lake/t/' (FORMAT parquet)").await, "COPY 100");
+    assert_eq!(client.run("COPY t FROM 's3://lake/t.csv' (FORMAT csv, HEADER)").await, "COPY 1");
+    assert_eq!(client.code("COPY t FROM 's3://lake/absent/' (FORMAT parquet)").await, "58P01");
+    assert_eq!(client.run(TOTALS).await, "101|5050|131.0|4");
+}
+
+#[tokio::test]
+async fn a_key_is_taken_as_it_is_written() {
+    let keys = ["c/b/1", "c/b#2/2", "c/b?/3", "c/h=10%3A00/4", "c/h=10:00/5", "c/b c/6"];
+    let (_node, mut client, _) = start(&keys.map(|key| (key, key.as_bytes())), 0).await;
+    for key in keys {
+        assert_eq!(lines(&mut client, key).await, key);
+        assert_eq!(lines(&mut client, &key[..key.len() - 1]).await, key);
+    }
+    assert_eq!(lines(&mut client, "c/b/../b#2/2").await, "58P01");
+}
+
+#[tokio::test]
+async fn a_last_slash_means_a_folder() {
+    let objects: [(_, &[u8]); 4] = [("full", b"beside"), ("full/a", b"within"), ("mark", b""), ("mark/a", b"within")];
+    let (_node, mut client, bucket) = start(&objects, 0).await;
+    for (path, line) in [("full/", "within"), ("full", "beside"), ("mark/", "within"), ("mark", "within")] {
+        assert_eq!(lines(&mut client, path).await, line, "{path}");
+    }
+    bucket.lock().unwrap().granted = "full/";
+    assert_eq!(lines(&mut client, "full/").await, "within");
+}
+
+#[tokio::test]
+async fn an_object_that_is_replaced_during_its_load_fails_it() {
+    let (old, new) = (parquet(1000..1050), parquet(2000..2050));
+    assert_eq!(old.len(), new.len());
+    let (_node, mut client, bucket) = start(&[("t/a", &old)], 0).await;
+    bucket.lock().unwrap().successor = Some(new);
+    let error = client.error("COPY t FROM 's3://lake/t/' (FORMAT parquet)").await;
+    assert!(error.code.as_str() == "58P01" && error.message.contains("changed while it was loaded"), "{error}");
+}
+
+#[tokio::test]
+async fn a_read_goes_on_for_as_long_as_it_makes_progress() {
+    let (_node, mut client, bucket) = start(&[("t/a", b"a\nb\nc\nd\n")], 0).await;
+    bucket.lock().unwrap().cut_after = Some(3);
+    assert_eq!(lines(&mut client, "t/").await, "a b c d");
+}
+
+#[tokio::test]
+async fn a_resumed_read_does_not_take_the_whole_object_for_its_rest() {
+    let (_node, mut client, bucket) = start(&[("t/a", b"a\nb\nc\nd\n")], 1).await;
+    {
+        let mut bucket = bucket.lock().unwrap();
+        (bucket.cut_after, bucket.ignores_ranges) = (Some(4), true);
+    }
+    assert_eq!(lines(&mut client, "t/").await, "58P01");
+}
+
+#[tokio::test]
+async fn a_listing_that_is_not_whole_fails_the_load() {
+    let (_node, mut client, bucket) = start(&[("t/a", b"a")], 0).await;
+    let listings: [fn(&str) -> String; 2] = [
+        |objects| format!("<ListBucketResult><IsTruncated>true</IsTruncated>{objects}</ListBucketResult>"),
+        |objects| format!("<Error>{objects}</Error>"),
+    ];
+    for listing in listings {
+        bucket.lock().unwrap().spoilt_listing = Some(listing);
+        assert_eq!(lines(&mut client, "t/").await, "58P01");
+    }
+}
+
+#[tokio::test]
+async fn a_lake_tables_partition_is_refused_or_else_said_to_be_in_doubt() {
+    let (_node, mut client, bucket) = start(&[("t/month=3/a", b"a"), ("t/.hoodie/hoodie.properties", b"x")], 0).await;
+    let markers = (0..1100).map(|marker| (format!("t/.hoodie/.temp/{marker}"), vec![]));
+    bucket.lock().unwrap().objects.extend(markers);
+    assert_eq!(lines(&mut client, "t/month=3/").await, "0A000");
+    bucket.lock().unwrap().granted = "t/month=3/";
+    let notices = client.notices_of("COPY lines FROM 's3://lake/t/month=3/'").await;
+    assert!(matches!(&notices[..], [notice] if notice.contains("lake table")), "{notices:?}");
+}
