@@ -65,6 +65,18 @@ async fn write_out(
         found.entry.expect(Kind::Scenario).map_err(|error| error.at(name.position))?;
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());
-        what_if = what_if.with_first_use_written_out(text)?;
+        let mut written = what_if.with_first_use_written_out(text)?;
+        if written.steps().iter().any(|step| step.is_joined) {
+            let over_tables = over_tables(transaction, text).await;
+            let over_tables = over_tables.map_err(|error| Error { position: Some(name.position), ..error })?;
+            written = what_if.with_first_use_written_out(&over_tables)?;
+        }
+        what_if = written;
     }
+}
+
+/// A named scenario's statements, with the views that they read written out.
+async fn over_tables(transaction: &Transaction, statements: &str) -> Result<String> {
+    const HEAD: &str = "CREATE SCENARIO s AS ";
+    Ok(transaction.write_out_views(&format!("{HEAD}{statements}")).await?.text.split_off(HEAD.len()))
 }

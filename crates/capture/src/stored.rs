@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
-use exact::{Code, Error, Result};
-use itertools::Itertools;
-use language::{Declaration, Field, Name, Scenario, Table};
+use exact::Result;
+use language::{Declaration, Field, Name, Scenario};
 use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -86,15 +85,6 @@ impl Capture {
             captures.extend(Capture::of(&found.entry)?.map(|capture| (name, found, capture)));
         }
         Ok(captures)
-    }
-
-    /// One of its own tables, as it was when captured.
-    pub fn table(&self, name: &Name) -> Result<&Table> {
-        self.declaration.tables.get(&name.text).ok_or_else(|| {
-            let tables = self.declaration.tables.keys().join(", ");
-            Error::new(Code::UNKNOWN_RELATION, format!("the capture reads no table \"{}\"", name.text))
-                .with_hint(format!("It reads {tables}."))
-        })
     }
 
     /// The classes that the scenario's text fits, or `WI001`.

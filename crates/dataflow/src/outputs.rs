@@ -183,7 +183,8 @@ fn rows_read(plan: &Plan, inputs: &Inputs) -> u64 {
 /// Sets apart the errors that come of what is computed from those that would stop any output.
 fn own_outcome<T>(outcome: Result<T>) -> Result<Result<T>> {
     let is_own = |error: &Error| {
-        error.code.is_about_data() || [Code::DECLINED, Code::OVER_BUDGET, Code::OUT_OF_MEMORY].contains(&error.code)
+        error.code.may_depend_on_rows()
+            || [Code::DECLINED, Code::OVER_BUDGET, Code::OUT_OF_MEMORY].contains(&error.code)
     };
     match outcome {
         Err(error) if !is_own(&error) => Err(error),

@@ -110,5 +110,5 @@ fn estimate_gathered(stages: &[Stage], inputs: &Inputs) -> (u64, u64) {
 
 /// Whether the plan would raise the error however it were staged.
 fn is_the_plans_own(error: &Error) -> bool {
-    error.code.is_about_data() || error.code == Code::DECLINED
+    error.code.may_depend_on_rows() || error.code == Code::DECLINED
 }

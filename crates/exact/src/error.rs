@@ -63,6 +63,12 @@ impl Code {
     pub fn is_about_data(self) -> bool {
         matches!(&self.0[..2], b"21" | b"22" | b"23")
     }
+
+    /// Whether a plan that looks at fewer rows might not raise it. Besides the errors about data, those are the ones for
+    /// a value that we lack, such as a numeric NaN, and for one that is too long.
+    pub fn may_depend_on_rows(self) -> bool {
+        self.is_about_data() || self == Code::UNSUPPORTED || self.0.starts_with(b"54")
+    }
 }
 
 impl fmt::Debug for Code {

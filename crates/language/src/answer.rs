@@ -21,6 +21,11 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// Whether the name is that of a question in parentheses, or of `answer`, which takes the scenario around it.
+    pub fn is_question(name: &str) -> bool {
+        name.starts_with("answer(")
+    }
+
     /// Absent if the name is that of no call. While an argument is pending, only the columns are right.
     pub fn named(name: &str, arguments: &[Argument], qualifier: Option<Qualifier>) -> Result<Option<Answer>> {
         let Some((function, _)) = name.split_once('(').filter(|(function, _)| ANSWER_FUNCTIONS.contains(function))

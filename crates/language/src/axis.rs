@@ -17,8 +17,8 @@ pub struct Axis {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Extent {
-    /// The values, each with its own type, and the type that they all fit.
-    List(Vec<(Value, Type)>, Type),
+    /// The values, each with its own type unless it is a quoted literal or NULL, and the type that they all fit.
+    List(Vec<(Value, Option<Type>)>, Type),
     /// Whole numbers if all three are written as integers.
     Range { from: Numeric, to: Numeric, step: Option<Numeric>, is_whole: bool },
 }
@@ -29,6 +29,8 @@ pub struct Coordinate {
     pub name: String,
     pub value: Value,
     pub ty: Type,
+    /// Whether it is a quoted literal or NULL, and so text only where its place gives it no other type.
+    pub is_untyped: bool,
 }
 
 /// An axis's values. A range may have far too many to list.
@@ -43,7 +45,7 @@ pub struct Ticks {
 
 #[derive(Clone, Debug)]
 enum Spacing {
-    Listed(Vec<(Value, Type)>),
+    Listed(Vec<(Value, Option<Type>)>),
     /// In units of the type's last place.
     Even {
         first: i128,
@@ -94,33 +96,36 @@ impl Ticks {
         let (value, ty) = match &self.values {
             Spacing::Listed(values) => values[index as usize].clone(),
             Spacing::Even { first, step } => match first + step * i128::from(index) {
-                digits if !self.ty.is_integer() => (Value::Numeric(Numeric::new(digits, self.ty.scale())), self.ty),
-                digits if i32::try_from(digits).is_ok() => (Value::Int(digits as i64), Type::Int4),
-                digits => (Value::Int(digits as i64), Type::Int8),
+                digits if !self.ty.is_integer() => {
+                    (Value::Numeric(Numeric::new(digits, self.ty.scale())), Some(self.ty))
+                }
+                digits if i32::try_from(digits).is_ok() => (Value::Int(digits as i64), Some(Type::Int4)),
+                digits => (Value::Int(digits as i64), Some(Type::Int8)),
             },
         };
         // Numerics of any precision compute alike, and points of one type can share a plan.
         Coordinate {
             name: self.name.clone(),
             value,
-            ty: if ty.is_numeric() && self.ty.is_numeric() { self.ty } else { ty },
+            ty: ty.map_or(Type::Text, |ty| if ty.is_numeric() && self.ty.is_numeric() { self.ty } else { ty }),
+            is_untyped: ty.is_none(),
         }
     }
 
-    /// One value of each type that its values have.
+    /// One value of each type that its values have, and lastly one that has none.
     pub fn one_of_each_type(&self) -> Vec<Coordinate> {
         let indexes = match &self.values {
             Spacing::Listed(_) => (0..self.count).collect(),
             // Between two `bigint`s there may be `integer`s, but they give no wider a result.
             Spacing::Even { .. } => vec![0, self.count - 1],
         };
-        indexes.into_iter().map(|index| self.at(index)).unique_by(|coordinate| coordinate.ty).collect()
+        let values = indexes.into_iter().map(|index| self.at(index)).unique_by(|value| (value.ty, value.is_untyped));
+        values.sorted_by_key(|value| value.is_untyped).collect()
     }
 
     /// Whether integers are listed beside fractions, which divide differently.
     pub fn mixes_integers_and_fractions(&self) -> bool {
-        let has_integer =
-            matches!(&self.values, Spacing::Listed(values) if values.iter().any(|(_, ty)| ty.is_integer()));
+        let has_integer = matches!(&self.values, Spacing::Listed(values) if values.iter().any(|(_, ty)| ty.is_some_and(Type::is_integer)));
         has_integer && !self.ty.is_integer()
     }
 }

@@ -160,6 +160,17 @@ pub enum Exploration {
     Seek { axis: Axis, target: Select },
 }
 
+impl Exploration {
+    /// The inputs that it varies.
+    pub fn axes(&self) -> &[Axis] {
+        match self {
+            Exploration::Compare { .. } => &[],
+            Exploration::Sweep(axes) => axes,
+            Exploration::Seek { axis, .. } => std::slice::from_ref(axis),
+        }
+    }
+}
+
 /// `CREATE USER name [WITH] PASSWORD '…' [ADMINISTRATOR | ANALYST]`, and likewise `ALTER` and `DROP`.
 #[derive(Clone, Debug)]
 pub struct UserChange {
@@ -341,10 +352,18 @@ impl CreateCapture {
         }
     }
 
-    /// The same with those of these lines of `ALLOW` that it lacks.
+    /// The same with those of these lines of `ALLOW` that it lacks. One that declares a parameter again takes the
+    /// place of the old one.
     pub fn allowing(&self, lines: &[String]) -> Result<CreateCapture> {
-        let new = lines.iter().filter(|line| !self.allow.lines.contains(line));
-        CreateCapture::parse(&self.definition_with(&Vec::from_iter(self.allow.lines.iter().chain(new).cloned())))
+        let mut all = self.allow.lines.clone();
+        for line in lines.iter().filter(|line| !self.allow.lines.contains(line)) {
+            let parameter = crate::parse::parameter_declared(line);
+            match all.iter_mut().find(|old| parameter.is_some() && crate::parse::parameter_declared(old) == parameter) {
+                Some(old) => old.clone_from(line),
+                None => all.push(line.clone()),
+            }
+        }
+        CreateCapture::parse(&self.definition_with(&all))
     }
 
     fn definition_with(&self, lines: &[String]) -> String {

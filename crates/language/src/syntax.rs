@@ -240,7 +240,7 @@ pub(crate) fn start(span: Span) -> u32 {
 
 /// Whether the expression is just `$input`.
 pub(crate) fn is_input(expr: &ast::Expr, input: &str) -> bool {
-    matches!(expr, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. })
+    matches!(crate::bind::naming::unparenthesized(expr), ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. })
         if name[1..].eq_ignore_ascii_case(input))
 }
 

@@ -9,8 +9,8 @@ use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
 use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
-use crate::syntax::{Origin, Step, Verb, is_input, reads_input, relations_in};
-use crate::{Change, Declaration, Edit, Name, Scenario, Table, WhatIf, quote};
+use crate::syntax::{Inserted, Origin, Step, Verb, is_input, reads_input, relations_in};
+use crate::{Axis, Change, Declaration, Edit, Name, Relations, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
@@ -66,6 +66,13 @@ impl WhatIf {
         WhatIf(self.0.iter().cloned().chain([Arc::new(step)]).collect())
     }
 
+    /// Without the statements that read these inputs.
+    pub fn without_inputs(&self, axes: &[Axis]) -> WhatIf {
+        WhatIf(
+            self.0.iter().filter(|step| !axes.iter().any(|axis| step.reads_input(&axis.name.text))).cloned().collect(),
+        )
+    }
+
     /// Whether `$input` is read by a statement that `matters`, and that no later one overrides.
     pub fn reads_input(&self, input: &str, matters: impl Fn(&Step) -> bool) -> bool {
         self.0.iter().enumerate().any(|(place, step)| {
@@ -75,9 +82,10 @@ impl WhatIf {
         })
     }
 
-    /// The places of the number column, or parameter, that is given the input `$name` just as it is.
-    pub fn scale_assigned(&self, input: &str, asked: &[&Declaration]) -> Option<u16> {
-        let mut types = self.0.iter().flat_map(|step| asked.iter().filter_map(|own| step.type_assigned(input, own)));
+    /// The places of the number column, or parameter, that is given the input `$name` just as it is. A table is one of
+    /// the captures that are `asked`, or else among the `others`.
+    pub fn scale_assigned(&self, input: &str, asked: &[&Declaration], others: &dyn Relations) -> Option<u16> {
+        let mut types = self.0.iter().flat_map(|step| step.types_assigned(input, asked, others));
         types.find(|ty| ty.is_integer() || matches!(ty, Type::Decimal { .. })).map(Type::scale)
     }
 
@@ -199,18 +207,26 @@ impl Step {
         Some(Change { table: table.name.clone(), edit, reads: reads.into_iter().collect(), position: self.position })
     }
 
-    fn type_assigned(&self, input: &str, declaration: &Declaration) -> Option<Type> {
-        let is_input = |value: &Option<ast::Expr>| value.as_ref().is_some_and(|value| is_input(value, input));
-        match &self.verb {
-            Verb::Set(value) if is_input(value) => {
-                declaration.parameters.iter().find(|parameter| parameter.name == self.target.text).map(|own| own.ty)
+    /// The types of the columns, or of the parameter, that it gives `$input` just as it is.
+    fn types_assigned(&self, input: &str, asked: &[&Declaration], others: &dyn Relations) -> Vec<Type> {
+        let is_given = |value: Option<&ast::Expr>| value.is_some_and(|value| is_input(value, input));
+        let name = &self.target.text;
+        let table = asked.iter().find_map(|own| own.tables.get(name)).or_else(|| others.relation(name));
+        match (&self.verb, table) {
+            (Verb::Set(value), _) if is_given(value.as_ref()) => {
+                let parameters = asked.iter().flat_map(|own| &own.parameters);
+                parameters.filter(|parameter| parameter.name == *name).map(|parameter| parameter.ty).collect()
             }
-            Verb::Update { set, .. } => {
-                let (column, _) = set.iter().find(|(_, value)| is_input(value))?;
-                let table = declaration.tables.get(&self.target.text)?;
-                Some(table.columns[table.position(column).ok()?].ty)
+            (Verb::Update { set, .. }, Some(table)) => {
+                let columns = set.iter().filter(|(_, value)| is_given(value.as_ref()));
+                columns.filter_map(|(column, _)| Some(table.columns[table.position(column).ok()?].ty)).collect()
             }
-            _ => None,
+            (Verb::Insert(insert), Some(table)) => {
+                let positions = table.positions(&insert.columns).unwrap_or_default();
+                let values = written_rows(&insert.rows).into_iter().flat_map(|row| row.into_iter().zip(&positions));
+                values.filter(|(value, _)| is_given(*value)).map(|(_, position)| table.columns[*position].ty).collect()
+            }
+            _ => Vec::new(),
         }
     }
 
@@ -236,4 +252,19 @@ fn columns_named(expr: &ast::Expr, table: &Table) -> Vec<usize> {
         ControlFlow::Continue(())
     });
     positions
+}
+
+/// The values of an `INSERT`'s rows, or those of its select list as far as their places can be told.
+fn written_rows(rows: &Inserted) -> Vec<Vec<Option<&ast::Expr>>> {
+    match rows {
+        Inserted::Values(rows) => rows.iter().map(|row| row.iter().map(Option::as_ref).collect()).collect(),
+        Inserted::Query(query) => {
+            let items = query.body.as_select().into_iter().flat_map(|select| &select.projection);
+            let values = items.map_while(|item| match item {
+                ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(Some(expr)),
+                _ => None,
+            });
+            vec![values.collect()]
+        }
+    }
 }

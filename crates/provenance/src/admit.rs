@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{ColumnStatistics, Fresh, Plan};
 use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
-use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
+use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table, quote, quote_relation};
 
 use crate::build::{is_null, is_true, name, not, same};
 use crate::classes::{on_table, readable, settable};
@@ -307,7 +307,8 @@ fn check_parameter(index: usize, value: &Value, declaration: &Declaration) -> Re
         Some(within) if within != true.into() => {
             let (name, ty) = (&parameter.name, parameter.ty);
             let value = value.to_text(ty).unwrap_or("NULL".into());
-            let line = format!("SET ${name} {ty} DEFAULT {}", parameter.default.to_sql(ty));
+            let declared = parameter.max_chars.map_or(ty.to_string(), |chars| format!("varchar({chars})"));
+            let line = format!("SET ${name} {declared} DEFAULT {}", parameter.default.to_sql(ty));
             Err(Error::new(Code::UNDECLARED, format!("{value} is outside the values declared for ${name}"))
                 .with_hint(advice(&line)))
         }
@@ -341,15 +342,17 @@ fn candidates(change: &Change, declaration: &Declaration) -> Result<Vec<usize>> 
 
 fn undeclared(change: &Change, message: String, declaration: &Declaration) -> Error {
     let table = &declaration.tables[&change.table];
-    let list =
-        |positions: Vec<usize>| positions.iter().map(|at| &*table.columns[*at].name).collect::<Vec<_>>().join(", ");
+    let list = |positions: Vec<usize>| {
+        positions.iter().map(|at| quote(&table.columns[*at].name)).collect::<Vec<_>>().join(", ")
+    };
     let set = assigned(&change.edit);
     let by: BTreeSet<usize> = change.reads.iter().copied().filter(|at| !set.contains(at)).collect();
     let by = if by.is_empty() { String::new() } else { format!(" BY ({})", list(by.into_iter().collect())) };
+    let name = quote_relation(&table.name);
     let line = match change.edit {
-        Edit::Update { .. } => format!("UPDATE {} SET {}{by}", table.name, list(set)),
-        Edit::Delete { .. } => format!("DELETE FROM {}{by}", table.name),
-        Edit::Insert { .. } => format!("INSERT INTO {}", table.name),
+        Edit::Update { .. } => format!("UPDATE {name} SET {}{by}", list(set)),
+        Edit::Delete { .. } => format!("DELETE FROM {name}{by}"),
+        Edit::Insert { .. } => format!("INSERT INTO {name}"),
     };
     Error::new(Code::UNDECLARED, message).with_hint(advice(&line)).at(change.position)
 }

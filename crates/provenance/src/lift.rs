@@ -18,7 +18,8 @@ use crate::classes::parameters_in;
 /// Stands among a lifted [`Vary`]'s columns, as if it were a position in the table, for whether the partner is there.
 pub const PRESENT: usize = usize::MAX;
 
-/// Lifts every `Vary` that can be. `is_empty` is asked, in a fixed order, about plans that give the repeated keys.
+/// Lifts every `Vary` that can be. `is_empty` is asked about plans that give the repeated keys. Which are asked about
+/// depends on the earlier answers, but the same question is always the same plan.
 pub fn lift(plan: Plan, tables: &Sources, is_empty: &mut dyn FnMut(Plan) -> bool) -> Result<Plan> {
     let mut fresh = Fresh::after([&plan]);
     let varying = varying_columns(&plan);
@@ -37,7 +38,7 @@ pub fn lift(plan: Plan, tables: &Sources, is_empty: &mut dyn FnMut(Plan) -> bool
         if keys.is_empty() || !on.iter().all(is_fixed) || !is_smaller {
             return Ok(node);
         }
-        if side.vary.deletes && !is_empty(repeated(side.fixed, &keys, &mut fresh)?) {
+        if side.vary.deletes && !is_empty(repeated(side.fixed, &keys)?) {
             return Ok(node);
         }
         let lifted = side.above((**left).clone(), on, keys[0], &right.columns(), &mut fresh);
@@ -104,9 +105,9 @@ fn plain(key: &Expr) -> Option<Column> {
     }
 }
 
-fn repeated(rows: &Plan, keys: &[Column], fresh: &mut Fresh) -> Result<Plan> {
+fn repeated(rows: &Plan, keys: &[Column]) -> Result<Plan> {
     let keys: Vec<Column> = keys.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
-    let count = fresh.column(Type::Int8);
+    let count = Fresh::after([rows]).column(Type::Int8);
     let conditions = keys.iter().map(|key| not(is_null((*key).into()))).collect();
     let counted = rows.clone().filter(conditions).aggregate(keys, vec![(count, Aggregate::count_rows())]);
     Ok(counted.filter(vec![Expr::call(Function::Greater, vec![count.into(), Expr::integer(1)])?]).keep(vec![]))

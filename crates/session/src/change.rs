@@ -16,9 +16,15 @@ use term_executor::Batch;
 use crate::outcome::Outcome;
 use crate::{definition, query};
 
-pub(crate) async fn change(call: &Call, loader: &Loader, scope: &Scope, step: &Step) -> Result<Outcome> {
+pub(crate) async fn change(
+    call: &Call,
+    loader: &Loader,
+    scope: &Scope,
+    what_if: &WhatIf,
+    step: &Step,
+) -> Result<Outcome> {
     let table = &scope.get(Kind::Table, &step.target)?.entry;
-    let tables = Tables { call, scope };
+    let tables = Tables { call, scope, what_if, being_changed: (!step.is_insert()).then_some(&step.target.text) };
     let bound = call.binder(scope).change(step, &table.table)?;
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
@@ -62,13 +68,17 @@ pub(crate) async fn create_table_as(
 struct Tables<'a> {
     call: &'a Call,
     scope: &'a Scope,
+    /// The session's scenario, if the statement reads a capture.
+    what_if: &'a WhatIf,
+    /// The table of an `UPDATE` or a `DELETE`, whose rows have to be those that are stored.
+    being_changed: Option<&'a str>,
 }
 
 impl Tables<'_> {
     async fn run(&self, plan: Plan) -> Result<Batches> {
-        match query::reads_only_tables(self.scope) {
+        match self.what_if.is_empty() && query::reads_only_tables(self.scope) {
             true => query::run(self.call, self.scope, plan).await,
-            false => Box::pin(ask::rows(self.call, self.scope, plan)).await,
+            false => Box::pin(ask::rows(self.call, self.scope, self.what_if, plan, self.being_changed)).await,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Handing a statement that reads or writes what is stored to the crate that carries it out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use capture::{ask, build, explore, scenarios, why_not};
@@ -41,7 +41,23 @@ async fn describe_resolved(
     names: Names,
     depth: usize,
 ) -> Result<Description> {
-    let Names { mut scope, mentioned, what_if, inner } = names;
+    let repeated = repeated_questions(statement, &names);
+    let Names { mut scope, mentioned, what_if, inner, .. } = names;
+    describe_inner(resolver, &mut scope, [inner, repeated].concat(), depth).await?;
+    let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at);
+    let fields = fields(&mut binder, &scope, &what_if, statement)?;
+    // The binder is now at a point of the sweep, if the statement is one.
+    ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
+    Ok(Description { parameters: binder.argument_types(), fields })
+}
+
+/// Gives the scope the columns of these statements in `FROM`, and no rows.
+async fn describe_inner(
+    resolver: Resolver<'_>,
+    scope: &mut Scope,
+    inner: Vec<(String, Statement)>,
+    depth: usize,
+) -> Result<()> {
     for (name, inner) in inner {
         let description = describe(Resolver { scenario: None, ..resolver }, &inner, deeper(depth)?)
             .await
@@ -49,11 +65,41 @@ async fn describe_resolved(
         let fields = description.fields.expect("only a statement with rows can stand in FROM");
         scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
     }
-    let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at);
-    let fields = fields(&mut binder, &scope, &what_if, statement)?;
-    // The binder is now at a point of the sweep, if the statement is one.
-    ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    Ok(Description { parameters: binder.argument_types(), fields })
+    Ok(())
+}
+
+/// The questions that an exploration repeats, under as much of its scenario as means anything away from its points.
+fn repeated_questions(statement: &Statement, names: &Names) -> Vec<(String, Statement)> {
+    let Command::Explore { how, .. } = &statement.command else { return vec![] };
+    let around = names.what_if.without_inputs(how.axes());
+    names.repeated.iter().map(|(name, question)| (name.clone(), under(question, &around))).collect()
+}
+
+fn under(question: &Statement, around: &WhatIf) -> Statement {
+    let mut question = question.clone();
+    question.command.put_under(around);
+    question
+}
+
+/// Runs the questions that an exploration repeats. It is inside `depth` other statements.
+fn in_from(loader: &Loader, questions: BTreeMap<String, Statement>, depth: usize) -> explore::InFrom {
+    let loader = loader.clone();
+    Arc::new(move |call, name, around| {
+        let (loader, question) = (loader.clone(), under(&questions[&name], &around));
+        async move { run_inner(&call, &loader, &name, &question, depth).await }.boxed()
+    })
+}
+
+/// The rows of a statement in the `FROM` of one that is inside `depth` others.
+async fn run_inner(
+    call: &Call,
+    loader: &Loader,
+    name: &str,
+    inner: &Statement,
+    depth: usize,
+) -> Result<(Table, Input)> {
+    let holding = async { hold(call, name, run(call, loader, inner, None, deeper(depth)?).await?).await };
+    holding.await.map_err(without_position)
 }
 
 fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
@@ -101,9 +147,12 @@ pub(crate) fn run<'a>(
             transaction: &call.transaction,
             arguments: &call.arguments,
             search_path: &search_path,
+            user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
         };
-        let (resolved, names) = resolver.resolve(statement, depth).await?;
+        let (resolved, mut names) = resolver.resolve(statement, depth).await?;
+        let repeated = repeated_questions(resolved.statement(), &names);
+        describe_inner(resolver, &mut names.scope, repeated, depth).await?;
         run_resolved(call, loader, &resolved, names, depth).await.map_err(|error| resolved.blame(error))
     };
     running.boxed()
@@ -118,7 +167,7 @@ async fn run_resolved(
 ) -> Result<Outcome> {
     let statement = resolved.statement();
     access::check_rights(&call.user, &statement.command)?;
-    let Names { mut scope, what_if, inner, .. } = names;
+    let Names { mut scope, what_if, inner, repeated, .. } = names;
     if call.settings.is_serializable() {
         let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
         read.for_each(|name| call.transaction.note_read(name));
@@ -128,11 +177,15 @@ async fn run_resolved(
         call.transaction.open(&BTreeSet::new()).await?;
     }
     for (name, inner) in inner {
-        let holding = async { hold(call, &name, run(call, loader, &inner, None, deeper(depth)?).await?).await };
-        let view = holding.await.map_err(without_position)?;
+        let view = run_inner(call, loader, &name, &inner, depth).await?;
         scope.views.insert(name, view);
     }
-    carry_out(call, loader, &Arc::new(scope), &what_if, resolved).await
+    let scope = Arc::new(scope);
+    if let Command::Explore { how, select, .. } = &statement.command {
+        let in_from = in_from(loader, repeated, depth);
+        return explore::answer(call, &scope, in_from, &what_if, how, select).boxed().await.map(Outcome::Rows);
+    }
+    carry_out(call, loader, &scope, &what_if, resolved).await
 }
 
 async fn carry_out(
@@ -148,7 +201,7 @@ async fn carry_out(
         }
         Command::CreateTableAs(create) => change::create_table_as(call, loader, scope, what_if, create).boxed().await,
         Command::AlterTable(table) => alter::alter(call, loader, table).boxed().await,
-        Command::Change(step) => change::change(call, loader, scope, step).boxed().await,
+        Command::Change(step) => change::change(call, loader, scope, what_if, step).boxed().await,
         Command::CreateView(create) => {
             let Command::CreateView(written) = &resolved.qualified.command else { unreachable!("the command stays") };
             let fields = call.binder(&**scope).query(&create.select)?.fields;
@@ -166,9 +219,6 @@ async fn carry_out(
         }
         Command::CreateScenario(create) => {
             scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
-        }
-        Command::Explore { how, select, .. } => {
-            explore::answer(call, scope, what_if, how, select).boxed().await.map(Outcome::Rows)
         }
         Command::Insert(insert) => {
             Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))

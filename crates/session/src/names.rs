@@ -3,15 +3,16 @@
 //! One name can bring others: `what_if('bills', …)` names a capture, and its statements may name a scenario, whose
 //! subqueries name tables. All are looked up before anything is bound.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
-use language::{Answer, Argument, Name, Qualifier, Statement, WhatIf};
+use language::{Answer, Argument, Command, Name, Qualifier, Statement, WhatIf};
 use statement::Scope;
 use tables::{Kind, Transaction};
 
+use crate::resolve::without_position;
 use crate::views::Views;
 
 /// What the names in a session's statements are resolved by.
@@ -21,6 +22,8 @@ pub(crate) struct Resolver<'a> {
     pub transaction: &'a Transaction,
     pub arguments: &'a [Argument],
     pub search_path: &'a [String],
+    /// The schema that `"$user"` has put into the search path.
+    pub user_schema: Option<&'a str>,
     /// The named scenario under which the session asks captures.
     pub scenario: Option<&'a str>,
 }
@@ -34,6 +37,8 @@ pub(crate) struct Names {
     pub what_if: WhatIf,
     /// The statements in `FROM`, whose rows the caller has to put among the scope's views under these names.
     pub inner: Vec<(String, Statement)>,
+    /// Those that `COMPARE`, `SWEEP` or `SEEK` has to ask under each of its scenarios. They are not yet under any.
+    pub repeated: BTreeMap<String, Statement>,
 }
 
 impl Names {
@@ -49,28 +54,36 @@ impl Names {
             scope: Scope::default(),
             seen: BTreeSet::new(),
             inner: vec![],
+            around: BTreeMap::new(),
+            has_statements: false,
         };
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
-        let mut what_if = WhatIf::default();
-        if let Some(written) = statement.command.what_if() {
-            what_if = written.clone().unwrap_or_default();
-            if let Some(name) = selected.filter(|_| mentioned.iter().any(|name| lookup.scope.is_capture(name))) {
-                what_if = what_if.after(unplaced(name));
+        let mut what_if = statement.command.what_if().cloned().flatten().unwrap_or_default();
+        if statement.command.what_if().is_some() || matches!(statement.command, Command::Change(_)) {
+            what_if = lookup.add_scenario(&mentioned, what_if).await?;
+            if let Some(name) = selected.filter(|_| lookup.reads_capture(&mentioned, &what_if)) {
+                what_if = lookup.add_scenario(&mentioned, what_if.after(unplaced(name))).await?;
             }
-            what_if = scenarios::written_out(transaction, what_if).await?;
-            lookup.add(ask::scenario_names(&lookup.scope, &mentioned, &what_if)?).await?;
         }
+        if lookup.has_statements {
+            ask::follow_renames(&mut lookup.scope, transaction).await?;
+        }
+
         // Like any subquery, a question in parentheses is asked under the scenario around it.
-        let around = selected
-            .map(unplaced)
-            .into_iter()
-            .fold(statement.command.what_if().cloned().flatten().unwrap_or_default(), |own, name| own.after(name));
-        for (_, inner) in lookup.inner.iter_mut().filter(|(name, _)| name.starts_with("answer(") && !around.is_empty())
-        {
-            inner.command.put_under(&around);
+        lookup.note_questions_in(&what_if)?;
+        for name in &mentioned {
+            lookup.note_question(name, what_if.clone())?;
         }
-        Ok(Names { scope: lookup.scope, mentioned, what_if, inner: lookup.inner })
+        let Lookup { scope, mut inner, around, .. } = lookup;
+        let is_explored = matches!(statement.command, Command::Explore { .. });
+        let repeated =
+            inner.extract_if(.., |(name, _)| is_explored && Answer::is_question(name) && mentioned.contains(name));
+        let repeated = repeated.collect();
+        for (name, inner) in &mut inner {
+            around.get(name).into_iter().for_each(|around| inner.command.put_under(around));
+        }
+        Ok(Names { scope, mentioned, what_if, inner, repeated })
     }
 }
 
@@ -82,6 +95,10 @@ struct Lookup<'a> {
     scope: Scope,
     seen: BTreeSet<String>,
     inner: Vec<(String, Statement)>,
+    /// For each question in parentheses, the statements that come before its own.
+    around: BTreeMap<String, WhatIf>,
+    /// Whether there is any scenario that is not empty.
+    has_statements: bool,
 }
 
 impl Lookup<'_> {
@@ -102,6 +119,47 @@ impl Lookup<'_> {
             }
         }
         if wanted.is_empty() { Ok(()) } else { self.transaction.open(&wanted).await }
+    }
+
+    /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.
+    async fn add_scenario(&mut self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<WhatIf> {
+        let what_if = scenarios::written_out(self.transaction, what_if).await?;
+        let further = self.scenario_names(mentioned, &what_if).await?;
+        self.add(further).await.map(|()| what_if)
+    }
+
+    /// The names that a scenario brings, if it is for the relations of these names.
+    async fn scenario_names(&mut self, asked: &BTreeSet<String>, what_if: &WhatIf) -> Result<BTreeSet<String>> {
+        if !what_if.is_empty() {
+            self.has_statements = true;
+            ask::follow_renames(&mut self.scope, self.transaction).await?;
+        }
+        ask::scenario_names(&self.scope, asked, what_if)
+    }
+
+    /// Whether the statement or its scenario reads a capture, or a question that may.
+    fn reads_capture(&self, mentioned: &BTreeSet<String>, what_if: &WhatIf) -> bool {
+        let mut read = mentioned.iter().cloned().chain(what_if.steps().iter().flat_map(|step| step.relations()));
+        read.any(|name| self.scope.is_capture(&name) || Answer::is_question(&name))
+    }
+
+    /// A question in a scenario's statement sees the statements before that one.
+    fn note_questions_in(&mut self, what_if: &WhatIf) -> Result<()> {
+        for (place, step) in what_if.steps().iter().enumerate() {
+            step.relations().iter().try_for_each(|name| self.note_question(name, what_if.first(place)))?;
+        }
+        Ok(())
+    }
+
+    /// Notes what a name stands under, if it is that of a question. Its rows are kept by that name, and so only once.
+    fn note_question(&mut self, name: &str, around: WhatIf) -> Result<()> {
+        if !Answer::is_question(name)
+            || self.around.entry(name.to_owned()).or_insert(around.clone()).texts().eq(around.texts())
+        {
+            return Ok(());
+        }
+        Err(Error::unsupported("the same question in FROM under two scenarios")
+            .with_hint("Word one of them differently."))
     }
 
     /// Looks up these names, and all that they bring.
@@ -152,14 +210,17 @@ impl Lookup<'_> {
             }
         };
         self.add_stored(&capture.text).await?;
-        let without_position = |error| Error { position: None, ..error };
+        if traced.is_some() {
+            ask::follow_renames(&mut self.scope, self.transaction).await?;
+        }
         let table = match traced {
             Some(table) => ask::source_table(&self.scope, capture, table),
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
         *what_if = scenarios::written_out(self.transaction, what_if.clone()).await.map_err(without_position)?;
-        let further = ask::scenario_names(&self.scope, &BTreeSet::from([capture.text.clone()]), what_if)?;
+        self.note_questions_in(what_if)?;
+        let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
         self.scope.answers.insert(name, (table, answer));
         Ok(further)
     }
@@ -170,6 +231,6 @@ fn unplaced(text: &str) -> Name {
     Name { text: text.to_owned(), position: 1 }
 }
 
-async fn is_scenario(transaction: &Transaction, name: &str) -> Result<bool> {
+pub(crate) async fn is_scenario(transaction: &Transaction, name: &str) -> Result<bool> {
     Ok(transaction.find(name).await?.is_some_and(|found| found.entry.kind() == Kind::Scenario))
 }

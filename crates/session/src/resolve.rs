@@ -7,6 +7,7 @@ use language::{Command, Mention, Qualifier, Rewritten, Statement, is_temporary};
 use tables::Transaction;
 
 use crate::names::{Names, Resolver};
+use crate::scenario_path::{PathScenario, Use};
 
 /// A statement at each step of being written out. Most need none.
 pub(crate) struct Resolved<'a> {
@@ -60,14 +61,18 @@ impl Resolver<'_> {
     pub async fn resolve<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
         let qualified = Cow::Borrowed(statement);
         let mut resolved = Resolved { qualified, over_tables: None, steps: vec![], position: statement.position };
-        let path = match reads_nothing_stored(statement) {
-            true => None,
-            false => self.transaction.search_path(self.search_path).await?,
+        let (path, scenario) = match reads_nothing_stored(statement) {
+            true => (None, None),
+            false => (self.transaction.search_path(self.search_path).await?, PathScenario::of(self).await?),
         };
-        let qualify = path.map(|path| move |mention: &Mention| path.qualify(mention));
-        let qualifier = qualify.as_ref().map(|qualify| qualify as Qualifier);
-        if let Some(qualifier) = qualifier.filter(|_| depth == 0) {
-            resolved.qualify(qualifier)?;
+        let qualify = |mention: &Mention, used: Use| {
+            let ordinary = path.as_ref().map_or(Ok(None), |path| path.qualify(mention))?;
+            scenario.as_ref().map_or(Ok(ordinary.clone()), |scenario| scenario.qualify(mention, ordinary, used))
+        };
+        let in_strings = |mention: &Mention| qualify(mention, Use::Asks);
+        let qualifier = (path.is_some() || scenario.is_some()).then_some(&in_strings as Qualifier);
+        if qualifier.is_some() && depth == 0 {
+            resolved.qualify(&|mention| qualify(mention, Use::of(&statement.command, self.scenario.is_some())))?;
         }
         refuse_temporary_in_lasting(&resolved.qualified)?;
         let mut names =

@@ -107,6 +107,7 @@ impl Session {
             transaction: &self.transaction(),
             arguments: &arguments,
             search_path: &self.search_path(),
+            user_schema: self.state.settings().user_schema(&self.user.name),
             scenario: settings.scenario(),
         };
         describe(resolver, statement, 0).await

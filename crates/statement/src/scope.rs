@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::Source;
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
-use language::{Answer, Name, Table};
+use language::{Answer, Declaration, Name, Table};
 use tables::{Found, Kind, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Scope {
     pub stored: BTreeMap<String, Found>,
     /// System views, and other rows that are at hand.
@@ -18,6 +18,17 @@ pub struct Scope {
     pub to_write_out: BTreeSet<String>,
     /// Calls of `what_if` and `sources`, and captures under a named scenario's schema, each with its columns.
     pub answers: BTreeMap<String, (Table, Answer)>,
+    /// The captures of which a table or a column has been renamed since they were made.
+    pub renamed: BTreeMap<String, Renamed>,
+}
+
+/// How statements have to name a capture's tables now.
+#[derive(Clone)]
+pub struct Renamed {
+    /// The capture's, with each table under every name that stands for it.
+    pub declaration: Declaration,
+    /// For each of those names, the one by which the capture knows the table.
+    pub captured_names: BTreeMap<String, String>,
 }
 
 impl Scope {

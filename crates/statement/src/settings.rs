@@ -212,6 +212,11 @@ impl Settings {
         schemas_in(self.get("search_path").expect("it is known")).map(|schema| schema.replace("$user", user)).collect()
     }
 
+    /// The user's name, if it is in the search path only as `"$user"`.
+    pub fn user_schema<'u>(&self, user: &'u str) -> Option<&'u str> {
+        schemas_in(self.get("search_path").expect("it is known")).all(|schema| schema != user).then_some(user)
+    }
+
     /// Whether writes are refused.
     pub fn is_read_only(&self) -> bool {
         self.get("transaction_read_only") == Ok("on")

@@ -12,6 +12,8 @@
 //! A capture's pins come and go in the commit that makes, replaces or drops it, and a table's go in the commit that drops
 //! or purges the table. The capture's commit also names each table, so of two such commits the later knows of the earlier.
 
+use std::sync::Arc;
+
 use cluster::{Change, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
 
@@ -49,6 +51,20 @@ impl Transaction {
                 "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
             )
         })
+    }
+
+    /// The table that a capture was made from as it is now, under whatever name. Absent if it has been dropped.
+    pub async fn successor(&self, capture: &str, table: &PinnedTable) -> Result<Option<Arc<Entry>>> {
+        let is_it = |entry: &Arc<Entry>| entry.version().is_some_and(|version| version.table == table.id);
+        match self.find(&table.name).await {
+            Ok(Some(found)) if is_it(&found.entry) => return Ok(Some(found.entry)),
+            Err(error) if error.code != UNREADABLE => return Err(error),
+            _ => {}
+        }
+        if !self.snapshot().await?.contains(&pin_name(table.id, capture)) {
+            return Ok(None);
+        }
+        Ok(self.entries().await?.into_iter().find(is_it))
     }
 
     /// The versions of a table that captures pin.

@@ -101,8 +101,19 @@ impl Run<'_> {
         Ok(Answer { batch, trace: self.context.trace })
     }
 
-    /// Yields the plan's rows, with at least the `needed` columns.
+    /// Yields the plan's rows, with at least the `needed` columns. There is a frame even if there is no row, since an
+    /// aggregate without keys makes its one row from that.
     pub fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+        let mut has_yielded = false;
+        self.operate(plan, needed, &mut |frame, context| {
+            has_yielded = true;
+            sink(frame, context)
+        })?;
+        if has_yielded { Ok(()) } else { sink(Table::concat(vec![], &within(needed, plan)).into(), &mut self.context) }
+    }
+
+    /// Runs the plan's topmost operator, which need yield nothing if it has no row.
+    fn operate(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
         governor::checkpoint();
         let and_reads = || needed | &plan.reads();
         let table = match plan {

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Batch;
 
+/// A column with a longer text at either end has no known range, since every node keeps these in memory.
+const BOUND_BYTES_MAX: usize = 256;
+
 /// What is known of some rows. The default has seen nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -50,16 +53,14 @@ impl Summary {
         }
         let bounds = vector.bounds();
         column.nullable |= bounds.nullable;
-        column.range.merge(&bounds.range.map_or(Range::Unknown, |(min, max)| Range::Between(min, max)));
+        column.range.merge(&Range::of(bounds.range));
     }
 
     /// Forgets a column's range, for that of the parts which are left of its rows. Some may be unknown.
     pub fn narrow(&mut self, position: usize, parts: impl Iterator<Item = Option<(Value, Value)>>) {
         if let Some(column) = self.columns.get_mut(position) {
             column.range = Range::Empty;
-            parts.for_each(|part| {
-                column.range.merge(&part.map_or(Range::Unknown, |(min, max)| Range::Between(min, max)))
-            });
+            parts.for_each(|part| column.range.merge(&Range::of(part)));
         }
     }
 
@@ -89,15 +90,26 @@ impl Summary {
             distinct: column.sketch.estimate().min(self.rows),
             nullable: column.nullable,
             range: match &column.range {
-                Range::Between(min, max) => Some((min.clone(), max.clone())),
-                Range::Empty | Range::Unknown => None,
+                Range::Between(min, max) if is_short(min) && is_short(max) => Some((min.clone(), max.clone())),
+                _ => None,
             },
         };
         self.columns.iter().map(statistics).collect()
     }
 }
 
+fn is_short(bound: &Value) -> bool {
+    !matches!(bound, Value::Text(text) if text.len() > BOUND_BYTES_MAX)
+}
+
 impl Range {
+    fn of(ends: Option<(Value, Value)>) -> Range {
+        match ends {
+            Some((min, max)) if is_short(&min) && is_short(&max) => Range::Between(min, max),
+            _ => Range::Unknown,
+        }
+    }
+
     fn merge(&mut self, other: &Range) {
         match (&mut *self, other) {
             (Range::Between(min, max), Range::Between(low, high)) => {

@@ -14,9 +14,10 @@ use edits::Edits;
 use exact::{Code, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{BoundChange, Change, Declaration, Edit, Relations, Scenario, Step, Table, WhatIf};
-use statement::{Call, Scope};
+use statement::{Call, Renamed, Scope};
 use tables::{Found, Kind};
 
+use super::renamed::declaration_now;
 use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
@@ -35,7 +36,9 @@ pub(super) struct Database<'a> {
     scope: &'a Scope,
     /// Absent for the database of the tables as they are now.
     captured: Option<(&'a Found, &'a Capture)>,
-    /// The changes to the capture's own tables, and its parameters.
+    /// How the capture's tables are named in statements and in their plans, if not as in its own.
+    renamed: Option<&'a Renamed>,
+    /// The changes to the capture's own tables, by its names for them, and its parameters.
     pub scenario: Scenario,
     /// The changes to other tables.
     other_changes: Vec<Change>,
@@ -44,7 +47,18 @@ pub(super) struct Database<'a> {
 impl<'a> Database<'a> {
     /// The tables as they are now, or as they were for this capture.
     pub fn new(call: &'a Call, scope: &'a Scope, captured: Option<(&'a Found, &'a Capture)>) -> Database<'a> {
-        Database { call, scope, captured, scenario: Scenario::default(), other_changes: vec![] }
+        let renamed = captured.and_then(|(found, _)| scope.renamed.get(&found.entry.table.name));
+        Database { call, scope, captured, renamed, scenario: Scenario::default(), other_changes: vec![] }
+    }
+
+    /// The same for the capture's own plans, which read its tables by the names that they had then.
+    pub fn named_as_captured(self) -> Database<'a> {
+        Database { renamed: None, ..self }
+    }
+
+    /// Has this table read as it is stored, whatever the scenario does to it.
+    pub fn forget_changes_to(&mut self, table: &str) {
+        self.other_changes.retain(|change| change.table != table);
     }
 
     /// Takes in the statements at these places, which [`needed_statements`] has chosen.
@@ -67,8 +81,8 @@ impl<'a> Database<'a> {
                 continue;
             }
             let change = earlier.change(step).await?;
-            if self.is_captured(&change.table) {
-                self.scenario.changes.push(change);
+            if let Some(table) = self.captured_name(&change.table) {
+                self.scenario.changes.push(Change { table: table.to_owned(), ..change });
             } else {
                 self.other_changes.push(change);
                 let edits = self.edits(&step.target.text);
@@ -79,25 +93,40 @@ impl<'a> Database<'a> {
     }
 
     fn declaration(&self) -> Option<&'a Declaration> {
-        self.captured.map(|(_, capture)| &capture.declaration)
+        self.renamed.map(|renamed| &renamed.declaration).or(self.captured.map(|(_, capture)| &capture.declaration))
     }
 
     /// Whether the name is that of one of the capture's own tables.
     pub fn is_captured(&self, name: &str) -> bool {
-        self.declaration().is_some_and(|declaration| declaration.tables.contains_key(name))
+        self.captured_name(name).is_some()
+    }
+
+    /// What the capture calls the table of this name, if that is one of its own.
+    fn captured_name(&self, name: &str) -> Option<&'a str> {
+        match self.renamed {
+            Some(renamed) => renamed.captured_names.get(name).map(String::as_str),
+            None => self.declaration()?.tables.get_key_value(name).map(|(name, _)| name.as_str()),
+        }
+    }
+
+    fn edits_to(&self, name: &str) -> Vec<&Edit> {
+        let (changes, name) = match self.captured_name(name) {
+            Some(captured) => (&self.scenario.changes, captured),
+            None => (&self.other_changes, name),
+        };
+        changes.iter().filter(|change| change.table == name).map(|change| &change.edit).collect()
     }
 
     fn edits(&self, name: &str) -> Edits<'_> {
-        let changes = self.scenario.changes.iter().chain(&self.other_changes).filter(|change| change.table == name);
-        let table = self.relation(name).expect("a change was bound to it");
-        Edits { table, edits: changes.map(|change| &change.edit).collect() }
+        Edits { table: self.relation(name).expect("a change was bound to it"), edits: self.edits_to(name) }
     }
 
     /// A plan over the stored tables, as one over the changed ones.
     pub fn edited(&self, plan: Plan) -> Plan {
-        let changed: BTreeSet<_> =
-            self.scenario.changes.iter().chain(&self.other_changes).map(|change| &change.table).collect();
-        changed.into_iter().fold(plan, |plan, name| self.edits(name).applied_in(plan))
+        plan.sources().into_iter().fold(plan, |plan, source| match source {
+            Source::Named(name) if !self.edits_to(&name).is_empty() => self.edits(&name).applied_in(plan),
+            _ => plan,
+        })
     }
 
     /// The stored rows of those of the plan's sources that are tables or views.
@@ -114,11 +143,11 @@ impl<'a> Database<'a> {
     }
 
     async fn input(&self, name: &str) -> Result<Option<Input>> {
-        match self.captured {
-            Some((found, _)) if self.is_captured(name) => {
+        match self.captured.zip(self.captured_name(name)) {
+            Some(((found, _), name)) => {
                 Ok(Some(Input::Committed(self.call.transaction.pinned(&found.entry, name).await?, 0)))
             }
-            _ => Ok(self.scope.input(name)),
+            None => Ok(self.scope.input(name)),
         }
     }
 
@@ -176,7 +205,9 @@ pub(super) fn needed_statements(
             read.extend(step.table().map(|table| table.text.clone()));
             let relations = step.relations();
             let captures = Capture::among(scope, &relations).into_iter().flatten();
-            read.extend(captures.flat_map(|(.., capture)| capture.declaration.tables.keys().cloned()));
+            read.extend(
+                captures.flat_map(|(_, found, capture)| declaration_now(scope, found, capture).tables.keys().cloned()),
+            );
             read.extend(relations);
         }
     }
@@ -197,7 +228,7 @@ impl<S: Subqueries> Earlier<'_, S> {
         Capture::among(self.database.scope, &read)
             .into_iter()
             .flatten()
-            .any(|(.., capture)| step.is_known_to(&capture.declaration))
+            .any(|(_, found, capture)| step.is_known_to(declaration_now(self.database.scope, found, capture)))
     }
 
     async fn setting(&self, step: &Step) -> Result<Option<(usize, Value)>> {

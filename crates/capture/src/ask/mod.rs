@@ -17,6 +17,7 @@ mod fault;
 pub mod polynomial;
 mod push_down;
 mod question;
+mod renamed;
 mod rerun;
 mod strategy;
 mod validate;
@@ -26,15 +27,18 @@ use std::sync::atomic::AtomicUsize;
 
 use algebra::{Plan, Source};
 use dataflow::Batches;
-use exact::Result;
+use exact::{Code, Error, Result};
 use futures::FutureExt;
-use language::{Binder, Declaration, Name, Scenario, Select, Table, WhatIf};
+use itertools::Itertools;
+use language::{Answer, Binder, Declaration, Name, Scenario, Select, Table, WhatIf};
 use statement::{Call, Rows, Scope};
 
 pub(crate) use self::compose::splice;
 pub use self::database::values;
 pub(crate) use self::fault::first_fault;
 use self::question::Asker;
+use self::renamed::declaration_now;
+pub use self::renamed::follow_renames;
 pub(crate) use self::validate::validate;
 use crate::stored::Capture;
 
@@ -60,13 +64,22 @@ async fn answer(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, e
     Ok(Rows { fields: query.fields, batches: answered.flow.batches, tag: None })
 }
 
-/// The rows of a plan over captures, answers and tables, outside any scenario. It is not yet optimised.
-pub async fn rows(call: &Call, scope: &Scope, plan: Plan) -> Result<Batches> {
+/// The rows of a plan over captures, answers and tables, under a scenario. It is not yet optimised. A table that is
+/// `being_changed` in earnest is read as it is stored.
+pub async fn rows(
+    call: &Call,
+    scope: &Scope,
+    what_if: &WhatIf,
+    plan: Plan,
+    being_changed: Option<&str>,
+) -> Result<Batches> {
     let named = |source| if let Source::Named(name) = source { Some(name) } else { None };
     let names = plan.sources().into_iter().filter_map(named).collect();
     let subqueries = AtomicUsize::new(0);
-    let what_if = WhatIf::default();
-    let (asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, &what_if).await?;
+    let (asked, mut database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    if let Some(table) = being_changed {
+        database.forget_changes_to(table);
+    }
     Ok(strategy::answer_keeping(call, plan, &asked, &database, false).await?.flow.batches)
 }
 
@@ -97,7 +110,11 @@ pub fn check_scenario(binder: &mut Binder, scope: &Scope, names: &BTreeSet<Strin
 }
 
 /// Refuses a `SET` that neither the captures among these `names` know, nor those that the scenario's subqueries read.
+/// A question in `FROM` is given the scenario too, and does that for itself.
 fn check_parameters(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
+    if names.iter().any(|name| Answer::is_question(name)) {
+        return Ok(());
+    }
     let read = what_if.steps().iter().flat_map(|step| step.relations()).collect();
     what_if.check_parameters(&[declarations(scope, names)?, declarations(scope, &read)?].concat())
 }
@@ -117,10 +134,25 @@ pub fn scenario_names(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf)
 
 /// The columns of the table whose rows `sources()` gives.
 pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
-    Capture::named(scope, capture)?.1.table(table)
+    let (found, capture) = Capture::named(scope, capture)?;
+    let tables = &declaration_now(scope, found, capture).tables;
+    tables.get(&table.text).ok_or_else(|| {
+        Error::new(Code::UNKNOWN_RELATION, format!("the capture reads no table \"{}\"", table.text))
+            .with_hint(format!("It reads {}.", tables.keys().join(", ")))
+    })
 }
 
-/// Those of the captures among the names.
+/// The same table as the capture knows it.
+fn captured_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
+    let name = &source_table(scope, capture, table)?.name;
+    let name = scope.renamed.get(&capture.text).map_or(name, |renamed| &renamed.captured_names[name]);
+    Ok(&Capture::named(scope, capture)?.1.declaration.tables[name])
+}
+
+/// Those of the captures among the names, with their tables as statements name them now.
 pub(crate) fn declarations<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> Result<Vec<&'a Declaration>> {
-    Ok(Capture::among(scope, names)?.into_iter().map(|(.., capture)| &capture.declaration).collect())
+    Ok(Capture::among(scope, names)?
+        .into_iter()
+        .map(|(_, found, capture)| declaration_now(scope, found, capture))
+        .collect())
 }

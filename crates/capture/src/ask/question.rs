@@ -13,6 +13,7 @@ use statement::{Call, Scope};
 use tables::Found;
 
 use super::database::{Database, Subqueries, needed_statements};
+use super::renamed::declaration_now;
 use super::strategy;
 use crate::stored::Capture;
 
@@ -58,7 +59,11 @@ impl<'a> Asker<'a> {
         let for_tables = needed_statements(self.scope, what_if, |_, step| {
             step.table().is_some_and(|table| names.contains(&table.text))
         });
-        for index in indexes.iter().filter(|index| !for_tables.contains(index) && !for_captures.contains(index)) {
+        // A question in `FROM` has been given the statements too, and tells what it makes of them.
+        let has_question = names.iter().any(|name| Answer::is_question(name));
+        for index in
+            indexes.iter().filter(|index| !has_question && !for_tables.contains(index) && !for_captures.contains(index))
+        {
             let table = &what_if.steps()[*index].target.text;
             self.call.notice(format!("nothing that is asked reads \"{table}\", so changing it has no effect"));
         }
@@ -81,7 +86,7 @@ impl<'a> Asker<'a> {
             } else if let Some(found) = self.scope.stored.get(name)
                 && let Some(capture) = Capture::of(&found.entry)?
             {
-                used.extend(statements_affecting(self.scope, capture, what_if));
+                used.extend(statements_affecting(self.scope, (found, capture), what_if));
                 asked.push(self.under(name, (found, capture), what_if).await?);
             }
         }
@@ -92,7 +97,8 @@ impl<'a> Asker<'a> {
     pub async fn under(&self, name: &str, captured: (&'a Found, &'a Capture), what_if: &WhatIf) -> Result<Asked<'a>> {
         let (found, capture) = captured;
         let mut database = Database::new(self.call, self.scope, Some(captured));
-        database.apply(what_if, &statements_affecting(self.scope, capture, what_if), self).await?;
+        database.apply(what_if, &statements_affecting(self.scope, captured, what_if), self).await?;
+        let database = database.named_as_captured();
         Ok(Asked { source: Source::Named(name.to_owned()), found, capture, database, traced: None })
     }
 
@@ -112,15 +118,15 @@ impl<'a> Asker<'a> {
         asked.source = Source::Named(name.to_owned());
         if let Answer::Sources { table, condition, .. } = answer {
             let condition = self.call.binder(self.scope).condition(condition, &found.entry.table.name, &own.fields)?;
-            asked.traced = Some((own.table(table)?, condition));
+            asked.traced = Some((super::captured_table(self.scope, capture, table)?, condition));
         }
         Ok(asked)
     }
 }
 
 /// The indexes of the statements that can change the capture's answer.
-fn statements_affecting(scope: &Scope, capture: &Capture, what_if: &WhatIf) -> BTreeSet<usize> {
-    needed_statements(scope, what_if, |_, step| step.is_known_to(&capture.declaration))
+fn statements_affecting(scope: &Scope, (found, capture): (&Found, &Capture), what_if: &WhatIf) -> BTreeSet<usize> {
+    needed_statements(scope, what_if, |_, step| step.is_known_to(declaration_now(scope, found, capture)))
 }
 
 impl Subqueries for Asker<'_> {

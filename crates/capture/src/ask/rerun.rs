@@ -9,8 +9,12 @@ use statement::{Call, MissingLine};
 use super::question::Asked;
 use crate::build;
 
-/// Tells the client of the rerun, and runs the scenario's statements on every row, as PostgreSQL would.
-pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) -> Result<()> {
+/// Tells the client of the rerun, and runs the scenario's statements on every row, as PostgreSQL would, unless they
+/// `have_run` to be counted. It gives the error back if a rerun is not the answer to it.
+pub(crate) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, have_run: bool) -> Result<()> {
+    if undeclared.code != Code::UNDECLARED || call.settings.refuses_undeclared() {
+        return Err(undeclared.clone());
+    }
     let is_gone = |gone: Error| match gone.code {
         Code::UNDECLARED => {
             Error { message: format!("{}, and {}", undeclared.message, gone.message), ..undeclared.clone() }
@@ -27,7 +31,7 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error) ->
         let missing = MissingLine { capture: entry.table.name.clone(), definition, line: line.into() };
         call.reruns.count(missing, build::cost_of_allowing(call, asked.found, line).map(Result::ok)).await;
     }
-    asked.database.run_changes().await.map_err(is_gone)
+    if have_run { Ok(()) } else { asked.database.run_changes().await.map_err(is_gone) }
 }
 
 /// An optimised plan for what is asked, and the tables that it reads.

@@ -84,7 +84,7 @@ pub(super) async fn answer_keeping(
             attempt.await?
         };
         match (outcome, plainer(strategy)) {
-            (Err(error), Some(plainer)) if error.code == Code::DECLINED || error.code.is_about_data() => {
+            (Err(error), Some(plainer)) if error.code == Code::DECLINED || error.code.may_depend_on_rows() => {
                 most_aggressive = plainer;
             }
             (outcome, _) => return outcome,
@@ -130,7 +130,7 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
                 Verdict::Declared(admission.presumed().clone())
             })
         }
-        Err(error) => undeclared(call, asked, error).boxed().await,
+        Err(error) => undeclared(call, asked, error, false).boxed().await,
     }
 }
 
@@ -139,18 +139,15 @@ async fn settle<'a>(call: &Call, asked: &Asked<'_>, verdict: &Verdict<'a>) -> Re
     match verdict {
         Verdict::Presumed(admission) => match validate(call, asked.found, admission).await {
             Ok(valuation) => Ok(Verdict::Declared(valuation)),
-            Err(error) => undeclared(call, asked, error).await,
+            Err(error) => undeclared(call, asked, error, call.settings.counts_changes()).await,
         },
         Verdict::Declared(valuation) => Ok(Verdict::Declared(valuation.clone())),
         Verdict::Rerun(reason) => Ok(Verdict::Rerun(reason.clone())),
     }
 }
 
-async fn undeclared<'a>(call: &Call, asked: &Asked<'_>, error: Error) -> Result<Verdict<'a>> {
-    if error.code != Code::UNDECLARED || call.settings.refuses_undeclared() {
-        return Err(error);
-    }
-    rerun::begin(call, asked, &error).await?;
+async fn undeclared<'a>(call: &Call, asked: &Asked<'_>, error: Error, have_run: bool) -> Result<Verdict<'a>> {
+    rerun::begin(call, asked, &error, have_run).await?;
     Ok(Verdict::Rerun(Some(error)))
 }
 

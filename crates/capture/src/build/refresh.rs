@@ -3,14 +3,15 @@
 //! Either is one commit, like any capture's, so until then the capture answers as before.
 
 use dataflow::statistics;
-use exact::{Error, Result};
-use language::{AlterCapture, CreateCapture, Name};
+use exact::{Code, Error, Result};
+use language::{AlterCapture, CreateCapture, Declaration, Name};
 use provenance::Size;
 use statement::{Call, Scope};
 use tables::{CONFLICT, Found, Kind, Origin};
 
 use super::artefacts::subject;
 use super::{Made, bind, make, now};
+use crate::stored::Capture;
 
 /// `REFRESH CAPTURE`
 pub async fn refresh(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
@@ -31,10 +32,23 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;
+    let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
+    check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
     let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
+}
+
+/// A parameter may be declared again for the sake of other values. With another type or default, answers would change.
+fn check_only_domains_change(old: &Declaration, new: &Declaration) -> Result<()> {
+    for (old, new) in old.parameters.iter().zip(&new.parameters) {
+        if (old.ty, old.max_chars, &old.default) != (new.ty, new.max_chars, &new.default) {
+            let message = format!("parameter ${} is declared already, with another type or default", old.name);
+            return Err(Error::new(Code::new(b"42710"), message).with_hint("CREATE OR REPLACE CAPTURE changes those."));
+        }
+    }
+    Ok(())
 }
 
 /// An estimate of the terms and bytes that [`alter`] would add to a capture with this line.

@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 
 use dataflow::{Batches, Priority, batch_of};
-use exact::{Code, Error, Numeric, Result, Type, Value};
+use exact::{Code, Error, Expr, Function, Numeric, Result, Type, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use language::{Field, Name};
@@ -25,13 +25,13 @@ type Row = Vec<Value>;
 #[derive(Clone)]
 struct Roles {
     keys: Vec<usize>,
-    /// The others, each with whether it has a difference.
-    measures: Vec<(usize, bool)>,
+    /// The others, each with the type of its difference if it is a number.
+    measures: Vec<(usize, Option<Type>)>,
 }
 
 impl Roles {
     fn new(fields: &[Field], named: Option<&[Name]>) -> Result<Roles> {
-        let is_exact_number = |place: usize| fields[place].ty.is_integer() || fields[place].ty.is_numeric();
+        let difference = |place: usize| type_of_difference(fields[place].ty);
         let place = |name: &Name| {
             fields.iter().position(|field| field.name == name.text).ok_or_else(|| {
                 Error::new(Code::UNKNOWN_COLUMN, format!("the result has no column \"{}\"", name.text))
@@ -40,10 +40,10 @@ impl Roles {
         };
         let keys: Vec<_> = match named {
             Some(names) => names.iter().map(place).try_collect()?,
-            None => (0..fields.len()).filter(|&place| !is_exact_number(place)).collect(),
+            None => (0..fields.len()).filter(|&place| difference(place).is_none()).collect(),
         };
         let measures = (0..fields.len()).filter(|place| !keys.contains(place));
-        Ok(Roles { measures: measures.map(|place| (place, is_exact_number(place))).collect(), keys })
+        Ok(Roles { measures: measures.map(|place| (place, difference(place))).collect(), keys })
     }
 
     fn order(&self, a: &Row, b: &Row) -> Ordering {
@@ -61,15 +61,15 @@ impl Roles {
     }
 
     /// The two rows side by side, after what `row` has.
-    fn pair(&self, pair: EitherOrBoth<&Row>, mut row: Row) -> Row {
+    fn pair(&self, pair: EitherOrBoth<&Row>, mut row: Row) -> Result<Row> {
         governor::checkpoint();
         let (before, after) = pair.clone().left_and_right();
         let value = |side: Option<&Row>, place: usize| side.map_or(Value::Null, |row| row[place].clone());
         row.extend(self.keys.iter().map(|&key| value(after.or(before), key)));
-        for &(place, has_difference) in &self.measures {
+        for &(place, ty) in &self.measures {
             let values = [value(before, place), value(after, place)];
-            let [was, is] = values.each_ref().map(|value| value.to_numeric().unwrap_or(Numeric::new(0, 0)));
-            row.extend(values.into_iter().chain(has_difference.then(|| Value::Numeric(is.plus(&was.negated())))));
+            let difference = ty.map(|ty| difference(&values, ty)).transpose()?;
+            row.extend(values.into_iter().chain(difference));
         }
         row.push(text(match pair {
             EitherOrBoth::Left(_) => "vanished",
@@ -77,8 +77,24 @@ impl Roles {
             EitherOrBoth::Both(a, b) if a.iter().zip(b).all(|(a, b)| a.compare(b).is_eq()) => "same",
             EitherOrBoth::Both(..) => "changed",
         }));
-        row
+        Ok(row)
     }
+}
+
+fn type_of_difference(ty: Type) -> Option<Type> {
+    if ty.is_float() { Some(ty) } else { ty.is_number().then_some(Type::Numeric) }
+}
+
+/// The second less the first.
+fn difference(values: &[Value; 2], ty: Type) -> Result<Value> {
+    if ty.is_float() {
+        let zero = Value::Int(0).cast(Type::Int4, ty)?;
+        let [was, is] =
+            values.clone().map(|value| Expr::Literal(if value.is_null() { zero.clone() } else { value }, ty));
+        return Expr::call(Function::Subtract, vec![is, was])?.evaluate_row(&|_| Value::Null);
+    }
+    let [was, is] = values.each_ref().map(|value| value.to_numeric().unwrap_or(Numeric::new(0, 0)));
+    Ok(Value::Numeric(is.plus(&was.negated())))
 }
 
 pub(super) fn fields(own: &[Field], keys: Option<&[Name]>, is_stepwise: bool) -> Result<Vec<Field>> {
@@ -89,9 +105,9 @@ pub(super) fn fields(own: &[Field], keys: Option<&[Name]>, is_stepwise: bool) ->
         false => (vec![], ["baseline", "scenario"]),
     };
     fields.extend(roles.keys.iter().map(|&key| own[key].clone()));
-    for (Field { name, ty }, has_difference) in roles.measures.iter().map(|&(place, has)| (&own[place], has)) {
+    for (Field { name, ty }, difference) in roles.measures.iter().map(|&(place, ty)| (&own[place], ty)) {
         fields.extend(sides.map(|side| field(&format!("{name}_{side}"), *ty)));
-        fields.extend(has_difference.then(|| field(&format!("{name}_difference"), Type::Numeric)));
+        fields.extend(difference.map(|ty| field(&format!("{name}_difference"), ty)));
     }
     fields.push(field("change", Type::Text));
     Ok(fields)
@@ -121,7 +137,7 @@ pub(super) async fn answer(
                 let pairs = before.iter().merge_join_by(&after, |a, b| roles.order(a, b));
                 let rows = pairs.map(|pair| roles.pair(pair, head.clone())).chunks(BATCH_ROWS);
                 let batches: Vec<_> =
-                    rows.into_iter().map(|rows| Ok(batch_of(&types, &Vec::from_iter(rows)))).collect();
+                    rows.into_iter().map(|rows| Ok(batch_of(&types, &rows.collect::<Result<Vec<_>>>()?))).collect();
                 drop(rows);
                 Result::<_>::Ok(Some((stream::iter(batches), (steps, after))))
             };

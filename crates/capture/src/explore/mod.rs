@@ -13,17 +13,22 @@ mod together;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use exact::{Code, Error, Result, Value};
+use dataflow::Input;
+use exact::{Code, Error, Result, Type, Value};
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use itertools::Itertools;
-use language::{Axis, Binder, Coordinate, Exploration, Field, Name, Select, Step, Ticks, WhatIf};
+use language::{Answer, Axis, Binder, Coordinate, Exploration, Field, Name, Select, Step, Table, Ticks, WhatIf};
 use parking_lot::Mutex;
-use statement::{Call, Rows, Scope};
+use statement::{Call, Notices, Rows, Scope};
 
 use crate::ask;
 
 /// How many of a statement's questions are under way at a time. Other clients' questions queue among them.
 const QUESTIONS_AT_ONCE: usize = 8;
+
+/// Asks the question of this name, which stands in `FROM`, under a scenario.
+pub type InFrom = Arc<dyn Fn(Call, String, WhatIf) -> BoxFuture<'static, Result<(Table, Input)>> + Send + Sync>;
 
 #[derive(Clone)]
 struct Subject {
@@ -31,19 +36,30 @@ struct Subject {
     scope: Arc<Scope>,
     what_if: WhatIf,
     select: Select,
+    in_from: InFrom,
+    /// Each with how often its question had given it before.
+    notices_given: Arc<Mutex<HashSet<(String, usize)>>>,
 }
 
+/// The statement's rows. Of the questions in the `SELECT`'s `FROM`, the scope needs only the columns.
 pub async fn answer(
     call: &Call,
     scope: &Arc<Scope>,
+    in_from: InFrom,
     what_if: &WhatIf,
     how: &Exploration,
     select: &Select,
 ) -> Result<Rows> {
     let fields = describe(&mut call.binder(&**scope), scope, what_if, how, select)?;
-    let what_if = with_inputs(scope, what_if.clone(), axes_of(how), select)?;
-    let subject =
-        Subject { call: without_repeated_notices(call), scope: scope.clone(), what_if, select: select.clone() };
+    let what_if = with_inputs(scope, what_if.clone(), how.axes(), select)?;
+    let subject = Subject {
+        call: call.clone(),
+        scope: scope.clone(),
+        what_if,
+        select: select.clone(),
+        in_from,
+        notices_given: Arc::default(),
+    };
     let batches = match how {
         Exploration::Compare { keys, is_stepwise } => {
             compare::answer(subject, keys.as_deref(), *is_stepwise, &fields).await?
@@ -65,23 +81,13 @@ pub fn describe(
     if let Exploration::Seek { target, .. } = how {
         seek::check_number(&binder.query(target)?.fields)?;
     }
-    let axes = axes_of(how);
+    let axes = how.axes();
     let what_if = &with_inputs(scope, what_if.clone(), axes, select)?;
     let ticks = ticks(scope, what_if, axes)?;
     if matches!(how, Exploration::Sweep(_)) {
         sweep::count_points(&ticks)?;
     }
-    binder.move_to(ticks.iter().map(|ticks| ticks.at(0)).collect());
-    let mut own = binder.query(select)?.fields;
-    // Points may differ in type, and each column must hold its values at all of them.
-    for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product().skip(1) {
-        binder.move_to(point);
-        for (field, there) in own.iter_mut().zip(binder.query(select)?.fields) {
-            let differs =
-                || Error::new(Code::TYPE_MISMATCH, format!("\"{}\" differs in type between points", there.name));
-            field.ty = field.ty.common(there.ty).ok_or_else(differs)?;
-        }
-    }
+    let own = fields_at_all_points(binder, &ticks, select)?;
     let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field { name, ty });
     match how {
         Exploration::Compare { keys, is_stepwise } => compare::fields(&own, keys.as_deref(), *is_stepwise),
@@ -90,24 +96,46 @@ pub fn describe(
     }
 }
 
-/// Each of the statement's questions would give the same ones.
-fn without_repeated_notices(call: &Call) -> Call {
-    let given = Mutex::new(HashSet::new());
-    let notices = call.notices.clone();
-    let give_once = move |notice: String| {
-        if given.lock().insert(notice.clone()) {
-            notices(notice);
+/// The `SELECT`'s columns, in types that hold their values at every point.
+fn fields_at_all_points(binder: &mut Binder, ticks: &[Ticks], select: &Select) -> Result<Vec<Field>> {
+    let mut own: Vec<Field> = vec![];
+    for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product() {
+        let has_untyped = point.iter().any(|input| input.is_untyped);
+        let fields = fields_at_points_like(binder, point, select)?;
+        if own.is_empty() {
+            own.clone_from(&fields);
         }
-    };
-    Call { notices: Arc::new(give_once), ..call.clone() }
+        for (field, there) in own.iter_mut().zip(fields) {
+            let differs =
+                || Error::new(Code::TYPE_MISMATCH, format!("\"{}\" differs in type between points", there.name));
+            // A literal that stands alone is read as the type of the other points.
+            let read_as = if field.ty.is_number() { Type::Numeric } else { field.ty };
+            let as_literal = (has_untyped && there.ty == Type::Text).then_some(read_as);
+            field.ty = field.ty.common(there.ty).or(as_literal).ok_or_else(differs)?;
+        }
+    }
+    Ok(own)
 }
 
-fn axes_of(how: &Exploration) -> &[Axis] {
-    match how {
-        Exploration::Compare { .. } => &[],
-        Exploration::Sweep(axes) => axes,
-        Exploration::Seek { axis, .. } => std::slice::from_ref(axis),
+/// The `SELECT`'s columns wherever the inputs have the types that they have at this point.
+fn fields_at_points_like(binder: &mut Binder, point: Vec<Coordinate>, select: &Select) -> Result<Vec<Field>> {
+    binder.move_to(point.clone());
+    let mut fields = binder.query(select)?.fields;
+    if !point.iter().any(|input| select.reads_input(&input.name)) {
+        return Ok(fields);
     }
+    // A column's places may depend on an input's value, as those of `round(x, $n)` do. They surely do not if they are
+    // the same while that value is unknown.
+    let mut open = binder.another();
+    open.move_to(point);
+    open.leave_open(0);
+    let anywhere = open.query(select).map(|query| query.fields).unwrap_or_default();
+    for (place, field) in fields.iter_mut().enumerate() {
+        if field.ty.is_numeric() && anywhere.get(place) != Some(field) {
+            field.ty = Type::Numeric;
+        }
+    }
+    Ok(fields)
 }
 
 /// The scenario in which each input that has a parameter's name sets it. An input that nothing reads is an error, since
@@ -136,15 +164,36 @@ fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Selec
 
 fn ticks(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
     let declarations = ask::declarations(scope, &scope.stored.keys().cloned().collect())?;
-    axes.iter().map(|axis| axis.ticks(what_if.scale_assigned(&axis.name.text, &declarations))).collect()
+    axes.iter().map(|axis| axis.ticks(what_if.scale_assigned(&axis.name.text, &declarations, scope))).collect()
 }
 
 impl Subject {
-    async fn ask(&self, what_if: &WhatIf, select: &Select, point: Vec<Coordinate>) -> Result<Rows> {
+    async fn ask(&self, what_if: &WhatIf, select: &Select, mut point: Vec<Coordinate>) -> Result<Rows> {
         // One question leads straight to the next, and other connections share this thread.
         tokio::task::yield_now().await;
-        let call = Call { point: point.into(), ..self.call.clone() };
-        ask::select(&call, &self.scope, what_if, select, false).await
+        // This statement may itself stand in the `FROM` of a sweep, whose scenario comes first.
+        point.extend(self.call.point.iter().cloned());
+        let call = Call { point: point.into(), notices: self.new_notices(), ..self.call.clone() };
+        let mut scope = self.scope.clone();
+        for name in select.relations().into_iter().filter(|name| Answer::is_question(name)) {
+            let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
+            Arc::make_mut(&mut scope).views.insert(name, rows);
+        }
+        ask::select(&call, &scope, what_if, select, false).await
+    }
+
+    /// Hands on those of one question's notices that no other has given, since most would give the same ones.
+    fn new_notices(&self) -> Notices {
+        let (given, notices) = (self.notices_given.clone(), self.call.notices.clone());
+        let own = Mutex::new(Vec::new());
+        Arc::new(move |notice: String| {
+            let mut own = own.lock();
+            let repeats = own.iter().filter(|earlier| **earlier == notice).count();
+            own.push(notice.clone());
+            if given.lock().insert((notice.clone(), repeats)) {
+                notices(notice);
+            }
+        })
     }
 }
 
@@ -177,6 +226,6 @@ fn at(point: &[Coordinate], error: Error) -> Error {
     Error { message: format!("{}, at {}", error.message, place.join(", ")), ..error }
 }
 
-fn shown(Coordinate { name, value, ty }: &Coordinate) -> String {
+fn shown(Coordinate { name, value, ty, .. }: &Coordinate) -> String {
     format!("${name} = {}", value.to_text(*ty).as_deref().unwrap_or("NULL"))
 }

@@ -29,6 +29,8 @@ const POINTS_MIN: usize = 8;
 const TERMS_MAX: u64 = 4096;
 /// Points are taken some at a time, so that their pairs with the terms stay few enough for the term executor.
 const PAIRS_AT_ONCE: u64 = 1 << 17;
+/// Other connections share the thread on which the statement is bound at each point.
+const POINTS_BOUND_AT_ONCE: usize = 64;
 /// The most pairs of a point and a variable.
 const PAIRS_MAX: u64 = 16_000_000;
 
@@ -39,7 +41,8 @@ pub(super) async fn answer(
     fields: &[Field],
 ) -> Result<Option<Vec<Batch>>> {
     let scope = &subject.scope;
-    let is_alone = scope.stored.len() == 1 && scope.views.is_empty() && scope.answers.is_empty();
+    let is_alone =
+        scope.stored.len() == 1 && scope.views.is_empty() && scope.answers.is_empty() && scope.renamed.is_empty();
     let Some((name, found, capture)) =
         Capture::among(scope, &subject.select.relations())?.into_iter().next().filter(|_| is_alone)
     else {
@@ -47,12 +50,17 @@ pub(super) async fn answer(
     };
     let has_column_types =
         |point: &Vec<Coordinate>| point.iter().zip(fields).all(|(input, field)| input.ty == field.ty);
-    if points.len() < POINTS_MIN || !points.iter().all(has_column_types) || !subject.call.settings.fast_paths() {
+    let settings = &subject.call.settings;
+    if points.len() < POINTS_MIN
+        || !points.iter().all(has_column_types)
+        || !settings.fast_paths()
+        || settings.counts_changes()
+    {
         return Ok(None);
     }
     match (Together { subject, found, capture, points }).answer(Source::Named(name.clone()), fields).await {
-        Err(error) if error.code.is_about_data() => Ok(None),
-        Err(error) if [Code::UNDECLARED, Code::UNSUPPORTED, Code::OUT_OF_MEMORY].contains(&error.code) => Ok(None),
+        Err(error) if error.code.may_depend_on_rows() => Ok(None),
+        Err(error) if [Code::UNDECLARED, Code::OUT_OF_MEMORY].contains(&error.code) => Ok(None),
         answer => answer,
     }
 }
@@ -66,7 +74,7 @@ struct Together<'a> {
 
 impl Together<'_> {
     async fn answer(&self, source: Source, fields: &[Field]) -> Result<Option<Vec<Batch>>> {
-        let Together { subject: Subject { call, scope, what_if, select }, capture, .. } = self;
+        let Together { subject: Subject { call, scope, what_if, select, .. }, capture, .. } = self;
         // If this fails, the points are asked one by one, which reports it.
         what_if.check_parameters(&[&capture.declaration])?;
         let (query, scenario) = {
@@ -100,6 +108,9 @@ impl Together<'_> {
         let specialised = capture.polynomials.content.specialise(plan, &self.declaration(), &open, false)?;
         let Some(terms) = self.gather(specialised.terms).await? else { return Ok(None) };
         let Some(plan) = self.lifter(&specialised.residual).by_point(specialised.residual) else { return Ok(None) };
+        if !self.binds_at_every_point().await {
+            return Ok(None);
+        }
         let at_once = PAIRS_AT_ONCE / rows_of(&terms).max(1);
         let mut answer = call.dataflow.node.transit.hold();
         for points in self.points.chunks(at_once as usize) {
@@ -107,6 +118,26 @@ impl Together<'_> {
             batches.into_iter().try_for_each(|batch| answer.push(batch))?;
         }
         Ok(Some(answer.batches().to_vec()))
+    }
+
+    /// A constant such as `1 / $x` fails as its statement is bound, even if no row comes to need it.
+    async fn binds_at_every_point(&self) -> bool {
+        let Subject { call, scope, what_if, select, .. } = self.subject;
+        let is_in_select = self.points[0].iter().any(|input| select.reads_input(&input.name));
+        let binds = |point: &Vec<Coordinate>| {
+            governor::checkpoint();
+            let mut binder = call.binder(&**scope);
+            binder.move_to(point.clone());
+            binder.scenario(what_if, &self.capture.declaration).is_ok()
+                && (!is_in_select || binder.query(select).is_ok())
+        };
+        for points in self.points.chunks(POINTS_BOUND_AT_ONCE) {
+            if !points.iter().all(binds) {
+                return false;
+            }
+            tokio::task::yield_now().await;
+        }
+        true
     }
 
     async fn is_admitted(&self, admission: &Admission<'_>) -> Result<bool> {
@@ -168,12 +199,8 @@ impl Together<'_> {
     /// The capture's, with a parameter for each input.
     fn declaration(&self) -> Declaration {
         let mut declaration = self.capture.declaration.clone();
-        declaration.parameters.extend(self.points[0].iter().cloned().map(|Coordinate { name, value, ty }| Parameter {
-            name,
-            ty,
-            max_chars: None,
-            default: value,
-            domain: Domain::Any,
+        declaration.parameters.extend(self.points[0].iter().cloned().map(|Coordinate { name, value, ty, .. }| {
+            Parameter { name, ty, max_chars: None, default: value, domain: Domain::Any }
         }));
         declaration
     }

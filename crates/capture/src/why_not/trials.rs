@@ -15,7 +15,6 @@ use whynot::Set;
 
 use super::Inquiry;
 use crate::build::switches;
-use crate::data_error::unless_about_data;
 
 pub(super) struct Trials {
     /// Has a row if the question has a matching one. Its switches are open.
@@ -42,7 +41,7 @@ impl Trials {
         let plan = relaxations.matching(plan, question);
         for preserves_errors in [false, true] {
             match Trials::focused(inquiry, plan.clone(), declaration, preserves_errors).await {
-                Err(error) if error.code.is_about_data() || error.code == Code::OUT_OF_MEMORY => {}
+                Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => {}
                 trials => return trials,
             }
         }
@@ -120,12 +119,15 @@ impl Trials {
             let mut batches = inquiry.run(plan, &self.at_hand).await?;
             while let Some(batch) = batches.try_next().await? {
                 if batch.rows > 0 {
-                    return Ok(true);
+                    return Result::<_>::Ok(true);
                 }
             }
             Ok(false)
         };
-        Ok(unless_about_data(has_row.await)?.unwrap_or(true))
+        match has_row.await {
+            Err(error) if error.code.may_depend_on_rows() => Ok(true),
+            outcome => outcome,
+        }
     }
 }
 

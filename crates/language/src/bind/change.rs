@@ -35,11 +35,12 @@ pub(crate) fn partition_key(written: &ast::Expr, table: &Table) -> Result<Expr> 
     key.simplify()
 }
 
-/// A constant that stands on its own, with the type that `SELECT` would give it.
-pub(crate) fn free_constant(written: &ast::Expr) -> Result<(Value, Type)> {
+/// A constant that stands on its own, with its type. A quoted literal and NULL have none yet.
+pub(crate) fn free_constant(written: &ast::Expr) -> Result<(Value, Option<Type>)> {
     Binder::new(&BTreeMap::new(), &[]).within(Scope::default(), Clause::Plain("a range"), |binder| {
-        let expr = binder.expr(written)?;
-        let ty = expr.ty();
+        let operand = binder.operand(written)?;
+        let ty = operand.ty();
+        let expr = binder.typing.typed(operand, Type::Text)?;
         Ok((binder.typing.constant(expr)?, ty))
     })
 }

@@ -123,6 +123,13 @@ impl<'a> Binder<'a> {
         self
     }
 
+    /// A new binder for the same statement, with which to try what may fail.
+    pub fn another(&self) -> Binder<'a> {
+        let mut another = Binder::new(self.relations, self.typing.arguments);
+        another.typing.now = self.typing.now;
+        another
+    }
+
     /// From now on, each `$name` stands for its value at this point.
     pub fn move_to(&mut self, point: Vec<Coordinate>) {
         self.typing.point = point;

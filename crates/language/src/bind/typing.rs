@@ -114,6 +114,10 @@ impl<'a> Typing<'a> {
         let bare = name.strip_prefix('$').ok_or_else(unknown)?;
         if let Some(axis) = self.point.iter().position(|input| input.name.eq_ignore_ascii_case(bare)) {
             let input = &self.point[axis];
+            if input.is_untyped && self.open_from.is_none() {
+                let text = input.value.to_text(Type::Text);
+                return Ok(Operand::Untyped(Untyped { text, argument: None, position }));
+            }
             let literal = || Expr::Literal(input.value.clone(), input.ty);
             return Ok(self.open_from.map_or_else(literal, |first| Expr::Parameter(first + axis, input.ty)).into());
         }

@@ -72,7 +72,7 @@ impl Reader<'_> {
         let name = self.parameter()?;
         if self.word("in") {
             let members = self.enclosed(Self::constant)?;
-            let ty = members.iter().try_fold(members[0].1, |ty, (_, other)| ty.common(*other)).ok_or_else(|| {
+            let ty = type_of_list(&members).ok_or_else(|| {
                 Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text))
                     .at(name.position)
             })?;
@@ -89,7 +89,7 @@ impl Reader<'_> {
         self.expect_word(word)?;
         let position = self.position();
         let (value, ty) = self.constant()?;
-        *is_whole &= ty.is_integer();
+        *is_whole &= ty.is_some_and(Type::is_integer);
         value.to_numeric().ok_or_else(|| {
             Error::new(Code::TYPE_MISMATCH, "a range is one of numbers")
                 .with_hint("List other values: IN (…).")
@@ -97,7 +97,17 @@ impl Reader<'_> {
         })
     }
 
-    fn constant(&mut self) -> Result<(Value, Type)> {
+    fn constant(&mut self) -> Result<(Value, Option<Type>)> {
         crate::bind::free_constant(&self.expr()?)
     }
+}
+
+/// The type in which all of an input's values can be shown.
+fn type_of_list(members: &[(Value, Option<Type>)]) -> Option<Type> {
+    let mut types = members.iter().filter_map(|(_, ty)| *ty);
+    let first = types.next().unwrap_or(Type::Text);
+    let ty = types.try_fold(first, Type::common)?;
+    // A quoted number keeps the places that it is written with.
+    let has_quoted = members.iter().any(|(value, ty)| ty.is_none() && !value.is_null());
+    Some(if has_quoted && ty.is_number() { Type::Numeric } else { ty })
 }

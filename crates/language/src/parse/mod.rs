@@ -54,6 +54,11 @@ pub(crate) fn scope_text(line: &str) -> Option<String> {
     Some(line.chars().skip(start(condition.span) as usize - 1).collect())
 }
 
+/// The parameter that a line of `ALLOW` declares, if it is one of those.
+pub(crate) fn parameter_declared(line: &str) -> Option<String> {
+    with_reader(line, |reader| reader.expect_word("set").and_then(|()| reader.parameter())).ok().map(|name| name.text)
+}
+
 /// Where a statement names relations.
 pub(crate) fn mentions(text: &str) -> Result<Vec<Mention>> {
     mentions_of(text, |reader| reader.command())

@@ -4,6 +4,9 @@
 //! has vanished. If the greatest value is taken out, the next greatest is unknown. A sum may lose the only rows that had
 //! all its decimal places (`scales`). All three are rare when few rows change. The plan tests for them and gives up, and
 //! the scenario is then answered by a scan.
+//!
+//! A group in doubt has stale values, by which a condition, a join or a limit above might drop it before it is tested.
+//! So the test is part of each value too, and whatever is moved around, nothing can read one without it.
 
 use algebra::Plan;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};
@@ -71,8 +74,9 @@ impl Corrector<'_> {
         let union = Plan::Union { inputs, columns: [keys, &partials, &[adds]].concat() };
         let has_lost = self.fresh.column(Type::Bool);
         let mut merges = vec![(has_lost, Aggregate::new(Fold::Max, not(adds.into()), false)?)];
-        let mut doubts = vec![Expr::all(aggregates.iter().map(|(column, _)| is_null((*column).into())))];
-        for ((column, aggregate), partial) in aggregates.iter().zip(partials) {
+        let untested: Vec<Column> = aggregates.iter().map(|(column, _)| self.fresh.column(column.ty)).collect();
+        let mut doubts = vec![Expr::all(untested.iter().map(|column| is_null((*column).into())))];
+        for ((column, (_, aggregate)), partial) in untested.iter().zip(aggregates).zip(partials) {
             // An extreme that is taken out cannot beat the others, so it may be merged like them.
             merges.push((*column, aggregate.merge(partial.into())));
             let doubtful_value = if is_sum(aggregate) {
@@ -89,11 +93,15 @@ impl Corrector<'_> {
                 doubts.push(is_true(Expr::call(Function::Equal, vec![(*column).into(), cut])?));
             }
         }
-        let is_sure = not(Expr::all([has_lost.into(), Expr::any(doubts)]));
+        let mut groups = union.aggregate(keys.to_vec(), merges);
+        let is_sure = name(&mut groups, not(Expr::all([has_lost.into(), Expr::any(doubts)])), &mut self.fresh);
         let check = Function::Presumed("a corrected aggregate is in doubt".into());
-        let check = Expr::call(check, vec![only_if(is_sure, true.into())])?;
-        let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
-        Ok(union.aggregate(keys.to_vec(), merges).filter(vec![check]).keep(columns))
+        let check = Expr::call(check, vec![only_if(is_sure.into(), true.into())])?;
+        groups = groups.filter(vec![check.clone()]);
+        for ((column, _), value) in aggregates.iter().zip(untested) {
+            groups = groups.extend(*column, only_if(check.clone(), value.into()));
+        }
+        Ok(groups.keep(keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect()))
     }
 }
 

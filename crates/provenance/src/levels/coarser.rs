@@ -330,7 +330,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
             registry.truncate(first);
             match stored {
                 // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
-                Err(error) if error.code.is_about_data() => {}
+                Err(error) if error.code.may_depend_on_rows() => {}
                 Err(error) if !is_only_this_levels(&error) => return Err(error),
                 _ => break,
             }
@@ -342,7 +342,7 @@ impl<'a, Sink: TermSink> LevelChooser<'a, Sink> {
 
 /// Whether the capture can do without the level that has met this error.
 fn is_only_this_levels(error: &Error) -> bool {
-    error.code.is_about_data() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
+    error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
 }
 
 /// An estimate of the work of storing the tables of terms from `first` on.

@@ -62,23 +62,24 @@ pub struct Draft<'a> {
 impl<'a> Subject<'a> {
     /// Cuts the query. The sink is asked only whether some keys are unique.
     pub async fn draft(self, sink: &mut impl TermSink) -> Result<Draft<'a>> {
-        // Planned twice: once to collect the questions, and once with their answers.
-        let mut questions = vec![];
-        self.uncut(&mut |plan| {
-            questions.push(plan);
-            false
-        })?;
-        let mut answers = vec![];
-        for plan in questions {
-            let plan = optimize(plan, self.tables)?;
+        // An answer changes the plan, and so what is asked next. It is planned again until it asks nothing new.
+        let mut answers: Vec<(Plan, bool)> = vec![];
+        loop {
+            let mut unanswered = None;
+            let uncut = self.uncut(&mut |question| match answers.iter().find(|(asked, _)| *asked == question) {
+                Some((_, is_empty)) => *is_empty,
+                None => {
+                    unanswered.get_or_insert(question);
+                    false
+                }
+            })?;
+            let Some(question) = unanswered else { return Draft::new(self, uncut, false, false) };
+            let plan = optimize(question.clone(), self.tables)?;
             let clustering = Clustering::default();
             let repeats =
                 TermQuery { id: 0, plan, clustering, expected_terms: 0, replicated: false, terms_max: u64::MAX };
-            answers.push(sink.store(repeats).await?.rows == 0);
+            answers.push((question, sink.store(repeats).await?.rows == 0));
         }
-        let mut answers = answers.into_iter();
-        let uncut = self.uncut(&mut |_| answers.next().expect("the questions are the same"))?;
-        Draft::new(self, uncut, false, false)
     }
 
     /// The draft that [`Subject::draft`] most likely gives, with nothing run.
@@ -188,7 +189,7 @@ impl<'a> Draft<'a> {
             let Draft { subject, preserves_errors, keeps_tables_apart, .. } = self;
             self = match stored {
                 Ok(stored) => break stored,
-                Err(error) if error.code.is_about_data() && !preserves_errors => {
+                Err(error) if error.code.may_depend_on_rows() && !preserves_errors => {
                     Draft::new(subject, self.uncut, true, keeps_tables_apart)?
                 }
                 Err(error) if error.code == Code::DECLINED && !keeps_tables_apart => {

@@ -58,6 +58,8 @@ impl Region {
         }
         let sides = match reach(bound, splitter.cut.declaration)? {
             Reach::List(values) => vec![rank(fixed, &values, &function).ok()?, rank(bound, &values, &function).ok()?],
+            // A large float has no neighbour at a distance of 1, which could stand for all beyond it.
+            Reach::Between(low, _) if low.ty().is_float() || fixed.ty().is_float() => return None,
             Reach::Between(low, high) => vec![clamp(fixed, low, high).ok()?, bound.clone()],
         };
         Expr::call(function, sides).ok()

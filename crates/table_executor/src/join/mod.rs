@@ -119,7 +119,7 @@ impl Lowering<'_> {
                 return self.join_by(Method::SortMerge, &join, probe, build, &right_keys);
             }
             // PostgreSQL computes a subquery only once a row asks for it.
-            Err(error) if error.code.is_about_data() && kind != JoinKind::Full => {
+            Err(error) if error.code.may_depend_on_rows() && kind != JoinKind::Full => {
                 let probe = self.probe(&join, probe, left_tests).await?;
                 return if self.has_rows(probe).await? { Err(error) } else { Ok(join.no_rows()) };
             }

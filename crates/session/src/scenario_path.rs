@@ -1,0 +1,81 @@
+//! A named scenario in the search path.
+//!
+//! It shows as a schema that has every capture, so under `search_path = spring, public` a bare `takings` is
+//! `spring.takings`. That name takes no further scenario. A statement that would give it one is refused, since either
+//! that scenario or the path's would be passed over.
+
+use std::collections::BTreeSet;
+
+use exact::{Error, Result};
+use language::{Command, Mention, Role, in_schema, quote};
+use tables::{Kind, Transaction};
+
+use crate::names::{Resolver, is_scenario};
+
+/// The first named scenario of a search path.
+pub(crate) struct PathScenario {
+    name: String,
+    /// The captures that no schema before it has.
+    captures: BTreeSet<String>,
+}
+
+/// What a statement does with the captures that it names.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Use {
+    /// It reads them under no scenario.
+    Reads,
+    /// It may put them under a scenario.
+    Asks,
+    /// It does not read their rows.
+    Manages,
+}
+
+impl Use {
+    pub fn of(command: &Command, has_session_scenario: bool) -> Use {
+        match command {
+            Command::Explore { .. } | Command::WhyNot { .. } | Command::CreateScenario(_) => Use::Asks,
+            Command::CreateView(_) => Use::Reads,
+            _ if command.what_if().is_none() && !matches!(command, Command::Change(_)) => Use::Manages,
+            _ if has_session_scenario || command.what_if().is_some_and(Option::is_some) => Use::Asks,
+            _ => Use::Reads,
+        }
+    }
+}
+
+impl PathScenario {
+    /// Anyone may name a scenario after a user, so `"$user"` never stands for one.
+    pub async fn of(resolver: &Resolver<'_>) -> Result<Option<PathScenario>> {
+        for (place, name) in resolver.search_path.iter().enumerate() {
+            if name == "public" || resolver.user_schema == Some(name) {
+                continue;
+            }
+            let reading = Transaction::reading(resolver.cluster);
+            if is_scenario(&reading, name).await? {
+                let is_hidden = |capture: &String| {
+                    let schema = capture.rsplit_once('.').map_or("public", |(schema, _)| schema);
+                    !resolver.search_path[..place].iter().any(|earlier| earlier == schema)
+                };
+                let entries = reading.entries().await?;
+                let captures = entries.iter().filter(|entry| entry.kind() == Kind::Capture);
+                let captures = captures.map(|entry| entry.table.name.clone()).filter(is_hidden).collect();
+                return Ok(Some(PathScenario { name: name.clone(), captures }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The name to write for a mention, given the one that the ordinary schemas make of it.
+    pub fn qualify(&self, mention: &Mention, ordinary: Option<String>, used: Use) -> Result<Option<String>> {
+        let found = ordinary.as_ref().unwrap_or(&mention.name);
+        if !mention.is_bare || !self.captures.contains(found) || used == Use::Manages || mention.role == Role::Created {
+            return Ok(ordinary);
+        } else if used == Use::Reads && mention.role != Role::Named {
+            return Ok(Some(in_schema(&self.name, found)));
+        }
+        let name = quote(&self.name);
+        Err(Error::unsupported(format_args!(
+            "asking \"{found}\" in this way while scenario {name} is in the search path"
+        ))
+        .with_hint(format!("Write the capture's own schema, or leave the path as it was and SET scenario = {name}.")))
+    }
+}
