@@ -120,6 +120,7 @@ impl Cluster {
     /// Returns once this node has been retired and nothing depends on it any more.
     pub async fn retired(&self) {
         self.node.repair.drained.cancelled().await;
+        self.node.catalog.backend.relieved().await;
     }
 
     /// After [`Cluster::close`], a retired node waits to be struck off the map. Until then, whatever starts at its

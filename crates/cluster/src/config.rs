@@ -35,6 +35,8 @@ pub struct Peering {
     pub seeds: Vec<String>,
     /// How many nodes must have started before the cluster is founded. Later it does not matter.
     pub founders: usize,
+    /// Whether the cluster is known not to exist yet. Otherwise its founder first listens for voters that may be running.
+    pub is_fresh: bool,
     /// The folder with the cluster's credentials. Only a node on loopback may do without.
     pub credentials: Option<PathBuf>,
     /// The URLs of the user's own etcd. If there are none, the nodes run the voters.

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use nix::time::ClockId;
 use parking_lot::Mutex;
 use store::Store;
@@ -19,7 +19,7 @@ use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
 use crate::control::fitness::watch_for_limping;
-use crate::disk::folder::{check_format, claim_folder, claimed_cluster, lock_folder, was_claimed};
+use crate::disk::folder::{check_format, claim_folder, claimed_cluster, lock_folder};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
@@ -85,7 +85,7 @@ impl Machine {
             stop,
             lock,
         };
-        let catalog = machine.open_catalog(&config, &settings)?;
+        let catalog = machine.open_catalog(&config, &settings).await?;
         let disk = Arc::new(machine.store.clone());
         let node = Node::new(settings, catalog, machine.connections.clone(), disk, machine.stop.clone());
         if let Some(peering) = &config.peering {
@@ -100,12 +100,15 @@ impl Machine {
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
             node.context.spawn(voter.clone().announce());
+            node.context.spawn(voter.clone().keep_memory());
         }
         let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
         let others = Vec::from_iter(seeds.filter(|seed| **seed != node.context.settings.address));
+        let strangers = OptionFuture::from(machine.voter.as_deref().map(Voter::refusal_by_strangers));
         tokio::select! {
             joined = node.join(|cluster| claim_folder(data, cluster)) => joined?,
             refusal = refusal_by_seeds(&machine.connections, &others) => return Err(refusal),
+            Some(refusal) = strangers => return Err(refusal),
         }
         if config.peering.is_some() {
             node.context.spawn(watch_for_limping(node.catalog.clone()));
@@ -122,13 +125,12 @@ impl Machine {
         Ok((node, machine))
     }
 
-    fn open_catalog(&mut self, config: &Config, settings: &Settings) -> Result<Arc<dyn Catalog>> {
+    async fn open_catalog(&mut self, config: &Config, settings: &Settings) -> Result<Arc<dyn Catalog>> {
         Ok(match &config.peering {
             None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
             Some(peering) if peering.etcd.is_empty() => {
-                let has_history = was_claimed(&config.data);
-                let voter =
-                    self.voter.insert(Voter::open(&config.data, peering, self.connections.clone(), has_history)?);
+                let voter = Voter::open(&config.data, peering, settings, self.connections.clone()).await?;
+                let voter = self.voter.insert(voter);
                 Arc::new(Etcd::new(Endpoints::Voters(voter.clone()), self.connections.tls.clone(), settings))
             }
             Some(peering) => {

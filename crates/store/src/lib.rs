@@ -22,6 +22,6 @@ mod writer;
 
 pub use id::SegmentId;
 pub use reader::{Aligned, SegmentReader};
-pub use space::Space;
+pub use space::{Space, allocate, allocate_ahead};
 pub use store::Store;
 pub use writer::SegmentWriter;

@@ -6,9 +6,11 @@
 //! - They are refused once less than a **reserve** is free.
 //! - Others can still fill the disk: spills, logs, another program. So when it gets short, the store takes a **ballast**, a
 //!   file that only holds room, and gives that up when next to nothing is left.
+//! - That takes a moment, in which the catalog must need no new block. So it gets its blocks early: [`allocate_ahead`].
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// etcd's log grows by files of 64 MiB, and a new voter begins with two.
@@ -77,12 +79,69 @@ impl Ballast {
     }
 }
 
+/// Gives a file that another process writes all the blocks that it needs to grow by so much. Its length and content stay.
+pub fn allocate_ahead(path: &Path, ahead_bytes: u64) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let metadata = file.metadata()?;
+    let wanted_bytes = metadata.len() + ahead_bytes;
+    let missing_bytes = wanted_bytes.saturating_sub(metadata.blocks() * 512);
+    // It must not take the last of the room from the catalog's other files.
+    if missing_bytes > 0 && Space::of(path)?.free_bytes > 2 * missing_bytes {
+        #[cfg(target_os = "linux")]
+        nix::fcntl::fallocate(&file, nix::fcntl::FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, wanted_bytes as i64)?;
+    }
+    Ok(())
+}
+
+/// Lengthens a file that has just been written to so many bytes, with zeros that have their blocks.
 #[cfg(target_os = "linux")]
-fn allocate(file: &File, bytes: u64) -> io::Result<()> {
+pub fn allocate(file: &File, bytes: u64) -> io::Result<()> {
     Ok(nix::fcntl::posix_fallocate(file, 0, bytes as i64)?)
 }
 
+/// Lengthens a file that has just been written to so many bytes, with zeros that have their blocks.
 #[cfg(not(target_os = "linux"))]
-fn allocate(mut file: &File, bytes: u64) -> io::Result<()> {
-    io::copy(&mut io::Read::take(io::repeat(0), bytes), &mut file).map(drop)
+pub fn allocate(mut file: &File, bytes: u64) -> io::Result<()> {
+    let missing_bytes = bytes.saturating_sub(file.metadata()?.len());
+    io::copy(&mut io::Read::take(io::repeat(0), missing_bytes), &mut file).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn large_disk(free_mib: u64) -> Space {
+        Space { free_bytes: free_mib * MIB, total_bytes: 4 << 40 }
+    }
+
+    #[test]
+    fn a_large_disk_keeps_384_mib_and_a_small_one_a_quarter() {
+        assert_eq!([383, 384, 385].map(|free| large_disk(free).usable_bytes()), [0, 0, MIB]);
+        assert_eq!(Space { total_bytes: 1536 * MIB, ..large_disk(385) }.usable_bytes(), MIB);
+        assert_eq!(Space { total_bytes: 400 * MIB, ..large_disk(101) }.usable_bytes(), MIB);
+    }
+
+    #[test]
+    fn a_large_disk_holds_192_mib_of_ballast_from_when_it_is_short_until_it_is_full() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let ballast = Ballast(folder.path().join("ballast"));
+        for (free_mib, held_mib) in [(8192, 0), (8191, 192), (128, 192), (127, 0), (127 + 192, 0), (577, 192)] {
+            ballast.adjust(large_disk(free_mib))?;
+            assert_eq!(fs::metadata(&ballast.0).map_or(0, |file| file.len()), held_mib * MIB, "at {free_mib} MiB");
+        }
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_sparse_file_gets_its_blocks_ahead_and_keeps_its_length() -> io::Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        file.as_file().set_len(MIB)?;
+        allocate_ahead(file.path(), MIB)?;
+        let metadata = file.as_file().metadata()?;
+        assert!(metadata.len() == MIB && metadata.blocks() * 512 >= 2 * MIB);
+        Ok(())
+    }
 }

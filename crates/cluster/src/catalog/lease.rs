@@ -35,6 +35,7 @@ use super::snapshot::Pins;
 use super::view::{Binding, Bindings, KnownProposal, State, View};
 use super::{Catalog, FORGETS_AFTER, Outcome, Read, Stored, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
+use crate::etcd::history::Mark;
 use crate::placement::polling_interval;
 use crate::{Error, Result};
 
@@ -114,6 +115,8 @@ pub(crate) struct Notice {
     pub keys: Vec<(String, Option<Stored>)>,
     /// Of all names.
     pub names_digest: u64,
+    /// Every node that has shown the change can then tell a catalog that has lost it.
+    pub secured: Option<Mark>,
 }
 
 impl Notice {
@@ -128,6 +131,7 @@ impl Notice {
             revision: outcome.revision,
             keys: keys.iter().map(|key| (key.clone(), outcome.found.get(key).cloned())).collect(),
             names_digest: names_digest(outcome.found.iter().map(|(key, stored)| (key, &stored.value))),
+            secured: None,
         }
     }
 }
@@ -437,7 +441,8 @@ impl CatalogClient {
         Ok(())
     }
 
-    pub fn take_notice(&self, Notice { revision, keys, names_digest }: Notice) -> Result<()> {
+    pub fn take_notice(&self, Notice { revision, keys, names_digest, secured }: Notice) -> Result<()> {
+        self.backend.witness(secured);
         let mut noticed = Vec::new();
         for (key, stored) in keys {
             let binding = stored.map(|it| Binding::new(&key, it.stamp, it.value, &self.pins)).transpose()?;

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::record::Revision;
 use crate::Result;
 use crate::encoding::{decode, encode};
+use crate::etcd::history::Mark;
 use crate::placement::Map;
 
 /// How long a catalog without a leader waits for silent voters. It then goes on without what only they knew.
@@ -55,6 +56,17 @@ pub(crate) trait Catalog: Send + Sync {
 
     /// Returns when more voters than a bare quorum have every transaction that ended before the call.
     async fn with_margin(&self) {}
+
+    /// How far this node knows the catalog to have had such a margin.
+    fn secured(&self) -> Option<Mark> {
+        None
+    }
+
+    /// Has this node remember how far another knows that.
+    fn witness(&self, _mark: Option<Mark>) {}
+
+    /// Returns when the catalog no longer counts on a voter on this node.
+    async fn relieved(&self) {}
 
     /// Lets another voter lead, if this node's does.
     async fn hand_over(&self) {}

@@ -78,7 +78,7 @@ impl Committer {
     /// Returns once no node can answer with older values of these keys than a transaction found. The transaction must
     /// have read them, and what [`Notice::prepare`] adds.
     pub async fn announce(&self, keys: &[String], outcome: &Outcome) {
-        let notice = Notice::of(keys, outcome);
+        let notice = Notice { secured: self.catalog.backend.secured(), ..Notice::of(keys, outcome) };
         let everyone_knows = async {
             while self.catalog.view().map_stamp < outcome.stamp(record::MAP) && self.catalog.refresh().await.is_err() {
                 sleep(RETRY_AFTER).await;

@@ -16,6 +16,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use super::clients::Clients;
+use super::history::Mark;
 use super::voter::Voter;
 use crate::catalog::record::Revision;
 use crate::catalog::{Catalog, OPERATIONS_MAX, Outcome, Read, Stored, Transaction, Voting, record};
@@ -129,6 +130,25 @@ impl Catalog for Etcd {
     async fn with_margin(&self) {
         while let Endpoints::Voters(voter) = &self.endpoints
             && !voter.has_margin().await
+        {
+            voter.recheck_membership();
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+
+    fn secured(&self) -> Option<Mark> {
+        if let Endpoints::Voters(voter) = &self.endpoints { voter.secured() } else { None }
+    }
+
+    fn witness(&self, mark: Option<Mark>) {
+        if let Endpoints::Voters(voter) = &self.endpoints {
+            voter.witness(mark);
+        }
+    }
+
+    async fn relieved(&self) {
+        while let Endpoints::Voters(voter) = &self.endpoints
+            && voter.has_a_seat()
         {
             voter.recheck_membership();
             tokio::time::sleep(RETRY_AFTER).await;

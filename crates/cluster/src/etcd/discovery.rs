@@ -4,101 +4,56 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
-use super::membership::{MEMBERSHIP_FILE, Membership, Question, Report, VoterState};
+use super::membership::{Membership, Question, Report, VoterState};
 use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter};
-use crate::Result;
-use crate::catalog::{FORGETS_AFTER, record};
-use crate::disk::blocking;
-use crate::disk::folder::replace_file;
-use crate::encoding::encode;
-use crate::placement::{voters_for_a_change, voters_wanted};
+use crate::placement::polling_interval;
 
 const FIRST_NODES_ASKED: usize = 8;
 /// Voters are drawn from the first nodes of the map, so the former ones are among those.
 const DOWN_NODES_TOLD: usize = 32;
-/// Several times within the wait of a stopped voter for silent ones.
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(FORGETS_AFTER.as_secs() / 8);
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+/// A node that has listened for so long has been called by the voters, if any run that can reach it. That allows for a
+/// connection which was being tried while its machine was off.
+pub(super) const CALLED_WITHIN: Duration = Duration::from_secs(6);
 
 impl Voter {
-    /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
-    pub async fn is_at_strength(&self) -> bool {
-        let map = self.known.lock().map.clone();
-        self.are_caught_up(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await
-    }
-
-    /// Whether more voters than a bare quorum have all that the catalog has now.
-    pub async fn has_margin(&self) -> bool {
-        let nodes = self.known.lock().map.as_ref().map_or(0, |map| map.node_count());
-        self.are_caught_up(voters_for_a_change(nodes)).await
-    }
-
-    /// etcd answers a plain read only once that member has applied all that its leader had committed.
-    async fn are_caught_up(&self, wanted: usize) -> bool {
-        let read = async |url: &str| self.clients.get(url).await?.get(record::TICK, None).await;
-        let votes = self.catalog_urls().into_iter();
-        let votes = votes.map(async |url| matches!(timeout(REPORT_WITHIN, read(&url)).await, Ok(Ok(_))));
-        let mut votes: FuturesUnordered<_> = votes.collect();
-        let mut missing = wanted;
-        while missing > 0
-            && let Some(votes) = votes.next().await
-        {
-            missing -= usize::from(votes);
-        }
-        missing == 0
-    }
-
-    /// Takes a membership if it is the newest yet.
-    pub(super) async fn adopt(&self, membership: Membership) -> Result<()> {
-        // Written twice, so that damage shows.
-        let content = {
-            let known = &mut self.known.lock().membership;
-            if membership.as_of < known.as_of || std::mem::replace(known, membership).members == known.members {
-                return Ok(());
-            }
-            encode(&(&*known, &*known))
-        };
-        let path = self.folder.join(MEMBERSHIP_FILE);
-        blocking(move || Ok(replace_file(&path, &content)?)).await
-    }
-
-    /// While this node's voter runs, tells the membership to every node that might return with an older one: the seeds,
-    /// and those that are down. A former voter has never heard of its successors, so it cannot ask them.
+    /// Tells the membership to every node that might return with an older one or with none: the seeds, and those that are
+    /// down. A former voter has never heard of its successors, so it cannot ask them.
+    ///
+    /// That is the task of the voters that run, and of every node while there is no leader.
     pub async fn announce(self: Arc<Self>) {
         loop {
-            sleep(ANNOUNCE_EVERY).await;
-            let absent: BTreeSet<_> = {
+            let (absent, pause) = {
                 let known = self.known.lock();
-                if !matches!(known.state, VoterState::Running { .. }) {
-                    continue;
-                }
+                let runs = matches!(known.state, VoterState::Running { .. });
                 let nodes = known.map.iter().flat_map(|map| map.members.values());
-                let down = nodes.filter(|node| !node.is_up()).map(|node| &node.address).take(DOWN_NODES_TOLD);
-                let is_member = |address: &String| known.membership.members.iter().any(|it| it.address == *address);
-                down.chain(&self.peering.seeds).filter(|address| !is_member(address)).cloned().collect()
+                let down = nodes.clone().filter(|node| !node.is_up()).map(|node| &node.address).take(DOWN_NODES_TOLD);
+                let is_due = runs || (known.map.is_some() && known.leaderless_since.is_some());
+                let absent = BTreeSet::from_iter(down.chain(&self.peering.seeds).filter(|_| is_due).cloned());
+                (absent, if runs { ANNOUNCE_EVERY } else { ANNOUNCE_EVERY.max(polling_interval(nodes.count())) })
             };
-            self.reports(absent.into_iter().collect()).await;
+            // A node that is silent must not hold up the calls on the others.
+            let voter = self.clone();
+            tokio::spawn(async move { voter.reports(absent.into_iter().collect()).await });
+            sleep(pause).await;
         }
     }
 
     /// Gets the membership from one voter, always the same, and tells whether that worked. It spares the others.
-    pub(super) async fn ask_one_voter(&self) -> Result<bool> {
+    pub(super) async fn ask_one_voter(&self) -> bool {
         let turn = self.peering.address.bytes().map(usize::from).sum::<usize>();
         let voter = {
             let membership = &self.known.lock().membership;
             membership.voters().cycle().nth(turn).map(|member| member.address.clone())
         };
-        let report = self.reports(voter.into_iter().collect()).await.into_values().find(Report::has_leader);
-        let Some(report) = report else { return Ok(false) };
-        self.adopt(report.membership).await.map(|()| true)
+        self.reports(voter.into_iter().collect()).await.values().any(Report::has_leader)
     }
 
     /// Asks the seeds and everyone on the newest membership that turns up.
-    pub(super) async fn survey(&self) -> Result<(Membership, BTreeMap<String, Report>)> {
+    pub(super) async fn survey(&self) -> (Membership, BTreeMap<String, Report>) {
         let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
         loop {
             let membership = self.known.lock().membership.clone();
@@ -115,25 +70,42 @@ impl Voter {
                 membership.members.iter().map(|member| &member.address).chain(&self.peering.seeds).chain(first_nodes);
             let unasked: Vec<_> = addresses.filter(|address| asked.insert(address.to_string())).cloned().collect();
             if unasked.is_empty() {
-                return Ok((membership, reports));
+                return (membership, reports);
             }
             reports.extend(self.reports(unasked).await);
-            let newest = reports.values().map(|report| &report.membership).max_by_key(|membership| membership.as_of);
-            if let Some(newer) = newest.filter(|newest| newest.as_of > membership.as_of) {
-                self.adopt(newer.clone()).await?;
-            }
         }
     }
 
+    /// Takes in what these nodes know. Those of another cluster or history count as silent.
     pub(super) async fn reports(&self, addresses: Vec<String>) -> BTreeMap<String, Report> {
-        let is_new = self.is_new();
         let reports = addresses.into_iter().map(async |address| {
-            let from = self.peering.address.clone();
-            let membership = self.known.lock().membership.clone();
-            let report = self.ask(&address, Question::Report { from, is_new, membership }).await?;
-            Some((address, report))
+            let own = self.report();
+            let question = Question::Report {
+                from: self.peering.address.clone(),
+                is_new: self.is_new(),
+                is_led: own.has_leader(),
+                seeds: self.peering.seeds.clone(),
+                secured: own.secured,
+                membership: own.membership,
+            };
+            let report = self.ask(&address, question).await?;
+            let is_ours = self.hear(&address, report.membership.clone(), report.secured, report.has_leader()).await;
+            is_ours.then_some((address, report))
         });
         join_all(reports).await.into_iter().flatten().collect()
+    }
+
+    pub(super) fn report(&self) -> Report {
+        let known = self.known.lock();
+        let cluster = self.cluster.get().copied().or(known.membership.cluster);
+        Report {
+            state: known.state,
+            membership: Membership { cluster, ..known.membership.clone() },
+            secured: known.memory.secured,
+            disk: known.disk,
+            reach: Some(known.reach),
+            is_returning: known.could_return(&known.membership.history),
+        }
     }
 
     pub(super) async fn ask(&self, address: &str, question: Question) -> Option<Report> {

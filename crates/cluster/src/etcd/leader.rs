@@ -1,104 +1,180 @@
-//! What the node does whose voter leads: it keeps the members filled, one change at a time.
+//! What the node does whose voter leads: it notes its reign, and keeps the members filled, one change at a time
+//! (`succession`).
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use etcd_client::MemberAddOptions;
-use tokio::time::Instant;
+use etcd_client::{Compare, CompareOp, MemberAddOptions, Txn, TxnOp};
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
 
+use super::history::{HISTORY_KEY, History, Reign};
 use super::log::MemberId;
 use super::membership::{EtcdMember, Membership, Question, Report, VoterState};
-use super::voter::Voter;
+use super::succession::{Condition, Seat, Step, is_short, next_step};
+use super::voter::{REPORT_WITHIN, Voter};
+use super::{log, process};
 use crate::Result;
-use crate::placement::voters_wanted;
+use crate::disk::blocking;
+use crate::placement::{Map, voters_wanted};
 use crate::transport::address::Address;
 
-/// How long a voter may be silent, or out of touch with its leader, before it is replaced.
+/// How long a member may be silent, or a voter out of touch with its leader, before it is replaced.
 const ABSENT_FOR_MAX: Duration = Duration::from_secs(5);
-/// How long a learner may take to start and catch up.
-const LEARNING_FOR_MAX: Duration = Duration::from_secs(20);
+/// How long a learner may store nothing, and a stopped voter take to return.
+const STALLED_FOR_MAX: Duration = Duration::from_secs(20);
+/// A learner that has not caught up by then is slower than the catalog grows.
+const LEARNING_FOR_MAX: Duration = Duration::from_secs(1800);
+/// Short, since an etcd that is still catching up does not answer.
+const STATUS_WITHIN: Duration = Duration::from_millis(100);
 const CHANGE_WITHIN: Duration = Duration::from_secs(5);
 /// How many nodes are asked whether they could take a member.
 const CANDIDATES_ASKED: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Leader {
-    /// Since when each member has not been doing its job.
-    troubled: BTreeMap<MemberId, Instant>,
+    /// The members that are not doing their job.
+    troubles: BTreeMap<MemberId, Trouble>,
     /// Moves the search on, past nodes that could not take a member.
     failed_candidates: usize,
+    /// Whether the last round has changed a member, or found a learner.
+    is_changing: bool,
+    /// Whether a mark has been taken since the members last changed.
+    has_marked: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Trouble {
+    since: Instant,
+    answered: Instant,
+    /// The last that it has reported, and when that changed.
+    progress: (u64, Instant),
+}
+
+/// What one round has heard of a member.
+struct Sighting {
+    asked: Instant,
+    report: Option<Report>,
+    /// Its etcd may have a leader though its node is silent.
+    works: bool,
+}
+
+impl Trouble {
+    fn new(now: Instant) -> Trouble {
+        Trouble { since: now, answered: now, progress: (0, now) }
+    }
+
+    fn note(&mut self, report: &Report, now: Instant) {
+        self.answered = now;
+        if report.disk.progress != self.progress.0 {
+            self.progress = (report.disk.progress, now);
+        }
+    }
+
+    fn is_hopeless_learner(&self, now: Instant) -> bool {
+        now - self.answered > ABSENT_FOR_MAX
+            || now - self.progress.1 > STALLED_FOR_MAX
+            || now - self.since > LEARNING_FOR_MAX
+    }
 }
 
 impl Leader {
     /// Tells whether there is more to do soon.
     pub async fn tend(&mut self, voter: &Voter) -> Result<bool> {
-        let membership = voter.read_membership().await?;
-        let reports = voter.reports(membership.members.iter().map(|member| member.address.clone()).collect()).await;
-        let state = |member: &EtcdMember| reports.get(&member.address).map(|report| report.state);
-        let works = |member: &EtcdMember| state(member).is_some_and(|state| member.is_filled_by(state));
-        let troubled = membership.members.iter().filter(|member| member.learner || !works(member));
-        let since = |member: &EtcdMember| self.troubled.get(&member.id).copied().unwrap_or_else(Instant::now);
-        self.troubled = troubled.map(|member| (member.id, since(member))).collect();
-        let troubled_for = |member: &EtcdMember| self.troubled.get(&member.id).map_or(Duration::ZERO, Instant::elapsed);
-        let has_stopped =
-            |member: &EtcdMember| matches!(state(member), Some(VoterState::Idle | VoterState::Stopped(..)));
-
-        if let Some(learner) = membership.members.iter().find(|member| member.learner) {
-            let allowed = if state(learner).is_some() { LEARNING_FOR_MAX } else { ABSENT_FOR_MAX };
-            if has_stopped(learner) || troubled_for(learner) > allowed {
-                self.failed_candidates += 1;
-                remove(voter, learner).await?;
-            } else if works(learner) {
-                promote(voter, learner).await?;
-            }
-            return Ok(true);
-        }
-
-        // A leader that has just lost its quorum does not know it yet. Its removal of a stopped voter would wait in the
-        // log, and take effect by that very voter's vote when it resumes.
-        if membership.voters().filter(|member| works(member)).count() <= membership.voters().count() / 2 {
-            return Ok(true);
-        }
+        // Before any member is asked to join, so that it can tell whose history this is.
+        note_reign(voter).await?;
+        let membership = voter.adopt_own_membership().await?;
+        let sightings =
+            join_all(membership.members.iter().map(|member| sight(voter, member, self.patience(member)))).await;
         let map = voter.known.lock().map.clone();
-        let wanted = voters_wanted(map.as_ref().map_or(voter.peering.founders, |map| map.node_count()));
-        let node = |member: &EtcdMember| map.as_ref().and_then(|map| map.members.get(&map.find(&member.address)?));
-        let retires = |member: &EtcdMember| node(member).is_some_and(|node| node.retiring || node.is_limping);
+        self.troubles.retain(|id, _| membership.members.iter().any(|member| member.id == *id));
+        let seats = membership.members.iter().zip(sightings);
+        let seats = Vec::from_iter(seats.map(|(it, seen)| self.seat(voter, &membership, map.as_deref(), it, seen)));
+        // Until it has read the map, a node knows only how large the cluster once was.
+        let nodes = map.as_ref().map_or(voter.peering.founders.max(membership.voters().count()), |it| it.node_count());
+        let wanted = voters_wanted(nodes);
+        let spare = if is_short(&seats, wanted) { self.candidate(voter, &membership).await } else { None };
+        let member = |id| membership.members.iter().find(|member| member.id == id).expect("a seat is a member");
+        let step = next_step(&seats, wanted, spare.is_some());
+        self.is_changing = !matches!(step, Step::Rest | Step::Wait) || seats.iter().any(|seat| seat.is_learner);
+        match step {
+            Step::Rest => {
+                // So that former voters can be told that they are behind, even if nothing is written.
+                if !self.has_marked && map.is_some() && self.troubles.is_empty() {
+                    self.has_marked = voter.has_margin().await;
+                }
+                return Ok(map.is_none());
+            }
+            Step::Wait => return Ok(true),
+            Step::Add => add(voter, &spare.expect("there is a spare")).await?,
+            Step::Promote(id) => promote(voter, member(id)).await?,
+            Step::Remove(id) if member(id).address == voter.peering.address => {
+                let heirs = seats.iter().filter(|seat| seat.id != id && !seat.is_learner);
+                let heir = heirs.max_by_key(|seat| (seat.condition, !seat.should_go)).expect("a successor votes").id;
+                voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.move_leader(heir).await).await?;
+            }
+            Step::Remove(id) => {
+                self.failed_candidates += usize::from(member(id).learner);
+                remove(voter, member(id)).await?;
+            }
+            Step::Renew(id) => {
+                remove(voter, member(id)).await?;
+                add(voter, &member(id).address).await?;
+            }
+        }
+        self.has_marked = false;
+        Ok(true)
+    }
+
+    /// A voter that has been silent gets less time while the members change, or every step of its replacement would wait.
+    fn patience(&self, member: &EtcdMember) -> Duration {
+        let is_silent = self.troubles.get(&member.id).is_some_and(|it| it.answered.elapsed() >= REPORT_WITHIN / 2);
+        if self.is_changing && is_silent && !member.learner { REPORT_WITHIN / 8 } else { REPORT_WITHIN }
+    }
+
+    fn seat(
+        &mut self,
+        voter: &Voter,
+        all: &Membership,
+        map: Option<&Map>,
+        member: &EtcdMember,
+        seen: Sighting,
+    ) -> Seat {
+        let (asked, now) = (seen.asked, Instant::now());
+        let mut trouble = self.troubles.remove(&member.id).unwrap_or(Trouble::new(asked));
+        seen.report.iter().for_each(|report| trouble.note(report, now));
+        if member.learner || !seen.works || seen.report.is_none() {
+            self.troubles.insert(member.id, trouble);
+        }
+        let node = map.and_then(|map| map.members.get(&map.find(&member.address)?));
         // Writes wait for a full set of voters, so a silent one whose node is down already is not waited for.
-        let has_left = |member: &EtcdMember| state(member).is_none() && node(member).is_some_and(|node| !node.is_up());
-        let is_absent = |member: &EtcdMember| has_left(member) || troubled_for(member) > ABSENT_FOR_MAX;
-        // A stopped one comes first: its own node can replace it, while an absent one may have no successor.
-        let broken = membership.members.iter().find(|member| has_stopped(member));
-        let broken = broken.or_else(|| membership.members.iter().find(|member| is_absent(member)));
-        // Taking a working voter away is safe only while all the others work.
-        let leaving =
-            broken.or_else(|| membership.members.iter().find(|member| self.troubled.is_empty() && retires(member)));
-        if leaving.is_none() && membership.members.len() >= wanted {
-            return Ok(false);
-        }
-        // A new etcd calls on every member in turn and waits long for a silent one, so those all go before it starts.
-        let is_gone = |member: &&EtcdMember| state(member).is_none() && is_absent(member) && Some(*member) != leaving;
-        let also_gone: Vec<_> = membership.members.iter().filter(is_gone).collect();
-        // A node that only limps may take its place again, since there may be no other to take it.
-        let returned = leaving.filter(|member| has_stopped(member) && !node(member).is_some_and(|node| node.retiring));
-        let candidate = match returned {
-            Some(member) => Some(member.address.clone()),
-            None => self.candidate(voter, &membership).await,
+        let has_left = seen.report.is_none() && node.is_some_and(|node| !node.is_up());
+        let is_absent = has_left || now - trouble.since > ABSENT_FOR_MAX;
+        let condition = match seen.report.as_ref().map(|report| (report.state, report)) {
+            Some((VoterState::Stopped(id, _), report)) if id == member.id && !report.disk.is_copy => {
+                let returns = report.is_returning && !member.learner && now - trouble.since < STALLED_FOR_MAX;
+                if returns { Condition::Troubled } else { Condition::Stopped }
+            }
+            Some((VoterState::Idle | VoterState::Stopped(..), _)) => Condition::Wiped,
+            _ if member.learner && trouble.is_hopeless_learner(now) => Condition::Absent,
+            _ if seen.works => Condition::Works,
+            _ if is_absent && !member.learner => Condition::Absent,
+            _ => Condition::Troubled,
         };
-        // A member that no one else could take is left to its voter, which may return.
-        if let Some(member) = leaving.filter(|_| candidate.is_some() || membership.members.len() > wanted) {
-            remove(voter, member).await?;
-        }
-        for member in also_gone.iter().filter(|_| candidate.is_some()) {
-            remove(voter, member).await?;
-        }
-        match candidate.filter(|_| membership.members.len() - usize::from(leaving.is_some()) - also_gone.len() < wanted)
-        {
-            Some(candidate) => add(voter, &candidate).await.map(|()| true),
-            None => Ok(map.is_none()),
+        let retires = node.is_some_and(|node| node.retiring);
+        Seat {
+            id: member.id,
+            is_learner: member.learner,
+            condition,
+            should_go: retires || node.is_some_and(|node| node.is_limping) || (seen.report.is_none() && is_absent),
+            // A node that only limps may take its place again, since there may be no other to take it.
+            can_rejoin: !retires && seen.report.is_some_and(|report| can_join(&report, all)),
+            is_seed: voter.peering.seeds.contains(&member.address),
         }
     }
 
-    /// A node without a member that answers. Seeds come first, since that is where a wiped node looks.
+    /// A node without a member that could start one. Seeds come first, since that is where a wiped node looks.
     async fn candidate(&mut self, voter: &Voter, membership: &Membership) -> Option<String> {
         let mut nodes: Vec<_> = {
             let known = voter.known.lock();
@@ -116,25 +192,81 @@ impl Leader {
         nodes.rotate_left(skipped);
         nodes.truncate(CANDIDATES_ASKED);
         let reports = voter.reports(nodes.clone()).await;
-        let is_free = |report: &Report| !matches!(report.state, VoterState::Running { .. });
-        let found = nodes.into_iter().find(|node| reports.get(node).is_some_and(is_free));
+        let found = nodes.into_iter().find(|node| reports.get(node).is_some_and(|report| can_join(report, membership)));
         self.failed_candidates += usize::from(found.is_none());
         found
     }
 }
 
+impl Voter {
+    /// Takes the lead from a voter whose node is down, since only the leader's own node tends the members.
+    pub(super) async fn unseat_orphaned_leader(&self, own: MemberId) -> Result<()> {
+        let orphan = {
+            let known = self.known.lock();
+            let leader = known.membership.voters().find(|member| Some(member.id) == known.leader);
+            let is_down = |map: &Map, address| map.find(address).is_none_or(|node| !map.members[&node].is_up());
+            leader.filter(|it| known.map.as_ref().is_some_and(|map| is_down(map, &it.address))).cloned()
+        };
+        if let Some(EtcdMember { address, .. }) = orphan
+            && self.reports(vec![address.clone()]).await.is_empty()
+        {
+            let taken = self.with_etcd_of(&address, REPORT_WITHIN, async |mut etcd| etcd.move_leader(own).await);
+            taken.await?;
+            tracing::info!(node = address, "this node's voter takes the lead from one whose node is down");
+        }
+        Ok(())
+    }
+}
+
+fn can_join(report: &Report, membership: &Membership) -> bool {
+    !matches!(report.state, VoterState::Running { .. })
+        && !report.disk.lacks_room_to_join
+        && !membership.lacks(report.secured)
+}
+
+async fn sight(voter: &Voter, member: &EtcdMember, patience: Duration) -> Sighting {
+    let asked = Instant::now();
+    let (reports, status) = tokio::join!(
+        timeout(patience, voter.reports(vec![member.address.clone()])),
+        voter.with_etcd_of(&member.address, STATUS_WITHIN, async |mut etcd| etcd.status().await)
+    );
+    let report = reports.unwrap_or_default().remove(&member.address);
+    let is_led = status.is_ok_and(|it| it.leader() != 0 && it.header().is_some_and(|it| it.member_id() == member.id));
+    Sighting { asked, works: report.as_ref().map_or(is_led, |report| member.is_filled_by(report.state)), report }
+}
+
+/// Adds the present reign to the catalog's history, unless that has it.
+async fn note_reign(voter: &Voter) -> Result<()> {
+    let read = async |mut etcd: etcd_client::Client| Ok((etcd.get(HISTORY_KEY, None).await?, etcd.status().await?));
+    let (stored, status) = voter.with_own_etcd(CHANGE_WITHIN, read).await?;
+    let (stored, term) = (stored.kvs().first(), status.raft_term());
+    let mut history = stored.map(|it| History::read(it.value())).unwrap_or_default();
+    if history.latest().is_some_and(|reign| reign.term >= term) {
+        return Ok(());
+    }
+    let folder = process::log_folder(&voter.folder);
+    // A term that has just begun has no entry yet, and its leader may come to commit more of the last one.
+    let Some(after) = blocking(move || Ok(log::term_began_after(&folder, term))).await? else {
+        return Err(crate::Error::Unreachable("the catalog's leader has yet to write to its log".into()));
+    };
+    history.epoch = history.epoch.max(voter.known.lock().memory.log.epoch);
+    history.begin(Reign { term, after, name: RandomState::new().hash_one(term) });
+    let unchanged = Compare::mod_revision(HISTORY_KEY, CompareOp::Equal, stored.map_or(0, |it| it.mod_revision()));
+    let txn = Txn::new().when([unchanged]).and_then([TxnOp::put(HISTORY_KEY, history.value(), None)]);
+    voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.txn(txn).await).await.map(drop)
+}
+
 async fn remove(voter: &Voter, member: &EtcdMember) -> Result<()> {
     tracing::info!(node = member.address, "removing a member from the catalog");
     voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.member_remove(member.id).await).await?;
-    voter.adopt(voter.read_membership().await?).await
+    voter.adopt_own_membership().await.map(drop)
 }
 
 async fn add(voter: &Voter, node: &str) -> Result<()> {
     let (url, options) =
         (voter.connections.url(node.parse::<Address>()?.raft()), MemberAddOptions::new().with_is_learner());
     voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.member_add([url], Some(options)).await).await?;
-    let membership = voter.read_membership().await?;
-    voter.adopt(membership.clone()).await?;
+    let membership = voter.adopt_own_membership().await?;
     // Whether it worked shows in the next round's report.
     voter.ask(node, Question::JoinAsLearner(membership)).await;
     Ok(())
@@ -144,7 +276,24 @@ async fn promote(voter: &Voter, member: &EtcdMember) -> Result<()> {
     // etcd refuses until the learner has caught up.
     if voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.member_promote(member.id).await).await.is_ok() {
         tracing::info!(node = member.address, "a learner has caught up and now votes");
-        voter.adopt(voter.read_membership().await?).await?;
+        voter.adopt_own_membership().await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_learner_is_given_up_only_when_it_stores_nothing_more() {
+        let began = Instant::now();
+        let (mut trouble, mut report) = (Trouble::new(began), Report::default());
+        for second in 0..=120 {
+            let now = began + Duration::from_secs(second);
+            report.disk.progress = second.min(99);
+            trouble.note(&report, now);
+            assert_eq!(trouble.is_hopeless_learner(now), second == 120);
+        }
+    }
 }

@@ -1,9 +1,12 @@
 //! How far a stopped etcd's log reaches. etcd can tell that only once it runs, and then it also votes.
 //!
 //! The log is a series of files of frames: eight bytes that give a length and a padding, then a protobuf
-//! record. The checksums are left to etcd, which refuses to start on a damaged log.
+//! record, whose checksum continues that of the one before. Checking those is left to etcd, which refuses to start on
+//! a damaged log.
 
-use std::path::Path;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -13,7 +16,11 @@ pub(super) type MemberId = u64;
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
+const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
+const FIRST_FILE: &str = "0000000000000000-0000000000000000.wal";
+/// What etcd allocates for each file.
+pub(super) const FILE_BYTES: u64 = 64_000_000;
 
 /// Ordered as Raft orders logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +33,8 @@ pub(super) struct LogEnd {
 struct Record {
     #[prost(int64, tag = "1")]
     kind: i64,
+    #[prost(uint32, tag = "2")]
+    checksum: u32,
     #[prost(bytes, tag = "3")]
     data: Vec<u8>,
 }
@@ -49,15 +58,13 @@ struct Entry {
 
 /// Whose log this is and where it ends, if it can be read at all.
 pub(super) fn read_end(folder: &Path) -> Option<(MemberId, LogEnd)> {
-    let files = std::fs::read_dir(folder).ok()?.filter_map(|entry| Some(entry.ok()?.path()));
-    let mut files: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "wal")).collect();
-    files.sort();
+    let mut files = files(folder, "wal");
     let (mut id, mut last_entry, mut snapshot) = (None, None, LogEnd::default());
     // The newest file may have been begun just before the end.
     while last_entry.is_none()
         && let Some(file) = files.pop()
     {
-        for Record { kind, data } in records(&std::fs::read(file).ok()?) {
+        for (Record { kind, data, .. }, _) in records(&fs::read(file).ok()?) {
             match (kind, Numbers::decode(&data[..]), Entry::decode(&data[..])) {
                 (METADATA, Ok(metadata), _) => id = Some(metadata.first),
                 // An entry replaces those from its index on, so the last one written is the last.
@@ -70,13 +77,72 @@ pub(super) fn read_end(folder: &Path) -> Option<(MemberId, LogEnd)> {
     Some((id?, last_entry.unwrap_or_default().max(snapshot)))
 }
 
-/// Ends at the zeros that the file was allocated with, or at a record that a power cut tore.
-fn records(mut bytes: &[u8]) -> impl Iterator<Item = Record> {
+/// The index after which the entries of a term begin, if the newest file shows that.
+pub(super) fn term_began_after(folder: &Path, term: u64) -> Option<u64> {
+    let content = fs::read(files(folder, "wal").pop()?).ok()?;
+    let entries = records(&content).filter(|(record, _)| record.kind == ENTRY);
+    let first = entries.filter_map(|(record, _)| Entry::decode(&record.data[..]).ok()).find(|it| it.term == term)?;
+    first.index.checked_sub(1)
+}
+
+/// Writes the empty log of a new member. Left to do that itself, etcd would first call on every other member, and wait
+/// long for each that is silent. Those would have to be removed before their successors could start.
+pub(super) fn create(folder: &Path, member: MemberId, etcd_cluster: u64) -> io::Result<()> {
+    let metadata = Numbers { first: member, second: etcd_cluster }.encode_to_vec();
+    let (mut content, mut checksum) = (Vec::new(), 0);
+    // The snapshot is that of index 0 and term 0, which etcd spells out.
+    for (kind, data) in [(CHECKSUM, Vec::new()), (METADATA, metadata), (SNAPSHOT, vec![8, 0, 16, 0])] {
+        checksum = crc32c(checksum, &data);
+        content.extend(framed(&Record { kind, checksum, data }));
+    }
+    fs::create_dir_all(folder)?;
+    let mut file = File::create(folder.join(FIRST_FILE))?;
+    file.write_all(&content)?;
+    store::allocate(&file, FILE_BYTES)?;
+    file.sync_all()?;
+    File::open(folder)?.sync_all()
+}
+
+/// Gives back the room that etcd has allocated ahead for a log.
+pub(super) fn shrink(folder: &Path) -> io::Result<()> {
+    files(folder, "tmp").into_iter().try_for_each(fs::remove_file)?;
+    let Some(path) = files(folder, "wal").pop() else { return Ok(()) };
+    let content = fs::read(&path)?;
+    // What follows a damaged record is kept too.
+    let written = content.iter().rposition(|byte| *byte != 0).map_or(0, |last| last as u64 + 1);
+    let readable = records(&content).last().map_or(0, |(_, end)| end);
+    File::options().write(true).open(path)?.set_len(written.max(readable))
+}
+
+/// Oldest first. The log is in those that end in `wal`, and one that ends in `tmp` is room for the next.
+pub(super) fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(folder).into_iter().flatten().filter_map(|entry| Some(entry.ok()?.path()));
+    let mut files: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
+    files.sort();
+    files
+}
+
+/// Each with the offset after it. Ends at the zeros that the file was allocated with, or at a record that a power cut tore.
+fn records(file: &[u8]) -> impl Iterator<Item = (Record, u64)> {
+    let mut bytes = file;
     std::iter::from_fn(move || {
         let (frame, rest) = bytes.split_first_chunk()?;
         let frame = u64::from_le_bytes(*frame);
         let (length, padding) = ((frame << 8 >> 8) as usize, (frame >> 56 & 7) as usize);
         bytes = rest.get(length + padding..).filter(|_| length > 0)?;
-        Record::decode(&rest[..length]).ok()
+        Some((Record::decode(&rest[..length]).ok()?, (file.len() - bytes.len()) as u64))
     })
+}
+
+fn framed(record: &Record) -> Vec<u8> {
+    let record = record.encode_to_vec();
+    let padding = record.len().next_multiple_of(8) - record.len();
+    let frame = record.len() as u64 | if padding > 0 { (0x80 | padding as u64) << 56 } else { 0 };
+    [&frame.to_le_bytes()[..], &record, &[0; 8][..padding]].concat()
+}
+
+/// Continues a Castagnoli checksum.
+fn crc32c(before: u32, data: &[u8]) -> u32 {
+    let shift = |sum: u32, _| sum >> 1 ^ if sum & 1 == 1 { 0x82f6_3b78 } else { 0 };
+    !data.iter().fold(!before, |sum, byte| (0..8).fold(sum ^ u32::from(*byte), shift))
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::history::{History, Mark};
 use super::log::{LogEnd, MemberId};
 use crate::encoding::{decode, encode};
 
@@ -14,6 +15,13 @@ pub(crate) struct Membership {
     /// The members are at least as new as this index of the log.
     pub(super) as_of: u64,
     pub(super) members: Vec<EtcdMember>,
+    /// Whose voters they are. Unknown before a cluster's first map.
+    pub(super) cluster: Option<u64>,
+    /// etcd's own number for the catalog.
+    pub(super) etcd_cluster: Option<u64>,
+    /// At least as new as `as_of`.
+    #[serde(default)]
+    pub(super) history: History,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +47,24 @@ impl Membership {
     pub(super) fn voters(&self) -> impl Iterator<Item = &EtcdMember> + Clone {
         self.members.iter().filter(|member| !member.learner)
     }
+
+    pub(super) fn quorum(&self) -> usize {
+        self.voters().count() / 2 + 1
+    }
+
+    /// A vote is tied to its address, since a log may have been copied to another node.
+    pub(super) fn seats(&self, id: MemberId, address: &str) -> bool {
+        self.members.iter().any(|member| member.id == id && member.address == address)
+    }
+
+    /// Greater for a later membership of one history.
+    pub(super) fn recency(&self) -> (u64, u64) {
+        (self.history.epoch, self.as_of)
+    }
+
+    pub(super) fn lacks(&self, mark: Option<Mark>) -> bool {
+        mark.is_some_and(|mark| self.history.lacks(mark, self.as_of))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,15 +82,45 @@ pub(super) enum VoterState {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     /// `is_new` if the node that asks has never heard of a cluster. `membership` is the newest that it knows.
-    Report { from: String, is_new: bool, membership: Membership },
+    Report {
+        from: String,
+        is_new: bool,
+        membership: Membership,
+        secured: Option<Mark>,
+        /// Whether the caller is a voter that is in touch with a leader.
+        #[serde(default)]
+        is_led: bool,
+        #[serde(default)]
+        seeds: Vec<String>,
+    },
     /// Start as the learner that this membership has at your address.
     JoinAsLearner(Membership),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(super) state: VoterState,
     pub(super) membership: Membership,
+    /// The latest mark that the node is a witness of.
+    pub(super) secured: Option<Mark>,
+    #[serde(default)]
+    pub(super) disk: DiskReport,
+    /// The index that a running voter's log reaches at least.
+    pub(super) reach: Option<u64>,
+    /// Whether a stopped voter means to start beside the leader, with the log that it has.
+    #[serde(default)]
+    pub(super) is_returning: bool,
+}
+
+/// What a look at a voter's folder tells.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DiskReport {
+    pub lacks_room_to_resume: bool,
+    pub lacks_room_to_join: bool,
+    /// The log is not the folder that the voter last ran in, so it may be a backup.
+    pub is_copy: bool,
+    /// Changes whenever etcd stores something.
+    pub progress: u64,
 }
 
 impl Report {
@@ -82,7 +138,11 @@ mod tests {
     fn only_a_voter_can_tell_that_there_is_a_leader() {
         let report = |learner| Report {
             state: VoterState::Running { id: Some(7), has_leader: true },
-            membership: Membership { as_of: 1, members: vec![EtcdMember { id: 7, address: "node".into(), learner }] },
+            membership: Membership {
+                members: vec![EtcdMember { id: 7, address: "node".into(), learner }],
+                ..Membership::default()
+            },
+            ..Report::default()
         };
         assert!(report(false).has_leader());
         assert!(!report(true).has_leader());

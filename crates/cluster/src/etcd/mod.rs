@@ -3,20 +3,24 @@
 //!
 //! Raft assumes that a voter remembers what it has promised. One whose disk was wiped, or put back from
 //! a backup, does not, and an old disk looks just like a current one. So no voter that has stopped is
-//! trusted. While the others have a leader, it *stays stopped*: the leader removes it from etcd, adds the node again
-//! as a learner with an empty folder, and promotes it when it has caught up (`leader`). Only when there
+//! trusted. It starts again only once a quorum of the others has everything, and if its log is part of their `history`.
+//! Otherwise the `leader` has a node learn from nothing, and promotes it when it has caught up (`succession`). Only when there
 //! is no quorum without the stopped voters do some of them resume, best log first (`resume`).
 //!
 //! Every node keeps a list of the voters, which it gets from its seeds at first and from the voters later
-//! (`discovery`). The loop that draws the consequences is in `supervise`.
+//! (`discovery`), and is a `witness` of what was acknowledged. The loop that draws the consequences is in `supervise`.
 
 pub(crate) mod catalog;
 mod clients;
 mod discovery;
+pub(crate) mod history;
 mod leader;
 mod log;
+mod margin;
 mod membership;
 mod process;
 mod resume;
+mod succession;
 mod supervise;
 pub(crate) mod voter;
+mod witness;

@@ -1,16 +1,19 @@
 //! etcd as a child process, in the node's process group and with its data under the node's folder.
 
 use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use store::Space;
 use tokio_util::sync::CancellationToken;
 
-use super::membership::Membership;
+use super::log::{self, MemberId};
+use super::membership::{DiskReport, Membership};
 use crate::disk::folder::sync_folder;
 use crate::transport::address::Address;
 use crate::transport::credentials::{Tls, write_private};
@@ -19,6 +22,10 @@ use crate::{Error, Result};
 
 const PROGRAM: &str = "etcd";
 const EXIT_CHECK_EVERY: Duration = Duration::from_millis(250);
+/// etcd lengthens its database by leaps, but then fills it page by page. Its log it allocates ahead by itself.
+const DATABASE_AHEAD_BYTES: u64 = 8 << 20;
+/// What a voter needs beside the files of its log.
+const SPARE_BYTES: u64 = 2 << 20;
 const TLS_FILES: [&str; 3] = ["ca.pem", "voter.pem", "voter.key"];
 const FLAGS: [&str; 9] = [
     // A voter that was paused or cut off must not unseat the leader when it returns.
@@ -36,7 +43,7 @@ const FLAGS: [&str; 9] = [
 
 pub(super) enum Start<'a> {
     Found,
-    Join(&'a Membership),
+    Join(&'a Membership, MemberId),
     Resume,
 }
 
@@ -44,6 +51,7 @@ pub(super) enum Start<'a> {
 pub(super) struct Process {
     keep_running: mpsc::Sender<()>,
     exited: CancellationToken,
+    pub started: Instant,
 }
 
 impl Process {
@@ -51,6 +59,11 @@ impl Process {
         // etcd syncs its files, but not the names of the folders above them.
         let snapshots = data_folder(folder).join("member/snap");
         DirBuilder::new().recursive(true).mode(0o700).create(&snapshots)?;
+        if let Start::Join(Membership { etcd_cluster: Some(etcd_cluster), .. }, id) = start {
+            log::create(&log_folder(folder), id, *etcd_cluster)?;
+        }
+        // This etcd would allocate another beside them.
+        log::files(&log_folder(folder), "tmp").into_iter().try_for_each(fs::remove_file)?;
         snapshots.ancestors().take_while(|it| it.starts_with(folder)).try_for_each(sync_folder)?;
 
         let mut command = command(folder, address, connections, &start)?;
@@ -70,7 +83,7 @@ impl Process {
             });
             supervised.unwrap_or_else(|error| tracing::error!(%error, "{PROGRAM} could not be run"));
         })?;
-        Ok(Process { keep_running, exited })
+        Ok(Process { keep_running, exited, started: Instant::now() })
     }
 
     pub fn has_exited(&self) -> bool {
@@ -87,7 +100,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
     let entry = |address: &Address| format!("{address}={}", connections.url(address.raft()));
     let (members, state) = match start {
         Start::Found => (vec![entry(address)], "new"),
-        Start::Join(membership) => {
+        Start::Join(membership, _) => {
             (membership.members.iter().map(|it| Ok(entry(&it.address.parse()?))).collect::<Result<_>>()?, "existing")
         }
         // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
@@ -103,6 +116,8 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         format!("--initial-advertise-peer-urls={}", connections.url(address.raft())),
         format!("--initial-cluster={}", members.join(",")),
         format!("--initial-cluster-state={state}"),
+        // Otherwise two catalogs that were founded at one address would take each other's messages.
+        format!("--initial-cluster-token={:x}", RandomState::new().hash_one(0)),
     ]);
     if connections.tls.is_some() {
         for side in ["--", "--peer-"] {
@@ -152,6 +167,55 @@ pub(super) fn discard(folder: &Path) -> Result<()> {
         fs::remove_dir_all(&discarded)?;
     }
     Ok(())
+}
+
+/// Keeps etcd's data under another name, in place of what had that name before. Tells where, if there was any.
+pub(super) fn set_aside(folder: &Path, name: &str) -> Result<Option<PathBuf>> {
+    if log::files(&log_folder(folder), "wal").is_empty() {
+        return discard(folder).map(|()| None);
+    }
+    let aside = folder.join(format!("set-aside-{name}"));
+    if aside.exists() {
+        fs::remove_dir_all(&aside)?;
+    }
+    log::shrink(&log_folder(folder))?;
+    fs::rename(data_folder(folder), &aside)?;
+    sync_folder(folder)?;
+    Ok(Some(aside))
+}
+
+/// etcd exits when a write to its database finds no block, so the blocks are taken while there are some.
+pub(super) fn allocate_ahead(folder: &Path) -> Result<()> {
+    Ok(store::allocate_ahead(&data_folder(folder).join("member/snap/db"), DATABASE_AHEAD_BYTES)?)
+}
+
+/// When etcd's folder was made, which no copy of it shares. Not every file system tells.
+pub(super) fn birth(folder: &Path) -> Option<u64> {
+    let created = fs::metadata(data_folder(folder)).ok()?.created().ok()?;
+    Some(created.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64)
+}
+
+/// Whether a want of room may be why etcd has exited. The ballast may have been given up since.
+pub(super) fn is_short_of_room(folder: &Path) -> bool {
+    Space::of(folder).is_ok_and(|space| space.usable_bytes() == 0)
+}
+
+/// `born` is the [`birth`] of the folder that the voter last ran in.
+pub(super) fn look(folder: &Path, born: Option<u64>) -> DiskReport {
+    let free_bytes = Space::of(folder).map_or(u64::MAX / 2, |space| space.free_bytes);
+    let [next_bytes, log_bytes] = ["tmp", "wal"].map(|extension| {
+        let newest = log::files(&log_folder(folder), extension).pop();
+        newest.and_then(|file| fs::metadata(file).ok()).map_or(0, |file| file.blocks() * 512)
+    });
+    let files = ["member/wal", "member/snap"].map(|part| fs::read_dir(data_folder(folder).join(part)));
+    let changed = files.into_iter().flatten().flatten().filter_map(|file| file.ok()?.metadata().ok()?.modified().ok());
+    DiskReport {
+        lacks_room_to_resume: free_bytes + next_bytes < log::FILE_BYTES + SPARE_BYTES,
+        // A log that is set aside gives back only what it has not used.
+        lacks_room_to_join: free_bytes + next_bytes + log_bytes / 2 < 2 * log::FILE_BYTES + SPARE_BYTES,
+        is_copy: born.zip(birth(folder)).is_some_and(|(born, birth)| born != birth),
+        progress: changed.max().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map_or(0, |at| at.as_nanos() as u64),
+    }
 }
 
 fn data_folder(folder: &Path) -> PathBuf {

@@ -4,80 +4,199 @@
 //! and one voter that merely lagged would elect a leader that has never heard of the write. But the best
 //! of the five logs still has it. So the logs are compared first, and only a bare quorum is started, best
 //! first. Every election among those needs the vote of the best, which Raft gives only to a log as good.
-//! The voters that were left out then rejoin as learners.
+//! The voters that were left out then return beside the leader.
 //!
 //! A voter that does not answer may be the one with the write. It is waited for, but not for ever: once
 //! it is given up, it counts as one of the two losses, along with any disk that is old or wiped. Two silent
 //! voters and an old disk are one loss more, and cannot be told from two silent voters and a good disk. That
 //! is why a change waits for a fourth voter (`proposal`), and five nodes with two down take none.
+//!
+//! Past those losses, whatever evidence there is stops a resumption: a mark that the best log does not reach (`history`),
+//! or so many voters silent, wiped, copied or far behind that they may be all four of those that had a change.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
-use super::log::MemberId;
-use super::membership::{Membership, VoterState};
+use super::history::Mark;
+use super::log::LogEnd;
+use super::membership::{Membership, Report, VoterState};
+use super::witness::RECOVER;
 use crate::catalog::FORGETS_AFTER;
+use crate::placement::voters_for_a_change;
 
-/// `states` has the nodes that answered, and `waited` is how long none of them has had a leader.
-pub(super) fn may_resume(
-    me: MemberId,
+/// Logs that one power cut ended differ by less. On five idle nodes this is some fifteen seconds.
+const FAR_BEHIND_ENTRIES: u64 = 100;
+
+/// Why no voter resumes.
+#[derive(Debug, PartialEq)]
+pub(super) enum Obstacle {
+    NoQuorum { able: usize, short_of_room: usize, quorum: usize },
+    WaitingForSilent,
+    BehindWitness,
+    MayBeOld,
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the catalog does not start: ")?;
+        match self {
+            Obstacle::NoQuorum { able, short_of_room: 0, quorum } => {
+                write!(f, "it needs {quorum} voters with their logs, and has {able}")
+            }
+            Obstacle::NoQuorum { short_of_room, .. } => {
+                return write!(f, "{short_of_room} of its voters have full disks. Free 128 MiB on each");
+            }
+            Obstacle::WaitingForSilent => f.write_str("some voters are silent"),
+            Obstacle::BehindWitness => f.write_str("a node has seen changes acknowledged that these voters' logs lack"),
+            Obstacle::MayBeOld => f.write_str("some voters are silent, and too many of the others may have old disks"),
+        }?;
+        write!(f, ". Start the other voters on their own disks or, if those are gone for good, {RECOVER}")
+    }
+}
+
+/// The addresses whose stopped voters are to start. `reports` has the nodes that answered, `waited` is how long none of them has had a
+/// leader, and `secured` is the latest mark that any node has told of.
+pub(super) fn who_resumes(
     membership: &Membership,
-    states: &BTreeMap<String, VoterState>,
+    reports: &BTreeMap<String, Report>,
     waited: Duration,
-) -> bool {
-    let (mut running, mut silent, mut stopped) = (0, 0, Vec::new());
+    secured: Option<Mark>,
+) -> Result<Vec<String>, Obstacle> {
+    let (mut running, mut stopped, mut short_of_room) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut silent, mut wiped) = (0, 0);
     for member in membership.voters() {
-        match states.get(&member.address) {
-            Some(VoterState::Running { id, .. }) if *id == Some(member.id) => running += 1,
-            Some(VoterState::Stopped(id, end)) if *id == member.id => stopped.push((Reverse(*end), *id)),
-            Some(_) => {}
+        match reports.get(&member.address).map(|report| (report.state, report)) {
+            Some((VoterState::Running { id, .. }, report)) if id == Some(member.id) => running.push(report.reach),
+            Some((VoterState::Stopped(id, end), report)) if id == member.id => match report.disk.lacks_room_to_resume {
+                true => short_of_room.push(end),
+                false => stopped.push((Reverse(end), &member.address, report.disk.is_copy)),
+            },
+            Some(_) => wiped += 1,
             None => silent += 1,
         }
     }
-    let quorum = membership.voters().count() / 2 + 1;
-    if running + stopped.len() < quorum || (silent > 0 && waited < FORGETS_AFTER) {
-        return false;
+    let (able, quorum) = (running.len() + stopped.len(), membership.quorum());
+    if able < quorum {
+        return Err(Obstacle::NoQuorum { able, short_of_room: short_of_room.len(), quorum });
     }
     stopped.sort_unstable();
+    let best = stopped.first().map_or(LogEnd::default(), |(Reverse(end), ..)| *end);
+    let is_reached = |end: LogEnd| end <= best || running.iter().any(|reach| reach.is_none_or(|it| end.index <= it));
+    // A voter that cannot start is as good as silent, if it has what the others have not.
+    silent += short_of_room.into_iter().filter(|end| !is_reached(*end)).count();
+    if silent > 0 && waited < FORGETS_AFTER {
+        return Err(Obstacle::WaitingForSilent);
+    }
+    if secured.is_some_and(|mark| !is_reached(mark.end())) {
+        return Err(Obstacle::BehindWitness);
+    }
+    let may_be_old =
+        stopped.iter().filter(|(end, _, is_copy)| *is_copy || end.0.index + FAR_BEHIND_ENTRIES < best.index);
+    if silent > 0 && silent + wiped + may_be_old.count() >= voters_for_a_change(membership.voters().count()) {
+        return Err(Obstacle::MayBeOld);
+    }
     // If the last change of members is missing from the membership, its quorum is one too few, and elects no one.
     let needed = if waited > 2 * FORGETS_AFTER { quorum + 1 } else { quorum };
-    stopped.iter().position(|(_, id)| *id == me).is_some_and(|rank| running + rank < needed)
+    Ok(stopped.into_iter().map(|(_, address, _)| address.clone()).take(needed.saturating_sub(running.len())).collect())
 }
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
-    use super::super::log::LogEnd;
+    use super::super::history::Reign;
+    use super::super::log::MemberId;
     use super::super::membership::EtcdMember;
     use super::*;
 
+    type Reports = BTreeMap<String, Report>;
+
     fn membership() -> Membership {
         let member = |id| EtcdMember { id, address: format!("voter-{id}"), learner: false };
-        Membership { as_of: 1, members: (0..5).map(member).collect() }
+        Membership { as_of: 1, members: (0..5).map(member).collect(), ..Membership::default() }
     }
 
-    fn stopped(indexes: [u64; 5]) -> BTreeMap<String, VoterState> {
+    /// Voters past the last index are silent.
+    fn stopped(indexes: &[u64]) -> Reports {
         let state = |id, index| VoterState::Stopped(id, LogEnd { term: 1, index });
-        (0..).zip(indexes).map(|(id, index)| (format!("voter-{id}"), state(id, index))).collect()
+        let report = |id, index| Report { state: state(id, index), reach: Some(index), ..Report::default() };
+        (0..).zip(indexes).map(|(id, index)| (format!("voter-{id}"), report(id, *index))).collect()
+    }
+
+    fn of(reports: &mut Reports, id: MemberId) -> &mut Report {
+        reports.get_mut(&format!("voter-{id}")).unwrap()
+    }
+
+    fn start(reports: &mut Reports, id: MemberId) {
+        of(reports, id).state = VoterState::Running { id: Some(id), has_leader: false };
+    }
+
+    fn numbers(addresses: Vec<String>) -> Vec<MemberId> {
+        addresses.iter().map(|address| address.trim_start_matches("voter-").parse().unwrap()).collect()
+    }
+
+    fn at_once(reports: &Reports) -> Result<Vec<MemberId>, Obstacle> {
+        who_resumes(&membership(), reports, Duration::ZERO, None).map(numbers)
+    }
+
+    fn at_last(reports: &Reports, secured_index: u64) -> Result<Vec<MemberId>, Obstacle> {
+        let mark = Mark { epoch: 0, index: secured_index, reign: Reign { term: 1, after: 0, name: 7 } };
+        who_resumes(&membership(), reports, FORGETS_AFTER, Some(mark)).map(numbers)
     }
 
     #[test]
     fn a_voter_that_is_still_booting_is_waited_for() {
-        let mut states = stopped([9, 1, 1, 8, 8]);
-        states.remove("voter-0");
-        assert!(!(0..5).any(|me| may_resume(me, &membership(), &states, Duration::ZERO)));
-        assert!(may_resume(3, &membership(), &states, FORGETS_AFTER));
+        let reports = stopped(&[1, 1, 8, 8]);
+        assert_eq!(at_once(&reports), Err(Obstacle::WaitingForSilent));
+        assert_eq!(at_last(&reports, 8), Ok(vec![2, 3, 0]));
     }
 
     #[test]
     fn a_voter_does_not_resume_beside_a_quorum() {
-        let mut states = stopped([9; 5]);
-        for id in 1..4 {
-            states.insert(format!("voter-{id}"), VoterState::Running { id: Some(id), has_leader: false });
+        let mut reports = stopped(&[9; 5]);
+        (1..4).for_each(|id| start(&mut reports, id));
+        assert_eq!(at_once(&reports), Ok(vec![]));
+    }
+
+    #[test]
+    fn a_copy_of_a_log_at_another_address_does_not_resume() {
+        let mut reports = stopped(&[9; 6]);
+        of(&mut reports, 5).state = VoterState::Stopped(0, LogEnd { term: 1, index: 10 });
+        assert_eq!(at_once(&reports), Ok(vec![0, 1, 2]));
+    }
+
+    #[test]
+    fn no_log_resumes_behind_a_witness() {
+        let mut reports = stopped(&[90, 91, 92]);
+        assert_eq!(at_last(&reports, 93), Err(Obstacle::BehindWitness));
+        assert_eq!(at_last(&reports, 92), Ok(vec![2, 1, 0]));
+        start(&mut reports, 2);
+        assert_eq!(at_last(&reports, 93), Err(Obstacle::BehindWitness));
+        assert_eq!(at_last(&reports, 92), Ok(vec![1, 0]));
+    }
+
+    #[test]
+    fn beside_two_silent_voters_one_disk_may_be_old_but_not_two() {
+        assert!(at_last(&stopped(&[1, 500, 505]), 0).is_ok());
+        assert_eq!(at_last(&stopped(&[1, 1, 505]), 0), Err(Obstacle::MayBeOld));
+        assert!(at_last(&stopped(&[1, 1, 505, 505]), 0).is_ok());
+        let mut reports = stopped(&[9, 9, 5]);
+        of(&mut reports, 0).disk.is_copy = true;
+        assert!(at_last(&reports, 0).is_ok());
+        of(&mut reports, 1).disk.is_copy = true;
+        assert_eq!(at_last(&reports, 0), Err(Obstacle::MayBeOld));
+    }
+
+    #[test]
+    fn a_voter_without_room_passes_its_place_on() {
+        for (first_index, now) in [(9, Ok(vec![2, 3, 4])), (10, Err(Obstacle::WaitingForSilent))] {
+            let mut reports = stopped(&[first_index, 9, 9, 9, 9]);
+            (0..2).for_each(|id| of(&mut reports, id).disk.lacks_room_to_resume = true);
+            assert_eq!(at_once(&reports), now);
+            assert_eq!(at_last(&reports, 9), Ok(vec![2, 3, 4]));
         }
-        assert!(!may_resume(0, &membership(), &states, Duration::ZERO));
     }
 
     proptest! {
@@ -87,12 +206,12 @@ mod tests {
             wiped in prop::collection::btree_set(0..5u64, 0..3),
             turns in prop::collection::vec(0..5u64, 0..20),
         ) {
-            let mut states = stopped(indexes);
-            states.extend(wiped.iter().map(|id| (format!("voter-{id}"), VoterState::Idle)));
+            let mut reports = stopped(&indexes);
+            wiped.iter().for_each(|id| of(&mut reports, *id).state = VoterState::Idle);
             let mut started = Vec::new();
             for me in turns.into_iter().chain(0..5) {
-                if may_resume(me, &membership(), &states, Duration::ZERO) {
-                    states.insert(format!("voter-{me}"), VoterState::Running { id: Some(me), has_leader: false });
+                if at_once(&reports).is_ok_and(|chosen| chosen.contains(&me)) {
+                    start(&mut reports, me);
                     started.push(indexes[me as usize]);
                 }
             }

@@ -1,15 +1,19 @@
 //! Starting, watching and replacing this node's voter, and answering the others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use store::Space;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::discovery::CALLED_WITHIN;
 use super::leader::Leader;
+use super::log::MemberId;
 use super::membership::{Membership, Question, Report, VoterState};
-use super::process::Start;
-use super::voter::{Known, REPORT_WITHIN, VOTER_METHOD, Voter, stopped};
+use super::process::{Process, Start};
+use super::resume::Obstacle;
+use super::voter::{Known, REPORT_WITHIN, VOTER_METHOD, Voter};
+use super::witness::RECOVER;
 use super::{process, resume};
 use crate::catalog::FORGETS_AFTER;
 use crate::disk::blocking;
@@ -24,27 +28,32 @@ const MEMBERSHIP_CHECK_EVERY: Duration = Duration::from_secs(60);
 const FAILED_STARTS_MAX: u32 = 3;
 /// Or else something passing stopped it. So it is tried again if the others have found no leader in this time.
 const DAMAGE_DOUBTED_AFTER: Duration = FORGETS_AFTER.saturating_mul(3);
-/// etcd allocates two files of 64 MiB for its log.
-const ROOM_BYTES: u64 = 128 << 20;
+/// An etcd that exits within this time cannot run on its log, as when that lacks what it has told its leader it had.
+const STARTED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Voter {
     /// The method by which voters call each other.
     pub fn router(self: Arc<Self>) -> axum::Router {
         let answer = move |question| {
-            let voter = self.clone();
-            async move { Some(voter.answer(question).await) }
+            // It runs to its end even if the caller gives up, since half of it could leave a log unaccounted for.
+            let answer = tokio::spawn(self.clone().answer(question));
+            async move { answer.await.ok() }
         };
         axum::Router::new().route(VOTER_METHOD, method(answer))
     }
 
-    async fn answer(&self, question: Question) -> Report {
+    async fn answer(self: Arc<Self>, question: Question) -> Report {
         match question {
-            Question::Report { from, is_new, membership } => {
-                // Voters that were replaced while they were away could make a quorum of the old membership, and resume
-                // without all that came after. They would never ask their successors, whom they have not heard of.
-                let is_stopped = matches!(self.known.lock().state, VoterState::Stopped(..));
-                if is_stopped && let Err(error) = self.adopt(membership).await {
-                    tracing::warn!(%error, "the voters' membership could not be saved");
+            Question::Report { from, is_new, membership, secured, is_led, seeds } => {
+                // An address may have passed to another cluster, whose nodes have other seeds.
+                let shares_seeds = seeds.is_empty() || seeds.iter().any(|seed| self.peering.seeds.contains(seed));
+                let is_meant = match self.cluster.get() {
+                    Some(own) => shares_seeds || membership.cluster == Some(*own),
+                    None if self.is_new() => is_led && shares_seeds,
+                    None => shares_seeds,
+                };
+                if is_meant {
+                    self.hear(&from, membership, secured, is_led).await;
                 }
                 let would_found = self.would_found();
                 let mut known = self.known.lock();
@@ -59,14 +68,13 @@ impl Voter {
                 }
             }
         }
-        let known = self.known.lock();
-        Report { state: known.state, membership: known.membership.clone() }
+        self.report()
     }
 
     pub async fn run(self: Arc<Self>) {
-        let (mut leader, mut leaderless_since) = (Leader::default(), None);
+        let mut leader = Leader::default();
         loop {
-            let busy = self.round(&mut leader, &mut leaderless_since).await;
+            let busy = self.round(&mut leader).await;
             let busy = busy.inspect_err(|error| tracing::warn!(%error, "tending the catalog failed")).unwrap_or(false);
             let (state, nodes) = {
                 let known = self.known.lock();
@@ -80,110 +88,228 @@ impl Voter {
                     let _ = timeout(MEMBERSHIP_CHECK_EVERY, self.doubted.notified()).await;
                 }
             } else {
-                sleep(if busy { BUSY_ROUND_EVERY } else { CALM_ROUND_EVERY }).await;
+                let pause = if busy { BUSY_ROUND_EVERY } else { CALM_ROUND_EVERY };
+                let _ = timeout(pause, self.ruled_out.notified()).await;
             }
         }
     }
 
+    /// Returns if this node's folder is among the nodes of another cluster, which it would wait for in vain.
+    pub async fn refusal_by_strangers(&self) -> Error {
+        self.outnumbered.notified().await;
+        let folder = self.folder.parent().unwrap_or(&self.folder).display();
+        Error::Invalid(format!(
+            "{folder} holds the data of another cluster than the one that runs; use an empty folder"
+        ))
+    }
+
     /// Tells whether something is under way that is worth looking at again soon.
-    async fn round(&self, leader: &mut Leader, leaderless_since: &mut Option<Instant>) -> Result<bool> {
-        let leads = self.observe().await?;
+    async fn round(&self, leader: &mut Leader) -> Result<bool> {
+        self.observe().await?;
         let state = self.known.lock().state;
-        if leads {
-            *leaderless_since = None;
-            return leader.tend(self).await;
+        if let VoterState::Running { id: Some(own), has_leader: true } = state {
+            self.known.lock().leaderless_since = None;
+            if self.known.lock().leader == Some(own) {
+                return leader.tend(self).await;
+            }
+            *leader = Leader::default();
+            let votes = self.voting().votes_here;
+            return if votes { self.unseat_orphaned_leader(own).await.map(|()| false) } else { Ok(true) };
         }
         *leader = Leader::default();
-        if matches!(state, VoterState::Running { has_leader: true, .. }) {
-            *leaderless_since = None;
-            return Ok(!self.voting().votes_here);
-        }
-        if state == VoterState::Idle && self.ask_one_voter().await? {
+        if state == VoterState::Idle && self.ask_one_voter().await {
+            self.known.lock().leaderless_since = None;
             return Ok(false);
         }
-        let (membership, reports) = self.survey().await?;
+        self.look_at_disk().await?;
+        let (membership, reports) = self.survey().await;
+        self.act(state, &membership, &reports).await.map(|()| true)
+    }
+
+    /// What a node does that has no voter, or one without a leader.
+    async fn act(&self, state: VoterState, membership: &Membership, reports: &BTreeMap<String, Report>) -> Result<()> {
         let is_led = reports.values().any(Report::has_leader);
-        *leaderless_since = leaderless_since.or(Some(Instant::now())).filter(|_| !is_led);
+        let (waited, outnumbered, secured, failed_starts) = {
+            let mut known = self.known.lock();
+            known.leaderless_since = known.leaderless_since.or(Some(Instant::now())).filter(|_| !is_led);
+            let waited = known.leaderless_since.map_or(Duration::ZERO, |since| since.elapsed());
+            (waited, known.outnumbered(reports.len().max(1)), known.latest_mark(), known.failed_starts)
+        };
+        if let Some(strangers_run) = outnumbered.filter(|_| !is_led) {
+            self.complain(
+                "most nodes at this cluster's addresses are of another cluster, so its catalog does not start",
+            );
+            if strangers_run {
+                self.outnumbered.notify_one();
+            }
+            return Ok(());
+        }
+        let resuming = resume::who_resumes(membership, reports, waited, secured);
+        if let Err(obstacle) = &resuming
+            && (waited > FORGETS_AFTER && *obstacle != Obstacle::WaitingForSilent && !membership.members.is_empty())
+        {
+            self.complain(obstacle);
+        }
 
         let mut process = self.process.lock().await;
-        let is_outdated = |known: &Known| known.state != state || known.membership.members != membership.members;
+        let is_outdated = |known: &Known| {
+            known.state != state
+                || known.membership.members != membership.members
+                || (state != VoterState::Idle && known.log_is_ruled_out())
+        };
         if is_outdated(&self.known.lock()) {
-            return Ok(true);
+            return Ok(());
         }
+        let has_seat = |id| membership.seats(id, &self.peering.address);
+        // Until then, there may be voters that this node has never heard of.
+        let has_listened = self.opened.elapsed() > CALLED_WITHIN;
         match state {
-            VoterState::Stopped(id, _) | VoterState::Running { id: Some(id), .. }
-                if is_led && membership.members.iter().all(|member| member.id != id) =>
-            {
+            VoterState::Stopped(id, _) | VoterState::Running { id: Some(id), .. } if is_led && !has_seat(id) => {
                 tracing::info!("this node's voter has been replaced");
                 self.discard(&mut process).await?;
             }
-            VoterState::Idle | VoterState::Stopped(..) if self.may_found() => {
+            VoterState::Idle | VoterState::Stopped(..)
+                if self.may_found() && (has_listened || self.peering.is_fresh) =>
+            {
                 tracing::info!(nodes = self.peering.founders, "founding the cluster");
                 self.discard(&mut process).await?;
                 self.start(&mut process, Start::Found, None)?;
             }
-            VoterState::Idle
-                if self.known.lock().failed_starts >= FAILED_STARTS_MAX
-                    && leaderless_since.is_some_and(|since| since.elapsed() > DAMAGE_DOUBTED_AFTER) =>
-            {
+            VoterState::Idle if failed_starts >= FAILED_STARTS_MAX && waited > DAMAGE_DOUBTED_AFTER => {
                 // Just what a restart of the node would do.
-                let folder = self.folder.clone();
-                let state = blocking(move || Ok(stopped(&folder))).await?;
-                *leaderless_since = None;
+                let state = self.halt(&mut process).await?;
                 let mut known = self.known.lock();
+                known.leaderless_since = None;
                 known.failed_starts = 0;
                 known.state = state;
             }
-            VoterState::Stopped(id, _) if !is_led && self.has_room() => {
-                let states = reports.into_iter().map(|(address, report)| (address, report.state)).collect();
-                let waited = leaderless_since.map_or(Duration::ZERO, |since| since.elapsed());
-                if resume::may_resume(id, &membership, &states, waited) {
-                    tracing::info!("the catalog has no quorum, so this node's voter resumes from its disk");
-                    self.start(&mut process, Start::Resume, Some(id))?;
-                }
+            VoterState::Stopped(id, _) if is_led => self.return_beside_leader(&mut process, membership, id).await?,
+            VoterState::Stopped(id, _)
+                if has_listened && resuming.is_ok_and(|it| it.contains(&self.peering.address)) =>
+            {
+                tracing::info!("the catalog has no quorum, so this node's voter resumes from its disk");
+                self.start(&mut process, Start::Resume, Some(id))?;
             }
             _ => {}
         }
-        Ok(true)
+        Ok(())
     }
 
-    /// Brings the state up to date with this node's etcd, and tells whether that leads.
-    async fn observe(&self) -> Result<bool> {
-        let mut process = self.process.lock().await;
-        let Some(running) = process.as_ref() else { return Ok(false) };
-        if running.has_exited() {
-            tracing::warn!(log = %process::log_file(&self.folder).display(), "this node's voter has exited");
-            *process = None;
-            let folder = self.folder.clone();
-            let state = blocking(move || Ok(stopped(&folder))).await?;
-            let mut known = self.known.lock();
-            // A full disk stops etcd too, but says nothing against its log.
-            known.failed_starts = if self.has_room() { known.failed_starts + 1 } else { 0 };
-            known.state = if known.failed_starts < FAILED_STARTS_MAX { state } else { VoterState::Idle };
-            return Ok(false);
+    /// Whatever this voter may have forgotten does no harm once a quorum of the others has everything: every election then
+    /// needs one of those. So it keeps its seat and its log, if that is part of their history.
+    async fn return_beside_leader(&self, process: &mut Option<Process>, all: &Membership, id: MemberId) -> Result<()> {
+        if !all.voters().any(|member| member.id == id) || !self.report().is_returning {
+            return Ok(());
         }
+        let others = self.caught_up(all.quorum()).await.unwrap_or_default();
+        if others.iter().any(|other| other.applied.is_some() && self.known.lock().could_return(&other.history)) {
+            tracing::info!("this node's voter returns to the catalog");
+            self.start(process, Start::Resume, Some(id))?;
+        }
+        Ok(())
+    }
+
+    /// Brings the state up to date with this node's etcd, and stops one that must not go on.
+    async fn observe(&self) -> Result<()> {
+        let mut process = self.process.lock().await;
+        if process.as_ref().is_some_and(Process::has_exited) {
+            self.note_exit(&mut process).await?;
+        }
+        let mut is_behind = false;
+        if process.is_some() && !self.known.lock().log_is_ruled_out() {
+            is_behind = self.note_status().await?;
+        }
+        let (is_refuted, is_displaced) = {
+            let known = self.known.lock();
+            let own_nodes = known.map.as_ref().map_or(usize::MAX, |map| map.up().count());
+            (is_behind || (known.state != VoterState::Idle && known.log_is_ruled_out()), known.outnumbered(own_nodes))
+        };
+        if is_refuted {
+            tracing::error!(
+                "this node's voter stops for good, since its log lacks changes that were acknowledged, or the catalog has \
+                 been recovered from another. If no other voters take over, {RECOVER}"
+            );
+            {
+                let mut known = self.known.lock();
+                known.memory.log.is_refuted = true;
+                known.state = VoterState::Idle;
+            }
+            self.unsaved.notify_one();
+            self.halt(&mut process).await?;
+        } else if is_displaced == Some(true) && process.is_some() {
+            // It was founded on an empty disk while the cluster that has its seeds was away.
+            self.complain("a larger cluster runs on this node's seeds, so its voter stops; use an empty folder");
+            let state = self.halt(&mut process).await?;
+            self.known.lock().state = state;
+        }
+        Ok(())
+    }
+
+    async fn note_exit(&self, process: &mut Option<Process>) -> Result<()> {
+        tracing::warn!(log = %process::log_file(&self.folder).display(), "this node's voter has exited");
+        let was_starting = process.as_ref().is_some_and(|process| process.started.elapsed() < STARTED_WITHIN);
+        let state = self.halt(process).await?;
+        // A full disk stops etcd too, but says nothing against its log.
+        let folder = self.folder.clone();
+        let has_room = !blocking(move || Ok(process::is_short_of_room(&folder))).await?;
+        self.look_at_disk().await?;
+        let mut known = self.known.lock();
+        known.has_failed = was_starting && has_room;
+        known.failed_starts = if has_room { known.failed_starts + 1 } else { 0 };
+        known.state = if known.failed_starts < FAILED_STARTS_MAX { state } else { VoterState::Idle };
+        Ok(())
+    }
+
+    /// Tells whether the running etcd's history lacks a mark.
+    async fn note_status(&self) -> Result<bool> {
+        let folder = self.folder.clone();
+        let born = blocking(move || {
+            process::allocate_ahead(&folder)
+                .unwrap_or_else(|error| tracing::debug!(%error, "the voter has no room ahead"));
+            Ok(process::birth(&folder))
+        });
+        let born = born.await?;
         let status = self.with_own_etcd(REPORT_WITHIN, async |mut etcd| etcd.status().await).await.ok();
-        let (own, leader) = status.map_or((None, 0), |it| (it.header().map(|header| header.member_id()), it.leader()));
+        let own = status.as_ref().and_then(|status| Some(status.header()?.member_id()));
+        let leader = status.as_ref().map(|status| status.leader()).filter(|leader| *leader != 0);
         {
             let known = &mut *self.known.lock();
             if let VoterState::Running { id, has_leader } = &mut known.state {
-                (*id, *has_leader) = (own.or(*id), leader != 0);
+                (*id, *has_leader) = (own.or(*id), leader.is_some());
             }
-            if leader != 0 {
-                known.failed_starts = 0;
+            known.leader = leader;
+            known.reach = status.map_or(known.reach, |status| known.reach.max(status.raft_index()));
+            if leader.is_none() {
+                return Ok(false);
             }
+            known.failed_starts = 0;
+            known.memory.log.born = born;
         }
         // A learner refuses to list the members.
-        if leader != 0
-            && let Ok(membership) = self.read_membership().await
-        {
-            self.adopt(membership).await?;
-        }
-        Ok(own == Some(leader))
+        let Ok(membership) = self.adopt_own_membership().await else { return Ok(false) };
+        Ok(membership.lacks(self.known.lock().latest_mark()))
     }
 
-    fn has_room(&self) -> bool {
-        !Space::of(&self.folder).is_ok_and(|space| space.free_bytes < ROOM_BYTES)
+    /// Reads the membership from this node's etcd, which knows best while it has a leader.
+    pub(super) async fn adopt_own_membership(&self) -> Result<Membership> {
+        let membership = self.read_membership().await?;
+        let adopt = |known: &mut Known| {
+            known.is_learning = false;
+            known.memory.log.epoch = membership.history.epoch;
+            known.memory.log.followed = membership.history.latest();
+            let has_seat = matches!(known.state, VoterState::Running { id: Some(own), .. } if known.membership.seats(own, &self.peering.address));
+            if membership.recency() < known.membership.recency() && !has_seat {
+                // The others have gone on without it.
+                known.state = match known.state {
+                    VoterState::Running { id, .. } => VoterState::Running { id, has_leader: false },
+                    state => state,
+                };
+            } else if !membership.lacks(known.latest_mark()) && !known.log_is_ruled_out() {
+                known.membership = membership.clone();
+            }
+        };
+        self.revise(adopt).await;
+        Ok(membership)
     }
 
     fn would_found(&self) -> bool {
@@ -202,18 +328,22 @@ impl Voter {
         let member = membership.members.iter().find(|member| member.learner && member.address == self.peering.address);
         let id = member.ok_or_else(|| Error::Invalid("it is no learner in that membership".into()))?.id;
         // A request that was held up must not wipe the log of a later member.
-        let is_later =
-            |known: &Membership| known.as_of > membership.as_of && !member.is_some_and(|it| known.members.contains(it));
+        let is_later = |known: &Membership| {
+            known.recency() > membership.recency() && !member.is_some_and(|it| known.members.contains(it))
+        };
         if process.is_some() || is_later(&self.known.lock().membership) {
             return Err(Error::Invalid("it is a voter already, or the request is stale".into()));
         }
-        if !self.has_room() {
+        let leader = membership.voters().next().map_or(String::new(), |voter| voter.address.clone());
+        if !self.hear(&leader, membership.clone(), None, true).await {
+            return Err(Error::Invalid("that catalog is of another cluster, or lacks what this node has seen".into()));
+        }
+        if self.look_at_disk().await?.lacks_room_to_join {
             return Err(Error::DiskFull("the disk is full".into()));
         }
         tracing::info!("this node joins the catalog as a learner");
-        self.adopt(membership.clone()).await?;
         self.discard(&mut process).await?;
-        self.start(&mut process, Start::Join(&membership), Some(id))?;
+        self.start(&mut process, Start::Join(&membership, id), Some(id))?;
         self.doubted.notify_one();
         Ok(())
     }

@@ -2,21 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use etcd_client::GetOptions;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::clients::Clients;
+use super::history::{HISTORY_KEY, History, Mark};
 use super::log::MemberId;
-use super::membership::{EtcdMember, Membership, VoterState};
+use super::membership::{DiskReport, EtcdMember, Membership, VoterState};
 use super::process::{Process, Start};
+use super::witness::{MEMORY_FILE, Memory, OwnLog, Stranger};
 use super::{log, process};
 use crate::catalog::Voting;
 use crate::config::Peering;
+use crate::context::Settings;
 use crate::disk::blocking;
+use crate::disk::folder::{Folder, was_claimed};
 use crate::placement::Map;
 use crate::transport::address::Address;
 use crate::transport::grpc::Connections;
@@ -25,6 +30,7 @@ use crate::{Error, Result};
 pub(crate) const FOLDER: &str = "voter";
 /// How long a node or its etcd may take to say how it is.
 pub(super) const REPORT_WITHIN: Duration = Duration::from_secs(2);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 pub(super) const VOTER_METHOD: &str = "/whatif.Peer/Voter";
 
 /// This node's part in the catalog, if any, and what it knows of the others'.
@@ -36,9 +42,21 @@ pub(crate) struct Voter {
     pub(super) clients: Clients,
     /// Whether the node's folder has belonged to a cluster.
     pub(super) has_history: bool,
+    pub(super) cluster: Arc<OnceLock<u64>>,
+    /// Has the node's small records.
+    pub(super) records: Arc<dyn Folder>,
+    pub(super) opened: Instant,
     pub(super) known: Mutex<Known>,
+    /// Held while a part of what is known is saved.
+    pub(super) saving: tokio::sync::Mutex<()>,
+    /// Keeps a permit when the memory has changed.
+    pub(super) unsaved: Notify,
     pub(super) process: tokio::sync::Mutex<Option<Process>>,
     pub(super) doubted: Notify,
+    /// Keeps a permit when the log turns out to be of a history that must stop.
+    pub(super) ruled_out: Notify,
+    /// Keeps a permit when another cluster turns out to run at this one's addresses.
+    pub(super) outnumbered: Notify,
 }
 
 #[derive(Default)]
@@ -48,29 +66,60 @@ pub(super) struct Known {
     pub(super) map: Option<Arc<Map>>,
     /// The nodes that have asked for a report, and whether they were new. Not kept once there is a map.
     pub(super) callers: BTreeMap<String, bool>,
+    /// The nodes of other clusters that have been met at this one's addresses.
+    pub(super) strangers: BTreeMap<String, Stranger>,
+    pub(super) memory: Memory,
+    /// The latest mark that another node has told of.
+    pub(super) heard: Option<Mark>,
+    pub(super) disk: DiskReport,
+    /// The index that the running etcd's log reaches at least.
+    pub(super) reach: u64,
+    /// The leader of the running etcd.
+    pub(super) leader: Option<MemberId>,
+    /// Since when no voter that answers has had a leader.
+    pub(super) leaderless_since: Option<Instant>,
+    /// Whether the log is a learner's, which has only what its leader has.
+    pub(super) is_learning: bool,
+    /// Whether etcd has exited on this log as soon as it had started.
+    pub(super) has_failed: bool,
     pub(super) failed_starts: u32,
+    pub(super) complained: Option<Instant>,
 }
 
 impl Voter {
-    pub fn open(
+    pub async fn open(
         data: &Path,
         peering: &Peering,
+        settings: &Settings,
         connections: Arc<Connections>,
-        has_history: bool,
     ) -> Result<Arc<Voter>> {
         let folder = data.join(FOLDER);
         process::prepare(&folder, connections.tls.as_ref())?;
-        let (state, membership) = (stopped(&folder), Membership::read(&folder));
+        let memory: Memory = settings.folder.recall(MEMORY_FILE).await?.found().unwrap_or_default();
+        let known = Known {
+            state: stopped(&folder, memory.log),
+            membership: Membership::read(&folder),
+            disk: process::look(&folder, memory.log.born),
+            memory,
+            ..Known::default()
+        };
         Ok(Arc::new(Voter {
             peering: peering.clone(),
             address: peering.address.parse()?,
             clients: Clients::new(connections.tls.clone()),
-            known: Mutex::new(Known { state, membership, ..Known::default() }),
+            has_history: was_claimed(data),
+            cluster: settings.cluster.clone(),
+            records: settings.folder.clone(),
+            opened: Instant::now(),
+            known: Mutex::new(known),
+            saving: tokio::sync::Mutex::default(),
+            unsaved: Notify::new(),
             process: tokio::sync::Mutex::default(),
             doubted: Notify::new(),
+            ruled_out: Notify::new(),
+            outnumbered: Notify::new(),
             folder,
             connections,
-            has_history,
         }))
     }
 
@@ -84,6 +133,11 @@ impl Voter {
         let known = self.known.lock();
         let votes = |member: &EtcdMember| member.is_filled_by(known.state);
         Voting { voters: known.membership.voters().count(), votes_here: known.membership.voters().any(votes) }
+    }
+
+    /// Whether the catalog counts on a voter at this node's address, be it running or not.
+    pub fn has_a_seat(&self) -> bool {
+        self.known.lock().membership.voters().any(|member| member.address == self.peering.address)
     }
 
     pub fn follow(&self, map: &Arc<Map>) {
@@ -126,12 +180,22 @@ impl Voter {
 
     pub(super) async fn read_membership(&self) -> Result<Membership> {
         self.with_own_etcd(REPORT_WITHIN, async |mut etcd| {
-            let as_of = etcd.status().await?.raft_applied_index();
+            let status = etcd.status().await?;
             let ours = |member: &etcd_client::Member| {
                 let address = Address::of_raft_url(member.peer_urls().first()?)?.to_string();
                 Some(EtcdMember { id: member.id(), address, learner: member.is_learner() })
             };
-            Ok(Membership { as_of, members: etcd.member_list().await?.members().iter().filter_map(ours).collect() })
+            let members = etcd.member_list().await?.members().iter().filter_map(ours).collect();
+            let stored = etcd.get(HISTORY_KEY, Some(GetOptions::new().with_serializable())).await?;
+            let mut history = stored.kvs().first().map(|it| History::read(it.value())).unwrap_or_default();
+            history.epoch = history.epoch.max(self.known.lock().memory.log.epoch);
+            Ok(Membership {
+                as_of: status.raft_applied_index(),
+                members,
+                cluster: self.cluster.get().copied(),
+                etcd_cluster: status.header().map(|header| header.cluster_id()),
+                history,
+            })
         })
         .await
     }
@@ -141,9 +205,18 @@ impl Voter {
         within: Duration,
         call: impl FnOnce(etcd_client::Client) -> F,
     ) -> Result<T> {
-        let url = self.connections.url(self.address.catalog());
+        self.with_etcd_of(&self.peering.address, within, call).await
+    }
+
+    pub(super) async fn with_etcd_of<T, F: Future<Output = Result<T, etcd_client::Error>>>(
+        &self,
+        node: &str,
+        within: Duration,
+        call: impl FnOnce(etcd_client::Client) -> F,
+    ) -> Result<T> {
+        let url = self.connections.url(node.parse::<Address>()?.catalog());
         let called = timeout(within, async { call(self.clients.get(&url).await?).await }).await;
-        let failed = |cause: String| Error::Unreachable(format!("this node's voter: {cause}"));
+        let failed = |cause: String| Error::Unreachable(format!("the voter of {node}: {cause}"));
         called.map_err(|error| failed(error.to_string()))?.map_err(|error| failed(error.to_string()))
     }
 
@@ -152,22 +225,71 @@ impl Voter {
     }
 
     pub(super) fn start(&self, process: &mut Option<Process>, start: Start, id: Option<MemberId>) -> Result<()> {
+        let is_learning = matches!(start, Start::Join(..));
         *process = Some(Process::start(&self.folder, &self.address, &self.connections, start)?);
-        self.known.lock().state = VoterState::Running { id, has_leader: false };
+        let mut known = self.known.lock();
+        known.reach = if let VoterState::Stopped(_, end) = known.state { end.index } else { 0 };
+        known.is_learning = is_learning;
+        known.state = VoterState::Running { id, has_leader: false };
         Ok(())
     }
 
-    pub(super) async fn discard(&self, process: &mut Option<Process>) -> Result<()> {
-        self.known.lock().state = VoterState::Idle;
+    /// Stops etcd if it runs, and tells what it has left.
+    pub(super) async fn halt(&self, process: &mut Option<Process>) -> Result<VoterState> {
         if let Some(process) = process.take() {
             process.stop().await;
         }
+        let (folder, log) = (self.folder.clone(), self.known.lock().memory.log);
+        blocking(move || Ok(stopped(&folder, log))).await
+    }
+
+    /// Does away with the log. It is deleted only if the catalog is known to have all of it, and set aside otherwise.
+    pub(super) async fn discard(&self, process: &mut Option<Process>) -> Result<()> {
+        self.known.lock().state = VoterState::Idle;
+        let state = self.halt(process).await?;
+        let name = {
+            let known = self.known.lock();
+            match state {
+                _ if known.memory.log.is_refuted => Some("refuted"),
+                _ if known.is_learning => None,
+                VoterState::Stopped(_, end) if known.memory.log.is_within(end, &known.membership.history) => None,
+                _ => Some("unproven"),
+            }
+        };
         let folder = self.folder.clone();
-        blocking(move || process::discard(&folder)).await
+        let aside = blocking(move || match name {
+            Some(name) => process::set_aside(&folder, name),
+            None => process::discard(&folder).map(|()| None),
+        });
+        if let Some(aside) = aside.await? {
+            tracing::warn!(at = %aside.display(), "the voter's log may have what the catalog has not, and is set aside");
+        }
+        let known = &mut *self.known.lock();
+        known.memory.log = OwnLog { epoch: known.membership.history.epoch, ..OwnLog::default() };
+        known.has_failed = false;
+        self.unsaved.notify_one();
+        Ok(())
+    }
+
+    pub(super) async fn look_at_disk(&self) -> Result<DiskReport> {
+        let (folder, born) = (self.folder.clone(), self.known.lock().memory.log.born);
+        let disk = blocking(move || Ok(process::look(&folder, born))).await?;
+        self.known.lock().disk = disk;
+        Ok(disk)
+    }
+
+    /// Logs what only an operator can mend, but not at every round.
+    pub(super) fn complain(&self, problem: impl std::fmt::Display) {
+        let complained = &mut self.known.lock().complained;
+        if complained.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY) {
+            *complained = Some(Instant::now());
+            tracing::error!("{problem}");
+        }
     }
 }
 
 /// The state of a voter whose etcd is not running.
-pub(super) fn stopped(folder: &Path) -> VoterState {
-    log::read_end(&process::log_folder(folder)).map_or(VoterState::Idle, |(id, end)| VoterState::Stopped(id, end))
+fn stopped(folder: &Path, own: OwnLog) -> VoterState {
+    let end = log::read_end(&process::log_folder(folder)).filter(|_| !own.is_refuted);
+    end.map_or(VoterState::Idle, |(id, end)| VoterState::Stopped(id, end))
 }

@@ -45,7 +45,7 @@ async fn start(handler: impl Fn(&Cluster) -> Arc<dyn Handler>) -> Together {
     let mut together = Together { nodes: Vec::new(), etcd, folder };
     let open = |address: String| {
         let (data, etcd) = (together.folder.path().join(&address), vec![clients.clone()]);
-        let peering = Peering { address, seeds: Vec::new(), founders: NODES, credentials: None, etcd };
+        let peering = Peering { address, seeds: Vec::new(), founders: NODES, is_fresh: true, credentials: None, etcd };
         Cluster::open(Config { peering: Some(peering), ..Config::alone(data) })
     };
     together.nodes = try_join_all(addresses.into_iter().map(open)).await.unwrap();

@@ -111,13 +111,14 @@ fn describe(flags: &UpFlags, folder: &Path, credentials: &Path) -> Result<Descri
 }
 
 async fn start(folder: &Path, description: &mut Description, children: &mut Vec<Child>) -> Result<()> {
+    let is_fresh = !folder.join(DESCRIPTION).exists();
     for node in &mut description.nodes {
         // Otherwise whatever has the port would be taken for the node.
         drop(std::net::TcpListener::bind(&node.sql).with_context(|| format!("cannot listen on {}", node.sql))?);
         let log = File::options().create(true).append(true).open(node.data.with_extension("log"))?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn()?;
+        let child = command.envs(is_fresh.then_some((super::FRESH_VARIABLE, "1"))).spawn()?;
         node.pid = child.id();
         children.push(child);
     }

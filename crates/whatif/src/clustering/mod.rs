@@ -11,6 +11,9 @@ use cluster::{Config, Peering, Remote};
 use crate::node::NodeFlags;
 use crate::process;
 
+/// Set for the first start of a cluster that `up` has just made. It is no flag, since a node's command is used again.
+const FRESH_VARIABLE: &str = "WHATIF_FRESH_CLUSTER";
+
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
     /// Start a cluster of node processes on this machine, and return when they serve
@@ -87,6 +90,7 @@ pub fn config(node: &NodeFlags) -> Config {
         address,
         seeds: flags.seeds.clone(),
         founders: flags.nodes.unwrap_or(flags.seeds.len()),
+        is_fresh: std::env::var_os(FRESH_VARIABLE).is_some(),
         credentials: node.credentials.clone(),
         etcd: flags.etcd.clone(),
     });

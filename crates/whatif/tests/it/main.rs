@@ -25,6 +25,7 @@ mod pruning;
 mod raw;
 mod shuffle;
 mod tpch;
+mod voters;
 mod why_not;
 mod writes;
 

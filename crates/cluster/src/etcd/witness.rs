@@ -1,0 +1,280 @@
+//! What a node believes of what others tell it. Every question and every reply comes in through [`Voter::hear`].
+//!
+//! A membership counts only if it is of this node's cluster, and of a `history` that has every mark which the node knows.
+//! Of two histories, the one with the later mark goes on. The other's voters stop, and keep their logs for an operator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::discovery::CALLED_WITHIN;
+use super::history::{History, Mark, Reign};
+use super::log::LogEnd;
+use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
+use super::voter::{Known, Voter};
+use crate::Result;
+use crate::context::RETRY_AFTER;
+use crate::disk::blocking;
+use crate::disk::folder::replace_file;
+use crate::encoding::encode;
+
+pub(super) const MEMORY_FILE: &str = "voter/memory";
+pub(super) const RECOVER: &str = "run `whatif cluster recover`";
+
+/// What outlives the process, beside the membership.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Memory {
+    /// The latest mark that this node is a witness of.
+    pub secured: Option<Mark>,
+    pub log: OwnLog,
+}
+
+/// What etcd's log does not tell of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct OwnLog {
+    pub epoch: u64,
+    /// The last reign in which it was seen to vote.
+    pub followed: Option<Reign>,
+    /// The `process::birth` of its folder then.
+    pub born: Option<u64>,
+    /// It is of a history that has been given up, and never votes again.
+    pub is_refuted: bool,
+}
+
+impl OwnLog {
+    /// Whether a history is known to have all of this log.
+    pub fn is_within(&self, end: LogEnd, history: &History) -> bool {
+        let reign = self.followed.filter(|reign| reign.term == end.term);
+        reign.is_some_and(|reign| history.has(Mark { epoch: self.epoch, index: end.index, reign }))
+    }
+}
+
+/// A node of another cluster.
+pub(super) struct Stranger {
+    met: Instant,
+    /// How many voters its catalog has, if that runs.
+    running_voters: usize,
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Stranger,
+    /// It lacks the latest mark, and will stop when it hears of that.
+    Behind,
+    /// It has the latest mark, but lacks an earlier one that this node is a witness of.
+    Rival,
+    Ours,
+}
+
+impl Known {
+    pub(super) fn latest_mark(&self) -> Option<Mark> {
+        self.memory.secured.max(self.heard).filter(|mark| mark.epoch >= self.membership.history.epoch)
+    }
+
+    /// Whether this node's log can never become part of the history that is to go on.
+    pub(super) fn log_is_ruled_out(&self) -> bool {
+        let log = self.memory.log;
+        let rules_out = |mark: Mark| mark.epoch > log.epoch || log.followed.is_some_and(|reign| mark.rules_out(reign));
+        log.epoch < self.membership.history.epoch || self.latest_mark().is_some_and(rules_out)
+    }
+
+    /// Whether this node's stopped voter could start again beside the leader of this history.
+    pub(super) fn could_return(&self, history: &History) -> bool {
+        let is_sound = !self.has_failed && !self.disk.is_copy && !self.disk.lacks_room_to_resume;
+        is_sound && matches!(self.state, VoterState::Stopped(_, end) if self.memory.log.is_within(end, history))
+    }
+
+    /// Whether the nodes of other clusters at this one's addresses are more than so many, and whether their catalog runs.
+    pub(super) fn outnumbered(&self, own_nodes: usize) -> Option<bool> {
+        let strangers = self.strangers.values().filter(|stranger| stranger.met.elapsed() < CALLED_WITHIN);
+        let running_voters = strangers.clone().map(|stranger| stranger.running_voters).max()?;
+        (strangers.count().max(running_voters) > own_nodes).then_some(running_voters > 0)
+    }
+
+    /// `cluster` is the one that this node is tied to.
+    fn hear(&mut self, cluster: Option<u64>, theirs: Membership, secured: Option<Mark>, is_led: bool) -> Verdict {
+        if cluster.or(self.membership.cluster).zip(theirs.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
+            // An empty node may have asked a stranger first.
+            if cluster.is_some() || self.state != VoterState::Idle || !is_led {
+                return Verdict::Stranger;
+            }
+            self.membership = Membership::default();
+            self.memory.secured = None;
+            self.heard = None;
+        }
+        self.heard = self.heard.max(secured);
+        if self.membership.lacks(self.latest_mark()) {
+            // Its addresses are still the best guess, but any other membership is to outrank it.
+            self.membership.as_of = 0;
+            self.membership.history.reigns.clear();
+        }
+        if theirs.lacks(self.latest_mark()) {
+            return Verdict::Behind;
+        } else if theirs.lacks(self.memory.secured) {
+            return Verdict::Rival;
+        }
+        // A voter that has a leader knows best, unless the others have gone on without it.
+        let is_passed_over = |own| is_led && theirs.members.iter().all(|member| member.id != own);
+        let is_in_touch =
+            matches!(self.state, VoterState::Running { id: Some(own), has_leader: true } if !is_passed_over(own));
+        if theirs.recency() > self.membership.recency()
+            && (!is_in_touch || theirs.history.epoch > self.membership.history.epoch)
+        {
+            self.membership = theirs;
+        }
+        if self.heard.is_some_and(|heard| self.membership.history.has(heard))
+            && !self.membership.lacks(self.memory.secured)
+        {
+            self.memory.secured = self.memory.secured.max(self.heard);
+        }
+        Verdict::Ours
+    }
+}
+
+impl Voter {
+    /// The latest mark that this node is a witness of.
+    pub fn secured(&self) -> Option<Mark> {
+        self.known.lock().memory.secured
+    }
+
+    /// Makes this node a witness that more voters than a bare quorum have a mark.
+    pub fn witness(&self, mark: Option<Mark>) {
+        let memory = &mut self.known.lock().memory;
+        if mark > memory.secured {
+            memory.secured = mark;
+            self.unsaved.notify_one();
+        }
+    }
+
+    /// Takes in what a node knows, and tells whether that is of this cluster and its history.
+    pub(super) async fn hear(&self, from: &str, theirs: Membership, secured: Option<Mark>, is_led: bool) -> bool {
+        let stranger = Stranger { met: Instant::now(), running_voters: theirs.voters().filter(|_| is_led).count() };
+        let verdict = self.revise(|known| known.hear(self.cluster.get().copied(), theirs, secured, is_led)).await;
+        if verdict == Verdict::Stranger {
+            self.known.lock().strangers.insert(from.into(), stranger);
+        } else {
+            self.known.lock().strangers.remove(from);
+        }
+        if verdict == Verdict::Rival && is_led {
+            self.complain(format!(
+                "this node has seen changes acknowledged that the catalog of {from} lacks, so it stays out of that \
+                 catalog and keeps its log; empty its folder to give those changes up"
+            ));
+        }
+        verdict == Verdict::Ours
+    }
+
+    /// Changes what is known, and saves it.
+    pub(super) async fn revise<T>(&self, change: impl FnOnce(&mut Known) -> T) -> T {
+        let (outcome, is_new) = {
+            let known = &mut *self.known.lock();
+            let (before, memory) = (known.membership.clone(), known.memory);
+            let outcome = change(known);
+            if known.memory != memory {
+                self.unsaved.notify_one();
+            }
+            if known.state != VoterState::Idle && known.log_is_ruled_out() {
+                self.ruled_out.notify_one();
+            }
+            (outcome, known.membership.members != before.members || known.membership.history != before.history)
+        };
+        if is_new && let Err(error) = self.save_membership().await {
+            tracing::warn!(%error, "the voters' membership could not be saved");
+        }
+        outcome
+    }
+
+    async fn save_membership(&self) -> Result<()> {
+        let _saving = self.saving.lock().await;
+        let membership = self.report().membership;
+        // Written twice, so that damage shows.
+        let (path, content) = (self.folder.join(MEMBERSHIP_FILE), encode(&(&membership, &membership)));
+        blocking(move || Ok(replace_file(&path, &content)?)).await
+    }
+
+    pub(super) async fn save_memory(&self) -> Result<()> {
+        let _saving = self.saving.lock().await;
+        let memory = self.known.lock().memory;
+        self.records.remember(MEMORY_FILE, &memory).await
+    }
+
+    /// Saves the memory as soon as it changes, so that no write waits for it, and keeps the report on the disk fresh.
+    pub async fn keep_memory(self: Arc<Self>) {
+        const LOOK_EVERY: Duration = Duration::from_secs(1);
+        loop {
+            if tokio::time::timeout(LOOK_EVERY, self.unsaved.notified()).await.is_ok() {
+                if let Err(error) = self.save_memory().await {
+                    tracing::debug!(%error, "what the voter has seen could not be saved");
+                    self.unsaved.notify_one();
+                }
+                sleep(RETRY_AFTER).await;
+            }
+            _ = self.look_at_disk().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::membership::EtcdMember;
+    use super::*;
+
+    const FIRST: Reign = Reign { term: 2, after: 1, name: 0xa7 };
+    const FORK: Reign = Reign { term: 3, after: 90, name: 0x3c };
+    const ACKNOWLEDGED: Option<Mark> = Some(Mark { epoch: 0, index: 120, reign: FIRST });
+
+    fn membership(cluster: u64, as_of: u64, reigns: &[Reign]) -> Membership {
+        Membership {
+            as_of,
+            members: vec![EtcdMember { id: as_of, address: "voter".into(), learner: false }],
+            cluster: Some(cluster),
+            etcd_cluster: None,
+            history: History { epoch: 0, reigns: reigns.to_vec() },
+        }
+    }
+
+    fn knowing(membership: Membership, secured: Option<Mark>) -> Known {
+        let log = OwnLog { followed: membership.history.latest(), ..OwnLog::default() };
+        Known { membership, memory: Memory { secured, log }, ..Known::default() }
+    }
+
+    #[test]
+    fn nothing_is_taken_from_another_cluster() {
+        let mut known = knowing(membership(1, 10, &[FORK]), None);
+        assert_eq!(known.hear(Some(1), membership(2, 500, &[FIRST]), ACKNOWLEDGED, true), Verdict::Stranger);
+        assert_eq!((known.membership.as_of, known.latest_mark()), (10, None));
+    }
+
+    #[test]
+    fn an_empty_node_that_has_met_a_stranger_goes_with_the_catalog_that_runs() {
+        let mut known = Known::default();
+        assert_eq!(known.hear(None, membership(2, 500, &[FIRST]), ACKNOWLEDGED, false), Verdict::Ours);
+        assert_eq!(known.hear(None, membership(1, 95, &[FORK]), None, false), Verdict::Stranger);
+        assert_eq!(known.hear(None, membership(1, 95, &[FORK]), None, true), Verdict::Ours);
+        assert_eq!(known.membership.as_of, 95);
+    }
+
+    #[test]
+    fn a_witness_does_not_follow_an_old_catalog_however_long_that_has_run() {
+        let mut known = knowing(membership(1, 100, &[FIRST]), ACKNOWLEDGED);
+        assert_eq!(known.hear(Some(1), membership(1, 9000, &[FIRST, FORK]), None, true), Verdict::Behind);
+        assert!(known.membership.as_of == 100 && !known.log_is_ruled_out());
+    }
+
+    #[test]
+    fn an_old_catalog_gives_way_to_a_witness() {
+        let mut known = knowing(membership(1, 9000, &[FIRST, FORK]), None);
+        assert_eq!(known.hear(Some(1), membership(1, 100, &[FIRST]), ACKNOWLEDGED, false), Verdict::Ours);
+        assert!(known.membership.as_of == 100 && known.log_is_ruled_out());
+    }
+
+    #[test]
+    fn a_witness_stays_out_of_a_catalog_that_has_acknowledged_other_changes() {
+        let mut known = knowing(membership(1, 100, &[FIRST]), ACKNOWLEDGED);
+        let later = Some(Mark { epoch: 0, index: 8000, reign: FORK });
+        assert_eq!(known.hear(Some(1), membership(1, 9000, &[FIRST, FORK]), later, true), Verdict::Rival);
+        assert_eq!(known.memory.secured, ACKNOWLEDGED);
+    }
+}
