@@ -63,6 +63,7 @@ async fn write_out(
         }
         let found = transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
         found.entry.expect(Kind::Scenario).map_err(|error| error.at(name.position))?;
+        transaction.note_read(&name.text);
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());
         let mut written = what_if.with_first_use_written_out(text)?;

@@ -48,6 +48,11 @@ impl Segment {
         self.0.bytes
     }
 
+    /// A text that no other segment has. What `Display` gives is cut short for people, and two segments can share it.
+    pub fn file_name(&self) -> String {
+        self.0.to_string()
+    }
+
     pub(crate) fn write(&self) -> WriteId {
         WriteId(self.0.owner)
     }

@@ -28,7 +28,7 @@ impl TableFile {
 #[async_trait]
 impl table_executor::File for TableFile {
     fn name(&self) -> String {
-        self.segment.to_string()
+        self.segment.file_name()
     }
 
     fn bytes(&self) -> u64 {

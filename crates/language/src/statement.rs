@@ -287,6 +287,14 @@ impl Statement {
         crate::parse(text)?.pop().ok_or_else(|| Error::internal("a statement's text is empty"))
     }
 
+    /// For `WHAT IF (…) SELECT`, the query alone. Its text changes too, since that is read again when names are written out.
+    pub fn without_scenario(&self) -> Result<Option<Statement>> {
+        let Command::Select { explain: false, what_if: Some(_), select } = &self.command else { return Ok(None) };
+        let (text, skipped) = crate::parse::after_what_if(&self.text)?;
+        let command = Command::Select { explain: false, what_if: None, select: select.clone() };
+        Ok(Some(Statement { text, position: self.position + skipped, placeholders: self.placeholders, command }))
+    }
+
     /// The tables, captures and views that binding it will look up. `public.x` is `x`, and a relation of any other
     /// schema is `schema.x`. The tables that `WHAT IF` changes are not among them: each capture knows its own.
     pub fn relations(&self) -> BTreeSet<String> {

@@ -28,6 +28,14 @@ impl Committing for Commit<'_> {
         self.0.settings.is_serializable()
     }
 
+    fn is_autocommit(&self) -> bool {
+        self.0.is_autocommit
+    }
+
+    async fn check_rights(&self) -> Result<()> {
+        self.0.check_rights_again().await
+    }
+
     async fn cut(&self, write: WriteId, table: &Entry, Tail { file, skipped_rows }: Tail) -> Result<NewFiles> {
         let dataflow = &self.0.dataflow;
         let content = FileContent::read(dataflow, &file).await?;

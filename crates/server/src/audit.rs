@@ -7,8 +7,9 @@ use std::time::Instant;
 
 use cluster::StatementId;
 use exact::{Code, Error, Result};
-use language::{Command, Statement};
+use language::{Command, Statement, WhatIf};
 use scheduler::Account;
+use session::Named;
 use tracing::Span;
 
 use crate::users;
@@ -39,8 +40,10 @@ pub struct Entry {
     kind: &'static str,
     /// Its text, without secrets, and perhaps cut short.
     pub text: String,
-    /// In full, since whatever the text is padded with, the line must tell what was read.
-    relations: BTreeSet<String>,
+    /// The relations as it writes them, which is all there is to tell if it fails early.
+    written: BTreeSet<String>,
+    /// What its names turn out to stand for. These are logged in full, whatever the text is padded with.
+    pub named: Named,
     started: Instant,
     rows: u64,
     outcome: Code,
@@ -50,10 +53,7 @@ impl Entry {
     /// Starts the clock.
     pub fn begin(label: Label, statement: &Statement) -> Entry {
         let mut entry = Entry::new(label, kind(&statement.command), loggable(statement));
-        entry.relations = statement.relations();
-        if let Some(Some(what_if)) = statement.command.what_if() {
-            entry.relations.extend(what_if.steps().iter().flat_map(|step| step.relations()));
-        }
+        entry.written = written_relations(statement);
         entry
     }
 
@@ -69,7 +69,8 @@ impl Entry {
             label,
             kind,
             text,
-            relations: BTreeSet::new(),
+            written: BTreeSet::new(),
+            named: Named::default(),
             started: Instant::now(),
             rows: 0,
             outcome: Code::new(b"08006"),
@@ -107,7 +108,11 @@ impl Drop for Entry {
         let kind = self.kind;
         let sqlstate = self.outcome.as_str();
         let elapsed = self.started.elapsed();
-        let relations: Vec<_> = self.relations.iter().map(|name| language::quote(name)).collect();
+        let named = std::mem::take(&mut *self.named.lock());
+        let own_names: BTreeSet<_> = named.iter().filter_map(|name| name.rsplit('.').next()).collect();
+        let unresolved = self.written.iter().filter(|name| !own_names.contains(name.as_str()));
+        let relations: BTreeSet<_> = named.iter().chain(unresolved).collect();
+        let relations: Vec<_> = relations.into_iter().map(|name| language::quote(name)).collect();
         tracing::info!(
             target: TARGET,
             parent: &self.label.span,
@@ -122,6 +127,24 @@ impl Drop for Entry {
         metrics::counter!("whatif_statements_total", "kind" => kind, "sqlstate" => sqlstate.to_owned()).increment(1);
         metrics::histogram!("whatif_statement_seconds", "kind" => kind).record(elapsed);
     }
+}
+
+fn written_relations(statement: &Statement) -> BTreeSet<String> {
+    let mut names = statement.relations();
+    let what_if = match &statement.command {
+        Command::CreateScenario(create) => Some(&create.what_if),
+        command => command.what_if().and_then(Option::as_ref),
+    };
+    names.extend(what_if.into_iter().flat_map(WhatIf::steps).flat_map(|step| step.relations()));
+    match &statement.command {
+        Command::Drop(drop) => names.extend(drop.names.iter().map(|name| name.text.clone())),
+        Command::AlterTable(alter) => names.extend([alter.name.text.clone()]),
+        Command::CreateScenario(create) => {
+            names.extend(create.what_if.steps().iter().filter_map(|step| Some(step.table()?.text.clone())));
+        }
+        _ => {}
+    }
+    names
 }
 
 fn kind(command: &Command) -> &'static str {

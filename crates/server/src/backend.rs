@@ -15,6 +15,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::users::Identity;
 
+/// The session has been ended from outside.
+pub const TERMINATED: Code = Code::new(b"57P01");
 /// How often the rights of running statements and idle sessions are checked. Each new statement checks for itself.
 const RIGHTS_CHECKED_EVERY: Duration = Duration::from_millis(500);
 /// PostgreSQL's `track_activity_query_size`.
@@ -166,13 +168,13 @@ impl Backend {
 }
 
 /// Whether the user has lost an administrator's rights.
-pub fn is_demotion(before: &Identity, after: &Identity) -> bool {
+fn is_demotion(before: &Identity, after: &Identity) -> bool {
     before.user.role == Role::Administrator && after.user.role != Role::Administrator
 }
 
 /// What the client of a session that has been ended is told.
 pub fn terminated() -> Error {
-    Error::new(Code::new(b"57P01"), "terminating connection due to administrator command")
+    Error::new(TERMINATED, "terminating connection due to administrator command")
 }
 
 fn demoted() -> Error {

@@ -5,18 +5,19 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
-use exact::{Result, Type, Value};
+use exact::{Code, Error, Result, Type, Value};
+use futures::FutureExt;
 use language::{Argument, Command, Statement};
 use scheduler::Account;
-use session::{Description, Notices, Outcome, Rows, Session};
+use session::{Authority, Description, Moment, Notices, Outcome, Rows, Session};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit::{Entry, Label};
 use crate::backend::{self, Backend};
 use crate::limits::PARSED_BYTES_SMALL;
 use crate::pg_catalog::{self, Contents, Mention};
 use crate::quota::Reservation;
+use crate::server::Place;
 use crate::users::{self, Identity};
 use crate::{Server, activity};
 
@@ -50,7 +51,8 @@ pub struct Conversation {
     server: Arc<Server>,
     client: SocketAddr,
     next_label: Option<Label>,
-    _place: OwnedSemaphorePermit,
+    has_changed_a_user: bool,
+    _place: Place,
 }
 
 /// Statements, and the room that their syntax trees take.
@@ -67,13 +69,23 @@ impl Conversation {
         client: SocketAddr,
         hang_up_test: HangUpTest,
     ) -> Result<Conversation> {
-        let place = server.admit_client()?;
+        let place = server.admit_client(identity.user.role)?;
         metrics::gauge!("whatif_connections").increment(1);
         let mut session = server.engine.session(identity.user.clone());
         session.set_rights(identity.user.role, identity.quotas.clone());
+        session.set_authority(authority(server, identity.clone()));
         let backend = server.backends.register(identity, client, session.canceller());
         let server = server.clone();
-        Ok(Conversation { session, backend, hang_up_test, server, client, next_label: None, _place: place })
+        Ok(Conversation {
+            session,
+            backend,
+            hang_up_test,
+            server,
+            client,
+            next_label: None,
+            has_changed_a_user: false,
+            _place: place,
+        })
     }
 
     /// Waits for room if the text is long.
@@ -93,6 +105,7 @@ impl Conversation {
         let id = label.id;
         let entry = Entry::begin(label, statement);
         self.backend.begin(id, &entry.text);
+        self.session.note_names_in(entry.named.clone());
         self.make_stoppable(&entry.account);
         entry
     }
@@ -106,10 +119,33 @@ impl Conversation {
 
     /// Work that comes before a statement runs, and can be stopped like one.
     async fn govern<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.new_account().govern(work).await
+    }
+
+    fn new_account(&self) -> Arc<Account> {
         let account = Account::of(rand::random());
         self.make_stoppable(&account);
         self.apply_timeout(&account);
-        account.govern(work).await
+        account
+    }
+
+    /// As [`Session::moment`].
+    pub async fn moment(&mut self, statement: &Statement) -> Result<Option<Moment>> {
+        self.new_account().govern(self.session.moment(statement)).await
+    }
+
+    /// Commits what the statements of a message, a pipeline or a request wrote, unless `BEGIN` was among them.
+    pub async fn end_implicit_block(&mut self) -> Result<()> {
+        if !self.session.is_in_implicit_block() {
+            return Ok(());
+        }
+        self.check_may_go_on().await?;
+        self.new_account().govern(self.session.end_implicit_block()).await
+    }
+
+    /// Whether anything that it wrote may have been committed.
+    pub fn has_committed(&self) -> bool {
+        self.has_changed_a_user || self.session.has_committed()
     }
 
     /// The session does this itself for the statements that it runs.
@@ -153,16 +189,33 @@ impl Conversation {
         notices: &Notices,
     ) -> Result<Outcome> {
         self.renew_rights().await?;
+        self.check_may_go_on().await?;
         if let Command::User(change) = &statement.command {
             self.session.admit(&statement.command)?;
+            self.session.end_implicit_block().await?;
             let identity = self.backend.identity.lock().clone();
             users::change(self.server.engine.cluster(), &identity, change).await?;
+            self.has_changed_a_user = true;
             Ok(Outcome::Done(users::tag(change.action).to_owned()))
         } else if self.is_for_pg_catalog(statement).await {
             Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
         } else {
-            self.session.execute(statement, arguments, notices).await
+            match self.session.execute(statement, arguments, notices).await {
+                // The node may have learnt of the loss only in the course of the statement.
+                Err(error) if error.code == Code::UNREACHABLE => self.check_may_go_on().await.and(Err(error)),
+                outcome => outcome,
+            }
         }
+    }
+
+    /// Fails if the session has to end.
+    async fn check_may_go_on(&self) -> Result<()> {
+        if self.session.has_lost_temporary_tables().await {
+            self.backend.terminated.cancel();
+            let message = "terminating connection, since its node was out of touch for so long that its temporary tables are gone";
+            return Err(Error::new(backend::TERMINATED, message).with_hint("Connect again, and make them anew."));
+        }
+        if self.backend.terminated.is_cancelled() { Err(backend::terminated()) } else { Ok(()) }
     }
 
     /// Brings the session's rights up to date, so that a change to its user holds from the next statement.
@@ -171,16 +224,12 @@ impl Conversation {
         match before.renewed(self.server.engine.cluster()).await? {
             None => self.backend.terminate(),
             Some(now) if now != before => {
-                if backend::is_demotion(&before, &now) {
-                    // It may hold writes that the user can no longer make.
-                    self.session.fail();
-                }
                 self.session.set_rights(now.user.role, now.quotas.clone());
                 *self.backend.identity.lock() = now;
             }
             Some(_) => {}
         }
-        if self.backend.terminated.is_cancelled() { Err(backend::terminated()) } else { Ok(()) }
+        Ok(())
     }
 
     async fn ask_pg_catalog(&self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Rows> {
@@ -205,6 +254,7 @@ impl Conversation {
         let engine = &self.server.engine;
         Ok(pg_catalog::Query {
             text: statement.text.clone(),
+            reads_relations: !statement.relations().is_empty(),
             arguments,
             user: self.session.user().clone(),
             pid: self.backend.pid,
@@ -219,13 +269,23 @@ impl Conversation {
         match pg_catalog::mention(statement) {
             Mention::None => false,
             Mention::Relations => true,
-            Mention::Word => {
+            Mention::Function => {
                 // Describing folds constants, which can take for ever.
                 self.apply_timeout(&Account::current());
-                self.session.describe(statement, &[]).await.is_err()
+                let described = self.session.describe(statement, &[]).await;
+                described.is_err_and(|error| error.code == Code::UNSUPPORTED || error.code.as_str().starts_with("42"))
             }
         }
     }
+}
+
+fn authority(server: &Server, identity: Identity) -> Authority {
+    let cluster = server.engine.cluster().clone();
+    Arc::new(move || {
+        let cluster = cluster.clone();
+        let identity = identity.clone();
+        async move { Ok(identity.renewed(&cluster).await?.ok_or_else(backend::terminated)?.user.role) }.boxed()
+    })
 }
 
 impl Drop for Conversation {

@@ -5,10 +5,14 @@ use std::time::Duration;
 use exact::{Code, Error};
 
 pub const CONNECTIONS_DEFAULT: usize = 1000;
+/// So many of them are for administrators alone, as with PostgreSQL's `superuser_reserved_connections`.
+pub const CONNECTIONS_RESERVED: usize = 3;
 /// Open sockets that have not signed in. One more closes the least promising of them.
 pub const LOBBY_SOCKETS_MAX: usize = 1024;
 pub const SIGN_IN_TIMEOUT: Duration = Duration::from_secs(30);
 pub const SIGN_IN_MESSAGE_BYTES_MAX: usize = 10_000;
+/// A request's line and headers over HTTP, which any socket in the lobby can have the node hold.
+pub const HTTP_HEAD_BYTES_MAX: usize = 16 << 10;
 
 pub const STATEMENT_BYTES_MAX: usize = 2 << 20;
 /// The messages that a node holds at a time, not counting small ones.

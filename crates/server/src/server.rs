@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use exact::{Code, Error, Result};
-use session::Engine;
+use session::{Engine, Role};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -13,7 +13,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::backend::Backends;
-use crate::limits::{MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL};
+use crate::limits::{
+    CONNECTIONS_RESERVED, MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL,
+};
 use crate::lobby::{Lobby, Ticket};
 use crate::pg_catalog::PgCatalog;
 use crate::quota::Quota;
@@ -43,8 +45,15 @@ pub struct Server {
     pub(crate) parsed: Quota,
     connections_max: usize,
     connections: Arc<Semaphore>,
+    analysts_connections: Arc<Semaphore>,
     lobby: Lobby,
     tasks: TaskTracker,
+}
+
+/// One of the places for clients, which is given back when this is dropped.
+pub(crate) struct Place {
+    _among_all: OwnedSemaphorePermit,
+    _among_analysts: Option<OwnedSemaphorePermit>,
 }
 
 /// A socket that has just been accepted.
@@ -61,6 +70,7 @@ impl Server {
         tokio::spawn(backends.clone().enforce_rights(engine.cluster().clone()));
         let asked = backends.clone();
         engine.cluster().on_broadcast(activity::TOPIC, move |question| activity::answer(&asked, question));
+        let reserved = CONNECTIONS_RESERVED.min(options.connections_max / 2);
         Arc::new(Server {
             engine,
             access: options.access,
@@ -69,6 +79,7 @@ impl Server {
             draining: CancellationToken::new(),
             connections_max: options.connections_max,
             connections: Arc::new(Semaphore::new(options.connections_max)),
+            analysts_connections: Arc::new(Semaphore::new(options.connections_max - reserved)),
             lobby: Lobby::default(),
             messages: Quota::new(MESSAGES_BYTES_MAX, MESSAGE_BYTES_SMALL),
             parsed: Quota::new(PARSED_BYTES_MAX, PARSED_BYTES_SMALL),
@@ -118,12 +129,17 @@ impl Server {
         Ok(Arrival { stream, client, ticket: self.lobby.enter(client) })
     }
 
-    /// One of the places for clients, for as long as the permit lives.
-    pub(crate) fn admit_client(&self) -> Result<OwnedSemaphorePermit> {
-        self.connections.clone().try_acquire_owned().map_err(|_| {
-            Error::new(Code::new(b"53300"), format!("this node already has {} connections", self.connections_max))
-                .with_hint("Any node takes any statement: connect to another, or raise --connections.")
-        })
+    /// Analysts cannot take all the places, so that an administrator can get in to end their sessions.
+    pub(crate) fn admit_client(&self, role: Role) -> Result<Place> {
+        let take = |places: &Arc<Semaphore>, refusal: &str| {
+            places.clone().try_acquire_owned().map_err(|_| {
+                Error::new(Code::new(b"53300"), format!("this node {refusal} {} connections", self.connections_max))
+                    .with_hint("Any node takes any statement: connect to another, or raise --connections.")
+            })
+        };
+        let among_analysts = (role == Role::Analyst)
+            .then(|| take(&self.analysts_connections, "keeps for administrators the last of its"));
+        Ok(Place { _among_analysts: among_analysts.transpose()?, _among_all: take(&self.connections, "already has")? })
     }
 }
 

@@ -55,6 +55,7 @@ pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
     let is_permitted = match command {
         _ if user.role == Role::Administrator => true,
         Command::Purge(_) => false,
+        Command::CreateCapture(create) if !create.explain => return check_may_capture_as(user, &create.name),
         _ if Writes::of(command) != Writes::Tables => true,
         Command::CreateTable(create) => is_temporary(&create.table.name),
         Command::CreateTableAs(CreateTableAs { name, .. })
@@ -75,4 +76,15 @@ pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
         "only an administrator can create, change or drop a table that is not temporary",
     )
     .with_hint(format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>")))
+}
+
+/// In any other schema, an analyst's capture could take the place of a table that comes later in somebody's search path.
+fn check_may_capture_as(analyst: &User, name: &Name) -> Result<()> {
+    match name.text.split_once('.') {
+        Some((schema, _)) if schema != analyst.name => {
+            Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for schema {schema}"))
+                .with_hint("An analyst can capture in the schema public, and in the one that has their name."))
+        }
+        _ => Ok(()),
+    }
 }

@@ -1,4 +1,7 @@
 //! `ALTER TABLE`. Only dropping a column and changing its type rewrite the table's files.
+//!
+//! As in PostgreSQL, the parts of one statement do not go in the order written, but in [`Pass`]es. The table is rewritten
+//! once for all of them, and every `USING` reads the row as it was before the statement.
 
 use algebra::Distribution;
 use exact::{Code, Column, Error, Expr, Function, Result, Value};
@@ -10,14 +13,42 @@ use tables::{Entry, Kind, unknown};
 use crate::definition;
 use crate::outcome::Outcome;
 
+/// In the order in which they are made.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    /// Of columns, defaults and `NOT NULL`.
+    Drop,
+    Retype,
+    Add,
+    /// These see the rows as the others have left them.
+    Rest,
+}
+
+impl Pass {
+    fn of(alteration: &Alteration, table: &Table) -> Pass {
+        match alteration {
+            Alteration::DropColumn { .. } => Pass::Drop,
+            Alteration::SetDefault { column, default: None } | Alteration::SetNotNull { column, not_null: false }
+                if table.position(column).is_ok() =>
+            {
+                Pass::Drop
+            }
+            Alteration::SetType { .. } => Pass::Retype,
+            Alteration::AddColumn { .. } => Pass::Add,
+            _ => Pass::Rest,
+        }
+    }
+}
+
 pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> Result<Outcome> {
     match call.transaction.find(&alter.name.text).await? {
         None if alter.if_exists => call.notice(format!("table \"{}\" does not exist, skipping", alter.name.text)),
         None => return Err(unknown(Kind::Table, &alter.name)),
         Some(found) => {
             let mut entry = Entry::clone(&found.entry);
-            for alteration in &alter.alterations {
-                entry = apply(call, loader, entry, alteration).await?;
+            // PostgreSQL renames a column only in a statement of its own, so what follows is as one more statement.
+            for together in alter.alterations.split_inclusive(|it| matches!(it, Alteration::RenameColumn { .. })) {
+                entry = apply_together(call, loader, entry, together).await?;
             }
             call.transaction.put(entry, vec![]);
         }
@@ -25,38 +56,158 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> R
     Ok(Outcome::Done("ALTER TABLE".into()))
 }
 
-async fn apply(call: &Call, loader: &Loader, entry: Entry, alteration: &Alteration) -> Result<Entry> {
-    if entry.kind() != Kind::View || !matches!(alteration, Alteration::Rename(_)) {
-        entry.expect(Kind::Table)?;
+async fn apply_together(call: &Call, loader: &Loader, old: Entry, alterations: &[Alteration]) -> Result<Entry> {
+    if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename(_)]) {
+        old.expect(Kind::Table)?;
     }
+    let mut ordered: Vec<_> = alterations.iter().map(|it| (Pass::of(it, &old.table), it)).collect();
+    ordered.sort_by_key(|(pass, _)| *pass);
+    let (reshaping, rest) = ordered.split_at(ordered.partition_point(|(pass, _)| *pass < Pass::Rest));
+    let mut shape = Shape::of(&old);
+    for (_, alteration) in reshaping {
+        shape.apply(call, alteration)?;
+    }
+    let mut entry = shape.into_entry(call, loader).await?;
+    for (_, alteration) in rest {
+        entry = apply(call, entry, alteration).await?;
+    }
+    Ok(entry)
+}
+
+/// The columns that a table is to have, and how each row follows from the old one.
+struct Shape<'a> {
+    old: &'a Entry,
+    table: Table,
+    /// For each column, over the old row.
+    values: Vec<Expr>,
+    /// The old positions of the columns that are dropped.
+    dropped: Vec<usize>,
+    /// The same of those that get another type, or other values.
+    retyped: Vec<usize>,
+}
+
+impl Shape<'_> {
+    fn of(old: &Entry) -> Shape<'_> {
+        let values = (0..old.table.columns.len()).map(|position| old.table.column(position).into()).collect();
+        Shape { old, table: old.table.clone(), values, dropped: vec![], retyped: vec![] }
+    }
+
+    fn apply(&mut self, call: &Call, alteration: &Alteration) -> Result<()> {
+        match alteration {
+            Alteration::SetDefault { column, .. } => column_mut(&mut self.table, column)?.default = Value::Null,
+            Alteration::SetNotNull { column, .. } => column_mut(&mut self.table, column)?.not_null = false,
+            Alteration::DropColumn { column, if_exists: true } if !has(&self.table, &column.text) => {
+                call.notice(format!("column \"{}\" does not exist, skipping", column.text));
+            }
+            Alteration::DropColumn { column, .. } => {
+                let position = self.table.position(column)?;
+                self.table.columns.remove(position);
+                self.values.remove(position);
+                self.dropped.push(self.old.table.position(column)?);
+            }
+            Alteration::SetType { column, to, using } => self.retype(column, to, using.as_ref())?,
+            Alteration::AddColumn { column, if_not_exists } if has(&self.table, &column.name) => {
+                let error = existing_column(&column.name, &self.table);
+                if !if_not_exists {
+                    return Err(error);
+                }
+                call.notice(format!("{}, skipping", error.message));
+            }
+            Alteration::AddColumn { column, .. } => {
+                if column.not_null && column.default.is_null() && self.old.relations[0].statistics.rows > 0 {
+                    return Err(has_nulls(&column.name, &self.table));
+                }
+                self.table.add_column(column.clone())?;
+                self.values.push(Expr::Literal(column.default.clone(), column.ty));
+            }
+            _ => unreachable!("it belongs to the last pass"),
+        }
+        Ok(())
+    }
+
+    fn retype(&mut self, column: &Name, to: &TableColumn, using: Option<&Written>) -> Result<()> {
+        let old = &self.old.table;
+        let position = self.table.position(column)?;
+        let old_position = old.position(column)?;
+        if self.retyped.contains(&old_position) {
+            return Err(Error::new(
+                Code::UNSUPPORTED,
+                format!("cannot alter type of column \"{}\" twice", column.text),
+            ));
+        }
+        let before = &self.table.columns[position];
+        let mut new = TableColumn { not_null: before.not_null, ..to.clone() };
+        if !before.default.is_null() {
+            new.default = Written::column(column).assigned_to(&new, old)?.evaluate_row(&|_| before.default.clone())?;
+        }
+        self.values[position] = using.unwrap_or(&Written::column(column)).assigned_to(&new, old)?;
+        self.table.columns[position] = new;
+        self.retyped.push(old_position);
+        Ok(())
+    }
+
+    /// Rewrites the table if it has to.
+    async fn into_entry(self, call: &Call, loader: &Loader) -> Result<Entry> {
+        let Shape { old, table, values, dropped, retyped } = self;
+        if dropped.is_empty() && retyped.is_empty() {
+            return Ok(if table == old.table { old.clone() } else { old.altered(table) });
+        }
+        for position in dropped.iter().chain(&retyped) {
+            check_unused(call, old, *position).await?;
+        }
+        if table.columns.is_empty() {
+            return Err(Error::unsupported("a table without columns"));
+        }
+        let moved = |old: usize| old - dropped.iter().filter(|dropped| **dropped < old).count();
+        let mut partition_by = old.version().and_then(|version| version.partition_by.clone());
+        if let Some(key) = &mut partition_by {
+            key.replace(&mut |part| match part {
+                Expr::Column(old) => Some(Column { id: moved(old.id as usize) as u32, ..*old }.into()),
+                _ => None,
+            });
+        }
+        let distribution = match old.relations[0].statistics.distribution {
+            Distribution::Replicated => Distribution::Replicated,
+            Distribution::Sharded { key, .. } => {
+                let key = key.filter(|key| !dropped.contains(key)).map(moved);
+                Distribution::Sharded { key: key.filter(|key| !table.columns[*key].ty.is_float()), split: vec![] }
+            }
+        };
+        let new = load::refill(call, loader, old, &old.restructured(table, distribution, partition_by), values).await?;
+        call.transaction.follow_restructuring(old, &new).await?;
+        Ok(new)
+    }
+}
+
+/// Fails if a view or the partition key needs the column to stay as it is.
+async fn check_unused(call: &Call, entry: &Entry, position: usize) -> Result<()> {
+    let column = &entry.table.columns[position].name;
+    for view in call.transaction.views_over(&entry.table.name).await? {
+        let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
+        if inputs.any(|input| input.name == entry.table.name && position < input.columns.len()) {
+            let message = format!("view {} may depend on column \"{column}\"", view.table.name);
+            return Err(
+                Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")
+            );
+        }
+    }
+    let partition_by = entry.version().and_then(|version| version.partition_by.as_ref());
+    if partition_by.into_iter().flat_map(Expr::columns).any(|read| read.id as usize == position) {
+        return Err(Error::new(Code::new(b"42P16"), format!("column \"{column}\" is part of the partition key")));
+    }
+    Ok(())
+}
+
+/// One alteration of the last pass.
+async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Entry> {
     let mut table = entry.table.clone();
-    let has = |name: &str| entry.table.columns.iter().any(|column| column.name == name);
     match alteration {
         Alteration::Rename(to) => return definition::rename(call, entry, to).await,
         Alteration::Unenforced(constraint) => {
             definition::notice_unenforced(call, constraint);
             return Ok(entry);
         }
-        Alteration::AddColumn { column, if_not_exists: true } if has(&column.name) => {
-            call.notice(format!("{}, skipping", existing_column(&column.name, &table).message));
-            return Ok(entry);
-        }
-        Alteration::DropColumn { column, if_exists: true } if !has(&column.text) => {
-            call.notice(format!("column \"{}\" does not exist, skipping", column.text));
-            return Ok(entry);
-        }
-        Alteration::AddColumn { column: TableColumn { name, .. }, .. }
-        | Alteration::RenameColumn { to: Name { text: name, .. }, .. }
-            if has(name) =>
-        {
-            return Err(existing_column(name, &table));
-        }
-        Alteration::AddColumn { column, .. } => {
-            if column.not_null && column.default.is_null() && entry.relations[0].statistics.rows > 0 {
-                return Err(has_nulls(&column.name, &table));
-            }
-            table.add_column(column.clone())?;
-        }
+        Alteration::RenameColumn { to, .. } if has(&table, &to.text) => return Err(existing_column(&to.text, &table)),
         Alteration::RenameColumn { column, to } => column_mut(&mut table, column)?.name.clone_from(&to.text),
         Alteration::SetDefault { column, default } => {
             let column = column_mut(&mut table, column)?;
@@ -69,70 +220,15 @@ async fn apply(call: &Call, loader: &Loader, entry: Entry, alteration: &Alterati
             }
             column_mut(&mut table, column)?.not_null = *not_null;
         }
-        Alteration::DropColumn { column, .. } => return replace_column(call, loader, &entry, column, None).await,
-        Alteration::SetType { column, to, using } => {
-            let old = &table.columns[table.position(column)?];
-            let mut new = TableColumn { not_null: old.not_null, ..to.clone() };
-            if !old.default.is_null() {
-                new.default =
-                    Written::column(column).assigned_to(&new, &table)?.evaluate_row(&|_| old.default.clone())?;
-            }
-            let value = using.clone().unwrap_or_else(|| Written::column(column)).assigned_to(&new, &table)?;
-            return replace_column(call, loader, &entry, column, Some((new, value))).await;
+        Alteration::AddColumn { .. } | Alteration::DropColumn { .. } | Alteration::SetType { .. } => {
+            unreachable!("it belongs to an earlier pass")
         }
     }
     Ok(entry.altered(table))
 }
 
-/// Rewrites the table without a column, or with another one and its values in its place.
-async fn replace_column(
-    call: &Call,
-    loader: &Loader,
-    entry: &Entry,
-    column: &Name,
-    replacement: Option<(TableColumn, Expr)>,
-) -> Result<Entry> {
-    let position = entry.table.position(column)?;
-    for view in call.transaction.views_over(&entry.table.name).await? {
-        let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
-        if inputs.any(|input| input.name == entry.table.name && position < input.columns.len()) {
-            let message = format!("view {} may depend on column \"{}\"", view.table.name, column.text);
-            return Err(
-                Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")
-            );
-        }
-    }
-    let mut partition_by = entry.version().and_then(|version| version.partition_by.clone());
-    if partition_by.iter().flat_map(Expr::columns).any(|read| read.id as usize == position) {
-        return Err(Error::new(
-            Code::new(b"42P16"),
-            format!("column \"{}\" is part of the partition key", column.text),
-        ));
-    } else if replacement.is_none() && entry.table.columns.len() == 1 {
-        return Err(Error::unsupported("a table without columns"));
-    }
-    let can_stay_key = replacement.as_ref().is_some_and(|(column, _)| !column.ty.is_float());
-    let removed = usize::from(replacement.is_none());
-    let moved = |old: usize| if old > position { old - removed } else { old };
-
-    let mut table = entry.table.clone();
-    let mut values: Vec<Expr> = (0..table.columns.len()).map(|position| table.column(position).into()).collect();
-    let (new_column, new_value) = replacement.unzip();
-    table.columns.splice(position..=position, new_column);
-    values.splice(position..=position, new_value);
-    if let Some(key) = &mut partition_by {
-        key.replace(&mut |part| match part {
-            Expr::Column(old) => Some(Column { id: moved(old.id as usize) as u32, ..*old }.into()),
-            _ => None,
-        });
-    }
-    let distribution = match entry.relations[0].statistics.distribution {
-        Distribution::Replicated => Distribution::Replicated,
-        Distribution::Sharded { key, .. } => {
-            Distribution::Sharded { key: key.filter(|key| *key != position || can_stay_key).map(moved), split: vec![] }
-        }
-    };
-    load::refill(call, loader, entry, &entry.restructured(table, distribution, partition_by), values).await
+fn has(table: &Table, column: &str) -> bool {
+    table.columns.iter().any(|other| other.name == column)
 }
 
 fn column_mut<'a>(table: &'a mut Table, name: &Name) -> Result<&'a mut TableColumn> {

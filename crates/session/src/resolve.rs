@@ -59,6 +59,15 @@ impl Resolved<'_> {
 impl Resolver<'_> {
     /// The statement is inside `depth` others. One that stands in `FROM` got its schemas when its string was read.
     pub async fn resolve<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
+        let resolved = self.resolve_once(statement, depth).await;
+        // Which snapshot to take depends on the names, and those on the search path, so the path has to come first.
+        match self.transaction.has_outdated_search_path().await? {
+            true => Box::pin(self.resolve_once(statement, depth)).await,
+            false => resolved,
+        }
+    }
+
+    async fn resolve_once<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
         let qualified = Cow::Borrowed(statement);
         let mut resolved = Resolved { qualified, over_tables: None, steps: vec![], position: statement.position };
         let (path, scenario) = match reads_nothing_stored(statement) {

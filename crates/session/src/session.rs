@@ -9,8 +9,8 @@ use futures::FutureExt;
 use language::{Argument, Command, Field, Statement, Transaction as Control};
 use load::{Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
-use statement::{Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
-use tables::{CONFLICT, Kind, Temporary, Transaction};
+use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
+use tables::{CONFLICT, Kind, Named, Temporary, Transaction};
 
 use crate::access::Writes;
 use crate::dispatch::{describe, run};
@@ -28,9 +28,21 @@ pub struct Session {
     loads: Arc<Loads>,
     reruns: Arc<Reruns>,
     user: Arc<User>,
+    authority: Authority,
     state: State,
+    /// Set while a statement runs that was opened earlier.
+    moment: Option<Moment>,
+    named: Named,
+    /// Whether a block's writes have been committed, or a statement has run that commits its own.
+    has_committed: bool,
     temporary: Arc<Temporary>,
     canceller: Canceller,
+}
+
+/// What a session saw when a cursor was opened.
+pub struct Moment {
+    transaction: Arc<Transaction>,
+    settings: Arc<Settings>,
 }
 
 impl Session {
@@ -39,7 +51,11 @@ impl Session {
             dataflow,
             loads,
             reruns,
+            authority: Arc::new(move || futures::future::ok(user.role).boxed()),
             user: Arc::new(user),
+            moment: None,
+            named: Named::default(),
+            has_committed: false,
             state: State::default(),
             temporary: Arc::default(),
             canceller: Canceller::default(),
@@ -54,6 +70,60 @@ impl Session {
     pub fn set_rights(&mut self, role: Role, quotas: Quotas) {
         Arc::make_mut(&mut self.user).role = role;
         self.state.set_quotas(&quotas);
+    }
+
+    /// Gives it the means to check those rights again at each commit.
+    pub fn set_authority(&mut self, authority: Authority) {
+        self.authority = authority;
+    }
+
+    /// Has the statements from now on note there what they find, make or drop.
+    pub fn note_names_in(&mut self, named: Named) {
+        self.named = named;
+    }
+
+    /// Whether the cluster has collected the files of its temporary tables. It must then end, since they are to last as long.
+    pub async fn has_lost_temporary_tables(&self) -> bool {
+        self.temporary.is_lost().await
+    }
+
+    /// Whether anything that it wrote may have been committed.
+    pub fn has_committed(&self) -> bool {
+        self.has_committed
+    }
+
+    /// Whether its block has writes that are not committed.
+    pub fn has_changes(&self) -> bool {
+        self.state.has_changes()
+    }
+
+    /// Grows with each block and each savepoint.
+    pub fn clock(&self) -> u64 {
+        self.state.clock()
+    }
+
+    /// If blocks or savepoints have ended since the last call: the cursors that were opened at this [`Session::clock`] or
+    /// later have ended with them.
+    pub fn take_ended_from(&mut self) -> Option<u64> {
+        self.state.take_ended_from()
+    }
+
+    /// What a query that is to run later must see: what it would see now. Absent for any other statement.
+    pub async fn moment(&mut self, statement: &Statement) -> Result<Option<Moment>> {
+        self.admit(&statement.command)?;
+        let wanted = statement.relations();
+        if Writes::of(&statement.command) != Writes::Nothing || wanted.iter().all(|name| name.starts_with("whatif.")) {
+            return Ok(None);
+        }
+        self.begin_implicit_block();
+        let transaction = self.transaction();
+        transaction.open(&wanted).await?;
+        Ok(Some(Moment { transaction: Arc::new(transaction.frozen().await?), settings: self.state.settings().clone() }))
+    }
+
+    /// Has statements run as of a moment, or else as of now again.
+    pub fn look_from(&mut self, moment: Option<Moment>) {
+        self.moment = moment;
     }
 
     /// How long a statement may take, within the user's quota.
@@ -98,7 +168,7 @@ impl Session {
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
-        let settings = self.state.settings();
+        let settings = self.statement_settings();
         if let Command::Show(name) = &statement.command {
             return Ok(Description { parameters: vec![], fields: Some(self.show(name.as_deref())?.fields) });
         }
@@ -169,12 +239,14 @@ impl Session {
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             command => {
                 // With what `SET LOCAL` did in a block that ends here.
-                let settings = self.state.settings().clone();
+                let settings = self.statement_settings();
                 if Writes::of(command) == Writes::Alone {
                     self.end_implicit_block().await?;
                 }
                 let call = self.call(settings, arguments, notices);
-                return call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;
+                let outcome = call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;
+                self.has_committed |= outcome.is_ok() && call.is_autocommit && Writes::of(command) != Writes::Nothing;
+                return outcome;
             }
         };
         Ok(Outcome::Done(tag.into()))
@@ -211,12 +283,25 @@ impl Session {
 
     /// The schemas in which bare names are looked for. Some may not exist.
     pub fn search_path(&self) -> Vec<String> {
-        self.state.settings().search_path(&self.user.name)
+        self.statement_settings().search_path(&self.user.name)
+    }
+
+    /// Those that a statement runs with. The quotas are always today's.
+    fn statement_settings(&self) -> Arc<Settings> {
+        let Some(moment) = &self.moment else { return self.state.settings().clone() };
+        let mut settings = Settings::clone(&moment.settings);
+        settings.quotas = self.state.settings().quotas.clone();
+        Arc::new(settings)
     }
 
     /// Has the next statement be part of a block, which lasts until [`Session::end_implicit_block`] if there is none.
     pub fn begin_implicit_block(&mut self) {
         self.state.begin_implicit();
+    }
+
+    /// Whether there is a block, and no `BEGIN` opened it.
+    pub fn is_in_implicit_block(&self) -> bool {
+        self.state.is_implicit()
     }
 
     /// Commits the block, unless `BEGIN` opened it.
@@ -230,6 +315,8 @@ impl Session {
             let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
             let committed = call.interrupt.guard(load::commit(&call, &self.loader()).boxed()).await;
             committed.inspect_err(|_| self.state.roll_back())?;
+            call.interrupt.return_from_commit();
+            self.has_committed = true;
         }
         self.state.end();
         Ok(())
@@ -246,7 +333,10 @@ impl Session {
     /// The block's transaction, or else a new one.
     fn transaction(&self) -> Arc<Transaction> {
         let new = || Transaction::new(self.dataflow().cluster, &self.user.name, self.temporary.clone());
-        self.state.transaction(new).cloned().unwrap_or_else(|| Arc::new(new()))
+        let frozen = self.moment.as_ref().map(|moment| &moment.transaction);
+        let transaction = frozen.or_else(|| self.state.transaction(new)).cloned().unwrap_or_else(|| Arc::new(new()));
+        transaction.note_names_in(&self.named);
+        transaction
     }
 
     fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
@@ -255,6 +345,7 @@ impl Session {
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,
             user: self.user.clone(),
+            authority: self.authority.clone(),
             interrupt: Interrupt::new(&self.canceller, settings.statement_timeout()),
             settings,
             arguments: arguments.into(),
@@ -286,12 +377,9 @@ impl Session {
         if let Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) = command {
             return Ok(());
         }
+        self.check_not_failed()?;
         let writes = Writes::of(command);
         match self.block_status() {
-            BlockStatus::Failed => Err(Error::new(
-                Code::new(b"25P02"),
-                "current transaction is aborted, commands ignored until end of transaction block",
-            )),
             _ if writes != Writes::Nothing && self.state.settings().is_read_only() => {
                 Err(Error::new(Code::new(b"25006"), "cannot write in a read-only transaction"))
             }
@@ -302,6 +390,12 @@ impl Session {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Fails if an error has failed the block.
+    pub fn check_not_failed(&self) -> Result<()> {
+        let message = "current transaction is aborted, commands ignored until end of transaction block";
+        if self.block_status() == BlockStatus::Failed { Err(Error::new(Code::new(b"25P02"), message)) } else { Ok(()) }
     }
 
     fn show(&self, name: Option<&str>) -> Result<Rows> {

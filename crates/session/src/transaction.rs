@@ -1,7 +1,7 @@
 //! Transaction blocks: the statements that share one [`Transaction`], and the settings that are undone with it.
 //!
-//! A block is opened by `BEGIN`. As in PostgreSQL, several statements in one message are an *implicit* block, which ends
-//! with the message or at its first error.
+//! A block is opened by `BEGIN`. As in PostgreSQL, the statements of one message, or those before one `Sync`, are an
+//! *implicit* block, which ends with them or at its first error.
 
 use std::sync::{Arc, OnceLock};
 
@@ -33,6 +33,8 @@ struct Mark {
     name: Option<String>,
     layer: Layer,
     changes: Savepoint,
+    /// The state's clock just after it was made.
+    made_at: u64,
 }
 
 /// A session's settings and its block.
@@ -47,6 +49,10 @@ pub(crate) struct State {
     transaction: OnceLock<Arc<Transaction>>,
     is_implicit: bool,
     failed: bool,
+    /// Counts the marks that have been made.
+    clock: u64,
+    /// What was opened at this time or later has ended since, with its block or its savepoint.
+    ended_from: Option<u64>,
 }
 
 impl State {
@@ -60,6 +66,14 @@ impl State {
             true => BlockStatus::Failed,
             false => BlockStatus::Open,
         }
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    pub fn take_ended_from(&mut self) -> Option<u64> {
+        self.ended_from.take()
     }
 
     pub fn fail(&mut self) {
@@ -105,6 +119,7 @@ impl State {
         self.current.now = self.current.lasting.clone();
         self.marks.clear();
         self.transaction.take();
+        self.ended_from = Some(0);
         self.is_implicit = false;
     }
 
@@ -175,7 +190,8 @@ impl State {
 
     fn mark(&mut self, name: Option<String>) {
         let changes = self.transaction.get().map(|transaction| transaction.savepoint()).unwrap_or_default();
-        self.marks.push(Mark { name, layer: self.current.clone(), changes });
+        self.clock += 1;
+        self.marks.push(Mark { name, layer: self.current.clone(), changes, made_at: self.clock });
     }
 
     /// Gives the command tag. A `COMMIT` gets here once the writes are committed.
@@ -221,6 +237,7 @@ impl State {
     fn roll_back_to(&mut self, mark: usize) {
         self.marks.truncate(mark + 1);
         self.current = self.marks[mark].layer.clone();
+        self.ended_from = self.ended_from.into_iter().chain([self.marks[mark].made_at]).min();
         if let Some(transaction) = self.transaction.get() {
             transaction.roll_back_to(&self.marks[mark].changes);
         }

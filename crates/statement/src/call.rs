@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cluster::{Staged, Write};
 use dataflow::Dataflow;
-use exact::Result;
+use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate, Relations};
@@ -15,7 +15,7 @@ use tables::{Entry, Found, Kind, Transaction};
 use crate::reruns::Reruns;
 use crate::rows::Notices;
 use crate::settings::Settings;
-use crate::user::User;
+use crate::user::{Authority, Role, User};
 
 #[derive(Clone)]
 pub struct Call {
@@ -24,7 +24,9 @@ pub struct Call {
     pub transaction: Arc<Transaction>,
     /// Whether the transaction is this statement's alone, and ends with it.
     pub is_autocommit: bool,
+    /// As of the statement's start.
     pub user: Arc<User>,
+    pub authority: Authority,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
     /// Where a sweep or a search has got to.
@@ -45,8 +47,20 @@ impl Call {
         (self.notices)(message.into());
     }
 
+    /// To be called just before a commit: fails unless the user still has the rights that its changes were made with.
+    pub async fn check_rights_again(&self) -> Result<()> {
+        // Only an administrator's block has anything to commit to the cluster, whatever the user is by its last statement.
+        let needs_administrator = self.user.role == Role::Administrator || !self.is_autocommit;
+        if (self.authority)().await? != Role::Administrator && needs_administrator {
+            let message = "the transaction wrote as an administrator, which its user no longer is";
+            return Err(Error::new(Code::NOT_PERMITTED, message).with_hint("Nothing was changed."));
+        }
+        Ok(())
+    }
+
     /// Registers a write that is no part of the transaction. It fails if it is dropped.
     pub async fn begin(&self, kind: Kind, name: &str) -> Result<Write> {
+        self.transaction.note_named(name);
         tables::begin(&self.dataflow.cluster, kind, name, &self.user.name).await
     }
 
@@ -63,6 +77,10 @@ impl Call {
             may_replace(current)?;
             self.interrupt.pass_point_of_no_return()
         };
+        if let Err(error) = self.check_rights_again().await {
+            write.fail(&error.message).await;
+            return Err(error);
+        }
         tables::publish(write, entry, staged, tables, let_through).await
     }
 }

@@ -1,6 +1,9 @@
 //! Who sends a statement, and what they may do.
 
+use std::sync::Arc;
+
 use exact::{Code, Error, Result};
+use futures::future::BoxFuture;
 use tables::{Entry, Kind};
 
 /// Someone who has signed in.
@@ -18,6 +21,9 @@ pub enum Role {
     /// May also create, load and drop tables, and replace or drop any capture.
     Administrator,
 }
+
+/// Tells the role that a session's user has at this moment. It fails if the user has been dropped.
+pub type Authority = Arc<dyn Fn() -> BoxFuture<'static, Result<Role>> + Send + Sync>;
 
 impl User {
     /// Whether they may drop or replace the entry as a `kind`.

@@ -9,8 +9,10 @@
 //! | **we rewrote** | ours | ours, and their new rows | `40001` |
 //!
 //! That is snapshot isolation with a table as the unit of conflict, except that appends commute with everything but a
-//! change of columns. Any other name must still stand for what it stood for. A serializable transaction also needs
-//! whatever it read to be unchanged, so that it could as well have run at the instant of its commit.
+//! change of columns. To drop or rename a table conflicts with any write to it, since the transaction may have copied
+//! the base to take its place. Any other name must still stand for what it stood for, and `dependencies` has what must
+//! hold between names. A serializable transaction also needs whatever it read to be unchanged, so that it could as well
+//! have run at the instant of its commit.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -19,6 +21,7 @@ use cluster::{Change, Decision, Names, WriteId};
 use exact::{Error, Result};
 use language::{Kind, is_temporary};
 
+use crate::dependencies::Dependencies;
 use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
@@ -33,6 +36,12 @@ pub trait Committing: Sync {
     /// Whether what the transaction read must be unchanged too.
     fn is_serializable(&self) -> bool;
 
+    /// Whether the transaction is one statement, which its client cannot have based on the snapshot.
+    fn is_autocommit(&self) -> bool;
+
+    /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
+    async fn check_rights(&self) -> Result<()>;
+
     /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
     async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
 
@@ -45,14 +54,13 @@ impl Transaction {
     pub async fn commit(&self, statement: &dyn Committing) -> Result<Vec<String>> {
         let mut state = std::mem::take(&mut *self.state.lock());
         let temporary = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
-        state.read.retain(|name| !is_temporary(name));
         let written = self.commit_to_cluster(state, statement).await?;
         self.temporary.apply(temporary).await;
         Ok(written)
     }
 
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
-        let State { changes, mut staged, read } = state;
+        let State { changes, mut staged } = state;
         let Some(first) = changes.keys().next() else { return Ok(vec![]) };
         let base = &self.snapshot().await?;
         let write = match self.write.take().await {
@@ -63,7 +71,8 @@ impl Transaction {
         let listed: HashSet<_> = relations.flat_map(|relation| relation.files()).map(|file| file.segment).collect();
         staged.retain(|staged| listed.contains(&staged.segment()));
 
-        let read = if statement.is_serializable() { read } else { BTreeSet::new() };
+        let mut read = std::mem::take(&mut *self.read.lock());
+        read.retain(|name| statement.is_serializable() && !is_temporary(name));
         let id = write.id();
         let decide = async |now: Names| {
             let merge =
@@ -90,6 +99,8 @@ impl Merge<'_> {
             self.check_unchanged(name).await?;
             self.decision.changes.insert(name.clone(), Change::Keep);
         }
+        let relied_on = Dependencies { base: self.base, now: self.now, changes: self.changes }.check().await?;
+        self.decision.changes.extend(relied_on.into_iter().map(|name| (name, Change::Keep)));
         // The tables that had the changed names. One may have moved to another of them.
         let mut tables = vec![];
         for name in self.changes.keys() {
@@ -103,6 +114,9 @@ impl Merge<'_> {
                     None => ours.manifest([])?,
                     Some(place) => {
                         let (base, theirs) = tables.swap_remove(place);
+                        if *name != base.entry.table.name {
+                            self.check_unwritten(&base.entry, &theirs.entry)?;
+                        }
                         if ours.table_version().purged_in > base.entry.table_version().number {
                             self.remove_pins_of(ours);
                         }
@@ -112,10 +126,22 @@ impl Merge<'_> {
             };
             self.decision.changes.insert(name.clone(), change);
         }
-        for (dropped, _) in tables {
+        for (dropped, theirs) in tables {
+            self.check_unwritten(&dropped.entry, &theirs.entry)?;
             self.remove_pins_of(&dropped.entry);
         }
+        self.statement.check_rights().await?;
         self.statement.pass_point_of_no_return().map(|()| self.decision)
+    }
+
+    /// For a table that is to lose its name. A statement by itself could as well have come after the others' writes.
+    fn check_unwritten(&self, base: &Entry, theirs: &Entry) -> Result<()> {
+        let is_written = theirs.table_version().number != base.table_version().number;
+        if is_written && !self.statement.is_autocommit() {
+            Err(conflict(&base.table.name, "written to"))
+        } else {
+            Ok(())
+        }
     }
 
     fn remove_pins_of(&mut self, table: &Entry) {
@@ -193,7 +219,7 @@ fn table_id(entry: &Entry) -> Option<TableId> {
     entry.version().map(|version| version.table)
 }
 
-fn conflict(name: &str, how: &str) -> Error {
+pub(crate) fn conflict(name: &str, how: &str) -> Error {
     Error::new(CONFLICT, format!("could not serialize access: \"{name}\" was {how} by another transaction"))
         .with_hint("Nothing was changed. It is safe to try again.")
 }

@@ -122,6 +122,11 @@ impl Entry {
         if let Body::View(view) = &self.body { Some(view) } else { None }
     }
 
+    /// Whether it is a view that names this relation.
+    pub(crate) fn reads(&self, name: &str) -> bool {
+        self.view().is_some_and(|view| view.inputs.iter().any(|input| input.name == name))
+    }
+
     /// A named scenario's statements, as written.
     pub fn scenario_text(&self) -> Option<&str> {
         if let Body::Scenario(text) = &self.body { Some(text) } else { None }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use cluster::{Change, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
 
+use crate::dependencies::room_for;
 use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
 use crate::records::{Origin, PinnedTable, TableId};
@@ -45,6 +46,7 @@ impl Transaction {
         let table =
             tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
         let capture = &capture.table.name;
+        self.note_named(&table.name);
         Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await?.ok_or_else(|| {
             let message = format!("the version of \"{}\" that capture \"{capture}\" was made from is gone", table.name);
             Error::new(Code::UNDECLARED, message).with_hint(
@@ -106,6 +108,9 @@ pub async fn publish(
         let current = Found::among(&names, name).await?;
         let mut decision = Decision::of(name, entry.manifest(tables.iter().chain(&current))?);
         decision.changes.extend(pins_of_capture(&names, name).map(|pin| (pin, Change::Remove)));
+        if current.is_none() {
+            decision.changes.extend(room_for(entry, &names, |_| false).await?.map(|other| (other, Change::Keep)));
+        }
         for table in tables {
             let id = table.entry.table_version().table;
             if let Some(now) = find_table(&names, &table.entry.table.name, id).await? {

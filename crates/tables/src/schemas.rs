@@ -69,11 +69,21 @@ impl Transaction {
         }
         let committed = match self.has_snapshot() {
             true => self.snapshot().await?,
-            false => self.cluster.names(|_| false).await.map_err(from_cluster)?,
+            false => {
+                let names = self.cluster.names(|_| false).await.map_err(from_cluster)?;
+                self.foreseen.lock().insert(names).clone()
+            }
         };
         let path = SearchPath { schemas: vec![], committed, own };
         schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));
         Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
+    }
+
+    /// Whether the last search path was made before the snapshot was taken, and from other names than that has.
+    pub async fn has_outdated_search_path(&self) -> Result<bool> {
+        let foreseen = self.foreseen.lock().take().filter(|_| self.has_snapshot());
+        let Some(foreseen) = foreseen else { return Ok(false) };
+        Ok(!self.snapshot().await?.has_names_of(&foreseen))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Their entries stay in the memory of the session's node. Their files are staged like any others, under a write that is
 //! never committed, so the cluster keeps them for as long as that write runs, and collects them when it ends or its node
-//! dies.
+//! dies. A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +22,11 @@ pub struct Temporary {
 }
 
 impl Temporary {
+    /// Whether the cluster has given its files up, as far as this node knows.
+    pub async fn is_lost(&self) -> bool {
+        self.write.0.lock().await.as_ref().is_some_and(Write::is_lost)
+    }
+
     /// Makes a transaction's changes. Space is given back only when nothing is left.
     pub(crate) async fn apply(&self, changes: BTreeMap<String, Option<Arc<Entry>>>) {
         let is_empty = {

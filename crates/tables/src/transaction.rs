@@ -12,7 +12,7 @@ use cluster::{Cluster, Names, Staged, WriteId};
 use exact::Result;
 use futures::TryFutureExt;
 use futures::future::join_all;
-use language::is_temporary;
+use language::{Kind, is_temporary};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -34,15 +34,22 @@ pub struct Transaction {
     pub(crate) write: LazyWrite,
     pub(crate) temporary: Arc<Temporary>,
     pub(crate) state: Mutex<State>,
+    /// The names on whose rows or text its outcome depends.
+    pub(crate) read: Arc<Mutex<BTreeSet<String>>>,
+    /// Those of the statement that is running.
+    named: Mutex<Named>,
+    /// What a search path was made from, before there was a snapshot.
+    pub(crate) foreseen: Mutex<Option<Names>>,
 }
+
+/// The whole names of all that a statement has found, made or dropped, for the audit log. Its clones are the same set.
+pub type Named = Arc<Mutex<BTreeSet<String>>>;
 
 #[derive(Default)]
 pub(crate) struct State {
     pub changes: Changes,
     /// Some may belong to no entry any more.
     pub staged: Vec<Staged>,
-    /// The names whose rows were read.
-    pub read: BTreeSet<String>,
 }
 
 /// The changes that a transaction had made at some time.
@@ -60,7 +67,28 @@ impl Transaction {
             write: LazyWrite::default(),
             temporary,
             state: Mutex::default(),
+            read: Arc::default(),
+            named: Mutex::default(),
+            foreseen: Mutex::default(),
         }
+    }
+
+    /// One for reading, that goes on seeing what this one sees now. What it reads counts as read by this one.
+    pub async fn frozen(&self) -> Result<Transaction> {
+        let snapshot = OnceCell::from(Mutex::new(self.snapshot().await?));
+        let state = Mutex::new(State { changes: self.state.lock().changes.clone(), staged: vec![] });
+        let new = Transaction::new(self.cluster.clone(), &self.user, self.temporary.clone());
+        Ok(Transaction { began_at: self.began_at, snapshot, state, read: self.read.clone(), ..new })
+    }
+
+    /// Has it note there what is named from now on.
+    pub fn note_names_in(&self, named: &Named) {
+        *self.named.lock() = named.clone();
+    }
+
+    /// For a name that the statement uses without finding, putting or removing it.
+    pub fn note_named(&self, name: &str) {
+        self.named.lock().lock().insert(name.to_owned());
     }
 
     /// One that is only for looking at what is committed now.
@@ -112,6 +140,14 @@ impl Transaction {
 
     /// What a name stands for.
     pub async fn find(&self, name: &str) -> Result<Option<Found>> {
+        let found = self.look_up(name).await?;
+        if found.as_ref().is_some_and(|found| found.entry.kind() != Kind::Schema) {
+            self.note_named(name);
+        }
+        Ok(found)
+    }
+
+    async fn look_up(&self, name: &str) -> Result<Option<Found>> {
         if let Some(changed) = self.state.lock().changes.get(name) {
             return Ok(changed.clone().map(|entry| Found { entry, snapshot: None }));
         }
@@ -126,9 +162,9 @@ impl Transaction {
         if is_pin(name) { Ok(None) } else { Found::among(&self.snapshot().await?, name).await }
     }
 
-    /// Notes that the transaction's outcome depends on the rows that a name stands for.
+    /// Notes that the transaction's outcome depends on the rows or the text that a name stands for.
     pub fn note_read(&self, name: &str) {
-        self.state.lock().read.insert(name.to_owned());
+        self.read.lock().insert(name.to_owned());
     }
 
     /// Every entry, by name, but for those that are [`unreadable`](crate::unreadable).
@@ -137,7 +173,7 @@ impl Transaction {
         names.extend(self.temporary.entries.lock().keys().cloned());
         names.extend(self.state.lock().changes.keys().cloned());
         let mut entries = vec![];
-        for found in join_all(names.iter().map(|name| self.find(name))).await {
+        for found in join_all(names.iter().map(|name| self.look_up(name))).await {
             match found {
                 Err(error) if error.code == UNREADABLE => {}
                 found => entries.extend(found?.map(|found| found.entry)),
@@ -162,6 +198,7 @@ impl Transaction {
 
     /// Gives the entry its name. `staged` are the files that it is the first to list.
     pub fn put(&self, entry: Entry, staged: Vec<Staged>) {
+        self.note_named(&entry.table.name);
         let mut state = self.state.lock();
         state.staged.extend(staged);
         state.changes.insert(entry.table.name.clone(), Some(Arc::new(entry)));
@@ -171,6 +208,7 @@ impl Transaction {
     /// have died before telling every node.
     pub fn remove(&self, name: &str) {
         if !is_pin(name) {
+            self.note_named(name);
             self.state.lock().changes.insert(name.to_owned(), None);
         }
     }

@@ -75,7 +75,10 @@ impl Transaction {
                     format!("view \"{name}\" reads itself, or too many views"),
                 ));
             }
-            Some(view) => format!("({})", self.write_out(&view.query, Some(&view.inputs), depth + 1).await?.text),
+            Some(view) => {
+                self.note_read(name);
+                format!("({})", self.write_out(&view.query, Some(&view.inputs), depth + 1).await?.text)
+            }
             None if name.contains('.') => quote_relation(name),
             // With its schema, so that no WITH around the view can take the name for its own.
             None => format!("public.{}", quote(name)),
@@ -104,23 +107,38 @@ impl Transaction {
     /// The views that name this relation.
     pub async fn views_over(&self, name: &str) -> Result<Vec<Arc<Entry>>> {
         let mut entries = self.entries().await?;
-        entries.retain(|entry| entry.view().is_some_and(|view| view.inputs.iter().any(|input| input.name == name)));
+        entries.retain(|entry| entry.reads(name));
         Ok(entries)
     }
 
     /// Has the views that read a relation find it by its new name.
     pub async fn follow_rename(&self, old: &str, new: &str) -> Result<()> {
-        for entry in self.views_over(old).await? {
+        self.update_inputs(old, |input| input.name = new.to_owned()).await
+    }
+
+    /// Has the views go on reading a table that was restructured only past the columns that they know.
+    pub async fn follow_restructuring(&self, old: &Entry, new: &Entry) -> Result<()> {
+        let follow = |input: &mut ViewInput| {
+            // One that has outlived its table must not come back to life over another.
+            if input.structure == structure(old) {
+                input.structure = structure(new);
+            }
+        };
+        self.update_inputs(&new.table.name, follow).await
+    }
+
+    async fn update_inputs(&self, name: &str, update: impl Fn(&mut ViewInput)) -> Result<()> {
+        for entry in self.views_over(name).await? {
             let mut entry = Entry::clone(&entry);
             let Body::View(view) = &mut entry.body else { unreachable!("it is a view") };
-            view.inputs.iter_mut().filter(|input| input.name == old).for_each(|input| input.name = new.to_owned());
+            view.inputs.iter_mut().filter(|input| input.name == name).for_each(&update);
             self.put(entry, vec![]);
         }
         Ok(())
     }
 }
 
-fn structure(entry: &Entry) -> Option<(TableId, u64)> {
+pub(crate) fn structure(entry: &Entry) -> Option<(TableId, u64)> {
     entry.version().map(|version| (version.table, version.restructured_in))
 }
 

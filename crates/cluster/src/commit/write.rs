@@ -42,6 +42,13 @@ impl Write {
         self.committer.catalog.running_writes.lock().insert(self.key.clone(), progress);
     }
 
+    /// Whether this node has learnt that the controller gave the write up, so that its segments are garbage. No I/O.
+    pub fn is_lost(&self) -> bool {
+        let view = self.committer.catalog.view();
+        let is_running = view.state.writes.get(&self.key).is_some_and(|it| it.record.state == WriteState::Running);
+        view.revision >= self.id.0 && !is_running
+    }
+
     /// Gives the write up, and lists it as failed for this reason.
     pub async fn fail(self, reason: &str) {
         self.tidy(&self.fence(reason)).await;

@@ -79,6 +79,16 @@ impl Names {
         self.binding(name).is_some()
     }
 
+    /// Whether a name stands for the same manifest in both, or for none. No I/O.
+    pub fn agrees_on(&self, name: &str, other: &Names) -> bool {
+        self.binding(name).map(|binding| &binding.value) == other.binding(name).map(|binding| &binding.value)
+    }
+
+    /// Whether both have the same names, whatever those stand for.
+    pub fn has_names_of(&self, other: &Names) -> bool {
+        Arc::ptr_eq(&self.keys.bindings, &other.keys.bindings) || self.starting_with("").eq(other.starting_with(""))
+    }
+
     /// The names that start with a prefix, in order.
     pub fn starting_with(&self, prefix: &str) -> impl Iterator<Item = &str> + use<'_> {
         let first = record::name_key(prefix);

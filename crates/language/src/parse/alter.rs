@@ -63,7 +63,10 @@ impl Reader<'_> {
             let if_not_exists = self.words(&["if", "not", "exists"]);
             let mut added = Table { name: String::new(), columns: vec![] };
             self.table_column(&mut added, &mut constraints)?;
-            alterations.push(Alteration::AddColumn { column: added.columns.remove(0), if_not_exists });
+            let mut column = added.columns.remove(0);
+            // Its constraints come with it, or not at all.
+            column.not_null |= !std::mem::take(&mut constraints.primary_key).is_empty();
+            alterations.push(Alteration::AddColumn { column, if_not_exists });
         }
         let keys = constraints.primary_key.into_iter();
         alterations.extend(keys.map(|column| Alteration::SetNotNull { column, not_null: true }));

@@ -47,6 +47,12 @@ pub(crate) fn steps(text: &str) -> Result<Vec<Step>> {
     with_reader(text, |reader| reader.lines(Reader::step))
 }
 
+/// What follows a statement's `WHAT IF (…)`, and how many characters come before that.
+pub(crate) fn after_what_if(statement: &str) -> Result<(String, u32)> {
+    let skipped = with_reader(statement, |reader| reader.what_if().map(|_| reader.position() - 1))?;
+    Ok((statement.chars().skip(skipped as usize).collect(), skipped))
+}
+
 /// The condition in a line of `ALLOW`, as written.
 pub(crate) fn scope_text(line: &str) -> Option<String> {
     let tokens = tokenize(line).ok()?;

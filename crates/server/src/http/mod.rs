@@ -23,7 +23,7 @@ use tower::Layer;
 
 use crate::access::Stream;
 use crate::conversation::HangUpTest;
-use crate::limits::SIGN_IN_TIMEOUT;
+use crate::limits::{HTTP_HEAD_BYTES_MAX, SIGN_IN_TIMEOUT};
 use crate::lobby::Ticket;
 use crate::server::{Arrival, Server};
 
@@ -57,7 +57,7 @@ async fn answer_all(server: Arc<Server>, routes: Router, stream: TcpStream, clie
     };
     let service = TowerToHyperService::new(Extension(ConnectInfo(client)).layer(Extension(ticket).layer(routes)));
     let mut builder = Builder::new(TokioExecutor::new()).http1_only();
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(SIGN_IN_TIMEOUT);
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(SIGN_IN_TIMEOUT).max_buf_size(HTTP_HEAD_BYTES_MAX);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
     let served = tokio::select! {
         served = connection.as_mut() => served,
@@ -72,25 +72,34 @@ async fn answer_all(server: Arc<Server>, routes: Router, stream: TcpStream, clie
 }
 
 /// An error as a response.
-struct Refusal(Error);
+struct Refusal {
+    error: Error,
+    /// Whether statements before the one that failed have taken effect.
+    has_committed: bool,
+}
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Refusal {
-        Refusal(error)
+        Refusal { error, has_committed: false }
     }
 }
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let Error { code, message, hint, position } = self.0;
+        let Error { code, message, hint, position } = self.error;
         let status = match code.as_str() {
+            // Any other status says that nothing happened, and proxies send a request again after 503.
+            _ if self.has_committed => StatusCode::INTERNAL_SERVER_ERROR,
             "28000" | "28P01" => StatusCode::UNAUTHORIZED,
             "42501" => StatusCode::FORBIDDEN,
             "WI002" | "53000" | "53300" | "40001" => StatusCode::SERVICE_UNAVAILABLE,
-            "XX000" | "58030" | "40003" => StatusCode::INTERNAL_SERVER_ERROR,
+            "XX000" | "XX001" | "58030" | "53100" | "53200" | "40003" | "WI004" => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         };
-        let error = json!({ "code": code.as_str(), "message": message, "hint": hint, "position": position });
+        let mut error = json!({ "code": code.as_str(), "message": message, "hint": hint, "position": position });
+        if self.has_committed {
+            error["committed_in_part"] = true.into();
+        }
         (status, Json(json!({ "error": error }))).into_response()
     }
 }

@@ -12,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::{Extension, Json};
 use exact::{Code, Error, Result};
 use futures::TryStreamExt;
-use language::{Argument, Command, Statement};
+use language::{Argument, Statement};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use session::{Notices, Outcome, Rows};
@@ -84,29 +84,49 @@ pub async fn run(
     let started = Instant::now();
     let heard = Arc::new(Mutex::new(vec![]));
     let notices = collect_into(heard.clone());
+    let results = run_all(&mut conversation, &request.sql, &arguments, request.with_baseline, &notices).await;
+    let results = results.map_err(|error| Refusal { error, has_committed: conversation.has_committed() })?;
+    let notices = std::mem::take(&mut *heard.lock());
+    Ok(Json(Response { user: name, results, notices, elapsed_us: started.elapsed().as_micros() as u64 }))
+}
+
+/// As the statements of one message, they are one transaction. So a scenario and its baseline read one snapshot.
+async fn run_all(
+    conversation: &mut Conversation,
+    sql: &str,
+    arguments: &[Argument],
+    with_baseline: bool,
+    notices: &Notices,
+) -> Result<Vec<Answer>> {
     let mut results = vec![];
     let mut bytes = 0;
     let mut baseline_bytes = 0;
-    let parsed = conversation.parse(&request.sql).await?;
+    let parsed = conversation.parse(sql).await?;
     for statement in &parsed.statements {
-        let mut answer = audited(&mut conversation, statement, &arguments, &notices, &mut bytes).await?;
-        if request.with_baseline
-            && let Some((scenario, query)) = split_off_scenario(statement)
-        {
-            answer.scenario = Some(scenario);
-            match audited(&mut conversation, &query, &arguments, &notices, &mut baseline_bytes).await {
+        let baseline = if with_baseline { statement.without_scenario()? } else { None };
+        if parsed.statements.len() > 1 || baseline.is_some() {
+            conversation.session.begin_implicit_block();
+        }
+        let mut answer = audited(conversation, statement, arguments, notices, &mut bytes).await?;
+        if let (Some(query), Some(Some(what_if))) = (baseline, statement.command.what_if()) {
+            answer.scenario = Some(what_if.texts().map(str::to_owned).collect());
+            match audited(conversation, &query, arguments, notices, &mut baseline_bytes).await {
                 Ok(baseline) => answer.baseline = Some(Box::new(baseline)),
                 // A scenario may be just what mends a query, as by taking a zero from under a division.
                 Err(error) if error.code.is_about_data() => {
                     notices(format!("there is no baseline to compare with: {}", error.message));
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
         results.push(answer);
     }
-    let notices = std::mem::take(&mut *heard.lock());
-    Ok(Json(Response { user: name, results, notices, elapsed_us: started.elapsed().as_micros() as u64 }))
+    conversation.end_implicit_block().await?;
+    if conversation.session.has_changes() {
+        let error = Error::new(Code::IN_TRANSACTION, "the request ends inside a transaction, which is rolled back");
+        return Err(error.with_hint("Each request is a session of its own. End it with COMMIT."));
+    }
+    Ok(results)
 }
 
 async fn read(headers: &HeaderMap, body: Body, bytes_max: usize) -> Result<Request> {
@@ -126,16 +146,6 @@ fn collect_into(heard: Arc<Mutex<Vec<String>>>) -> Notices {
         heard.truncate(NOTICES_QUEUED_MAX - 1);
         heard.push(notice);
     })
-}
-
-/// For `WHAT IF (…) SELECT`, the scenario's statements and the query alone.
-fn split_off_scenario(statement: &Statement) -> Option<(Vec<String>, Statement)> {
-    let Command::Select { explain: false, what_if: Some(what_if), select } = &statement.command else {
-        return None;
-    };
-    let command = Command::Select { explain: false, what_if: None, select: select.clone() };
-    let text = format!("/* without its scenario */ {}", statement.text);
-    Some((what_if.texts().map(str::to_owned).collect(), Statement { command, text, ..statement.clone() }))
 }
 
 async fn audited(

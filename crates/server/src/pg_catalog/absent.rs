@@ -125,6 +125,7 @@ fn is_empty(table: &TableFactor) -> bool {
     }
 }
 
-fn last_part(name: &ObjectName) -> String {
-    name.0.last().map(|part| part.to_string().to_lowercase()).unwrap_or_default()
+/// Without its schema, its quotes and its case.
+pub fn last_part(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(|part| part.value.to_lowercase()).unwrap_or_default()
 }

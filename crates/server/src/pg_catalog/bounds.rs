@@ -35,12 +35,12 @@ const OPERATORS_MAX: usize = 5000;
 /// The function that gives back its argument, unless that is too long.
 const CHECKED: &str = "checked";
 
-/// Fails if planning the query any further could take long. `sql` has its parameters filled in.
-pub fn check_size(sql: &str, plan: &LogicalPlan) -> Result<()> {
+/// Fails if planning the query any further could take long.
+pub fn check_size(plan: &LogicalPlan) -> Result<()> {
     let mut operators = 0;
     let count = |_: &LogicalPlan| {
         operators += 1;
-        if operators > OPERATORS_MAX || sql.len() > VALUE_BYTES_MAX {
+        if operators > OPERATORS_MAX {
             return resources_err!("it is too large");
         }
         Ok(TreeNodeRecursion::Continue)
@@ -116,7 +116,8 @@ fn longest_bytes_of(value: &ColumnarValue) -> Result<usize> {
     Ok(longest_bytes(&value.to_array(1)?))
 }
 
-fn check_length(bytes: usize) -> Result<()> {
+/// Fails if a value of this size is too long.
+pub fn check_length(bytes: usize) -> Result<()> {
     governor::checkpoint();
     if bytes > VALUE_BYTES_MAX {
         return resources_err!("a value is longer than {} KiB", VALUE_BYTES_MAX >> 10);
@@ -161,6 +162,7 @@ impl ScalarUDFImpl for GuardedFunction {
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        governor::checkpoint();
         self.0.return_field_from_args(args)
     }
 

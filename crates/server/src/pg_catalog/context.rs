@@ -14,6 +14,7 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
+use datafusion::sql::parser::Statement;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
@@ -135,15 +136,14 @@ impl Context {
             .with_default_catalog_and_schema(DATABASE, "public")
             .with_target_partitions(1)
             .with_batch_size(bounds::BATCH_ROWS)
-            .set_bool("datafusion.execution.enable_recursive_ctes", false);
+            .set_bool("datafusion.execution.enable_recursive_ctes", false)
+            // It takes room for as many groups as a LIMIT allows, at the start.
+            .set_bool("datafusion.optimizer.enable_topk_aggregation", false);
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_limit(MEMORY_BYTES_MAX, 1.0)
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
         let session = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
         setup_pg_catalog(&session, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
-        for name in functions::UNBOUNDED {
-            session.deregister_udf(name);
-        }
         bounds::guard_functions(&session);
         let catalog = session.catalog(DATABASE).expect("it is the default catalog");
         let library = catalog.schema("pg_catalog").expect("it was just set up");
@@ -195,8 +195,7 @@ impl Context {
     async fn derive(&self, contents: &Contents) -> Result<()> {
         let declared = declared(contents);
         for (name, sql) in DERIVED {
-            let (schema, batches) =
-                collect(self.plan_sql(&format!("{declared} {sql}"), Dialect::Generic).await?).await?;
+            let (schema, batches) = collect(self.plan_sql(&format!("{declared} {sql}")).await?).await?;
             self.replace_table(name, schema, batches)?;
         }
         Ok(())
@@ -223,7 +222,7 @@ impl Context {
     }
 
     async fn pairs(&self, sql: &str) -> Result<HashMap<String, String>> {
-        let (_, batches) = collect(self.plan_sql(sql, Dialect::Generic).await?).await?;
+        let (_, batches) = collect(self.plan_sql(sql).await?).await?;
         let column = |batch: &RecordBatch, index| texts(batch.column(index)).into_iter().flatten().flatten();
         Ok(batches.iter().flat_map(|batch| column(batch, 0).zip(column(batch, 1))).collect())
     }
@@ -237,15 +236,15 @@ impl Context {
         }
         let activity = sessions::view(query)?;
         self.replace_table(&format!("pg_catalog.{}", sessions::VIEW), activity.schema(), vec![activity])?;
-        let sql = rewrite(&self.parser, &query.text, &query.arguments)?;
-        let planned = self.plan_sql(&sql, Dialect::PostgreSQL).await?;
-        bounds::check_size(&sql, planned.logical_plan())?;
-        Ok(planned)
+        let state = self.session.state();
+        let plan = state.statement_to_plan(Statement::Statement(Box::new(rewrite(&self.parser, query)?))).await?;
+        bounds::check_size(&plan)?;
+        Ok(DataFrame::new(state, plan))
     }
 
-    async fn plan_sql(&self, sql: &str, dialect: Dialect) -> Result<DataFrame> {
+    async fn plan_sql(&self, sql: &str) -> Result<DataFrame> {
         let state = self.session.state();
-        let plan = state.statement_to_plan(state.sql_to_statement(sql, &dialect)?).await?;
+        let plan = state.statement_to_plan(state.sql_to_statement(sql, &Dialect::Generic)?).await?;
         Ok(DataFrame::new(state, plan))
     }
 }

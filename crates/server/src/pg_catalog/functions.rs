@@ -15,9 +15,6 @@ use super::Query;
 use super::context::Identities;
 use super::results::texts;
 
-/// DataFusion's functions whose results can be of any size, and for which clients have no use here.
-pub const UNBOUNDED: [&str; 7] = ["array_repeat", "array_resize", "generate_series", "lpad", "range", "repeat", "rpad"];
-
 /// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
     let settings = query.settings.iter().map(|(name, value)| (name.to_lowercase(), value.clone()));

@@ -5,7 +5,7 @@
 //! names and types of tables and captures but never their rows, so no answer about data can come from it.
 //!
 //! It is made on first use. A query changes nothing in it that the next does not set anew, so a panic in those libraries
-//! costs the query and not the node. They know nothing of our limits, which `bounds` adds.
+//! costs the query and not the node. They know nothing of our limits, which `vetting` and `bounds` add.
 
 mod absent;
 mod bounds;
@@ -14,6 +14,7 @@ mod functions;
 mod results;
 mod rewrite;
 mod sessions;
+mod vetting;
 
 use std::future::poll_fn;
 use std::time::Duration;
@@ -23,6 +24,9 @@ use exact::{Error, Result};
 use language::{Argument, Command, Statement};
 use scheduler::Queue;
 use session::{Listed, Rows, User};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
 use self::context::Context;
 use self::sessions::Signals;
@@ -38,25 +42,19 @@ const QUERY_BYTES_MAX: usize = 32 << 10;
 /// Whatever the session's `statement_timeout` is.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Functions that tell about the session, besides those whose names begin with `pg_`.
-const SESSION_FUNCTIONS: [&str; 8] = [
-    "current_catalog",
-    "current_database",
-    "current_schema",
-    "current_schemas",
-    "current_setting",
-    "current_user",
-    "session_user",
-    "version",
-];
+/// The server's functions that are called without parentheses.
+const KEYWORD_FUNCTIONS: [&str; 4] = ["current_catalog", "current_schema", "current_user", "session_user"];
+/// The others, besides those whose names begin with `pg_` or `has_`.
+const FUNCTIONS: &str = "col_description current_database current_schemas current_setting format_type obj_description \
+    shobj_description to_regtype version";
 
 /// How a statement shows that it is about the server.
 pub enum Mention {
     None,
     /// It reads catalog relations, and no others.
     Relations,
-    /// It reads no relation, and has a word that may be a call of one of the server's functions.
-    Word,
+    /// It reads no relation, and seems to call one of the server's functions.
+    Function,
 }
 
 /// Tells from the text and the names alone.
@@ -68,14 +66,37 @@ pub fn mention(statement: &Statement) -> Mention {
         Some((schema, _)) => ["pg_catalog", "information_schema"].contains(&schema),
         None => PG_CATALOG_TABLES.contains(&name.as_str()) || name == sessions::VIEW,
     };
-    let is_function =
-        |word: &str| word.starts_with("pg_") || SESSION_FUNCTIONS.iter().any(|name| name.eq_ignore_ascii_case(word));
-    let mut words = statement.text.split(|c: char| !c.is_alphanumeric() && c != '_');
     match statement.relations() {
-        relations if relations.is_empty() && words.any(is_function) => Mention::Word,
+        relations if relations.is_empty() && calls_the_server(&statement.text) => Mention::Function,
         relations if !relations.is_empty() && relations.iter().all(is_catalog) => Mention::Relations,
         _ => Mention::None,
     }
+}
+
+/// `name` is in lower case.
+fn is_servers_function(name: &str) -> bool {
+    name.starts_with("pg_")
+        || name.starts_with("has_")
+        || KEYWORD_FUNCTIONS.into_iter().chain(FUNCTIONS.split_whitespace()).any(|other| other == name)
+}
+
+/// A word in a string or a comment is no call, nor is an alias.
+fn calls_the_server(text: &str) -> bool {
+    let text = text.to_ascii_lowercase();
+    if text.len() > QUERY_BYTES_MAX || !text.split(|c: char| !c.is_alphanumeric() && c != '_').any(is_servers_function)
+    {
+        return false;
+    }
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, &text).tokenize().unwrap_or_default();
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    tokens.push(Token::EOF);
+    tokens.windows(3).any(|tokens| match tokens {
+        [Token::Word(before), ..] if before.keyword == Keyword::AS => false,
+        [_, Token::Word(word), Token::LParen] => is_servers_function(&word.value),
+        [_, Token::Word(word), Token::Period] => word.value == "pg_catalog",
+        [_, Token::Word(word), _] => word.quote_style.is_none() && KEYWORD_FUNCTIONS.contains(&word.value.as_str()),
+        _ => false,
+    })
 }
 
 /// Whether the query needs to know the cluster's sessions, which costs a message to every node.
@@ -87,6 +108,7 @@ pub fn needs_sessions(statement: &Statement) -> bool {
 /// A query, with all that it may ask about.
 pub struct Query {
     pub text: String,
+    pub reads_relations: bool,
     pub arguments: Vec<Argument>,
     pub user: User,
     /// The process id of the session that asks.

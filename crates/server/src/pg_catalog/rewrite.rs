@@ -6,30 +6,55 @@ use datafusion::common::{Result, plan_err};
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use exact::Type;
 use language::Argument;
-use sqlparser::ast::{self, Expr, visit_expressions_mut};
+use sqlparser::ast::{self, Expr, SelectItem, SetExpr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::{absent, bounds, sessions};
+use super::{Query, absent, bounds, sessions, vetting};
 
-/// The query with its parameters filled in.
-pub fn rewrite(parser: &PostgresCompatibilityParser, text: &str, arguments: &[Argument]) -> Result<String> {
-    let mut statements = parser.parse(text)?;
+/// The query with its parameters filled in. It stays a tree: printed and read again, a value could turn into SQL.
+pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<ast::Statement> {
+    vetting::check_nesting(&query.text)?;
+    // The library rewrites as it parses, and that too makes copies.
+    vetting::check_weight(&Parser::parse_sql(&PostgreSqlDialect {}, &query.text).unwrap_or_default())?;
+    let mut statements = parser.parse(&query.text)?;
     absent::simplify(&mut statements)?;
+    vetting::check_weight(&statements)?;
+    vetting::check_constructs(&statements, query.reads_relations)?;
     sessions::qualify(&mut statements);
+    let Some(ast::Statement::Query(select)) = statements.first_mut() else { return plan_err!("it is no query") };
+    name_items_with_parameters(&mut select.body);
     bounds::guard_operators_in_sql(&mut statements);
+    let mut bytes = 0;
     let filled = visit_expressions_mut(&mut statements, |expr| {
         if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr {
-            match parameter(name, arguments) {
+            match parameter(name, &query.arguments) {
                 Ok(literal) => *expr = literal,
                 Err(error) => return ControlFlow::Break(error),
             }
+            bytes += expr.to_string().len();
         }
-        ControlFlow::Continue(())
+        bounds::check_length(bytes).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     });
-    match filled {
-        ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(statements.iter().map(ToString::to_string).collect()),
+    filled.break_value().map_or_else(|| Ok(statements.swap_remove(0)), Err)
+}
+
+/// DataFusion names a column by its expression, so without this its name would change with the parameters' values.
+fn name_items_with_parameters(body: &mut SetExpr) {
+    match body {
+        SetExpr::Select(select) => {
+            for item in &mut select.projection {
+                if let SelectItem::UnnamedExpr(expr) = item
+                    && expr.to_string().contains('$')
+                {
+                    let alias = ast::Ident::with_quote('"', expr.to_string());
+                    *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+                }
+            }
+        }
+        SetExpr::Query(query) => name_items_with_parameters(&mut query.body),
+        SetExpr::SetOperation { left, .. } => name_items_with_parameters(left),
+        _ => {}
     }
 }
 

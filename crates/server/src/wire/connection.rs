@@ -118,6 +118,9 @@ impl Connection {
             }
             is_idle = ends_exchange;
             if ends_exchange {
+                if let Err(error) = self.socket.attend(self.conversation.end_implicit_block()).await? {
+                    self.fail(&error).await?;
+                }
                 self.ready().await?;
             } else if self.socket.is_full() {
                 self.socket.flush().await?;
@@ -155,7 +158,8 @@ impl Connection {
 
     async fn fail(&mut self, error: &Error) -> Result<()> {
         if self.socket.terminated.is_cancelled() && error.code != Code::OUTCOME_UNKNOWN {
-            return Err(Stop::Fatal(backend::terminated()));
+            let reason = if error.code == backend::TERMINATED { error.clone() } else { backend::terminated() };
+            return Err(Stop::Fatal(reason));
         }
         self.conversation.session.fail();
         self.is_skipping = true;
@@ -172,6 +176,7 @@ impl Connection {
             BlockStatus::Open => TransactionStatus::Transaction,
             BlockStatus::Failed => TransactionStatus::Error,
         };
+        self.close_ended_portals();
         if status == TransactionStatus::Idle {
             self.portals.clear();
         }
@@ -209,9 +214,6 @@ impl Connection {
                 self.fetch(running, &formats, u64::MAX).await?;
             }
         }
-        if is_script {
-            self.socket.attend(self.conversation.session.end_implicit_block()).await??;
-        }
         Ok(())
     }
 
@@ -246,7 +248,9 @@ impl Connection {
                 Outcome::CopyOut(copy) => self.copy_out(copy).await.map(Started::copied),
             }
         };
-        match entry.cover(started).await {
+        let started = entry.cover(started).await;
+        self.close_ended_portals();
+        match started {
             Ok(Started::Rows(cursor)) => Ok(Some(Running { cursor, entry })),
             Ok(Started::Done(tag, rows)) => {
                 entry.end(Ok(rows));

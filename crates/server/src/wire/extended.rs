@@ -3,19 +3,22 @@
 //! Most drivers send `Parse`, `Bind`, `Describe` and `Execute` together, for every statement. Answering each on its own
 //! would check the statement three times, so it is checked only when the answer needs it: an unnamed statement is not
 //! checked until it runs, and a `Describe` with its `Execute` right behind it is answered from the outcome.
+//!
+//! All that comes before one `Sync` is one transaction, and a portal's rows are those of the moment of its `Bind`. Neither
+//! costs anything when the next messages have arrived and show that nothing can come between.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use exact::{Code, Error, Type, Value};
-use language::{Argument, Field};
+use language::{Argument, Command, Field};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
-use session::Description;
+use session::{Description, Moment};
 
 use super::connection::{Connection, Preface, Running};
 use super::rows::{Formats, write_description, write_message};
@@ -49,10 +52,13 @@ pub struct Portal {
     /// What an earlier `Describe` has left for `Execute` to send.
     preface: Preface,
     state: State,
+    /// By the session's clock.
+    opened_at: u64,
 }
 
 enum State {
-    Bound,
+    /// With what it must see, if that may not be what the session sees when it runs.
+    Bound(Option<Moment>),
     Suspended(Box<Running>),
     Done,
 }
@@ -171,10 +177,38 @@ impl Connection {
             arguments.push(argument(bytes.as_deref(), is_binary, ty)?);
         }
         let formats = Formats::new(bind.result_column_format_codes)?;
-        self.portals
-            .insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state: State::Bound });
+        let mut moment = None;
+        if !self.is_about_to_execute(&name)
+            && let Some(statement) = self.tree(&prepared).await?.statements.first()
+        {
+            moment = self.socket.attend(self.conversation.moment(statement)).await??;
+        }
+        let state = State::Bound(moment);
+        let opened_at = self.conversation.session.clock();
+        self.portals.insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state, opened_at });
         self.socket.send(BindComplete::new());
         Ok(())
+    }
+
+    /// Whether the `Execute` of this portal has arrived, and nothing is before it but for its `Describe`.
+    fn is_about_to_execute(&self, portal: &str) -> bool {
+        let names_it = |body: &[u8]| body.strip_prefix(portal.as_bytes()).is_some_and(|rest| rest.starts_with(b"\0"));
+        let describes_it = |(tag, body): &(u8, &[u8])| *tag == b'D' && body.strip_prefix(b"P").is_some_and(names_it);
+        let mut upcoming = self.socket.upcoming().peekable();
+        upcoming.next_if(describes_it);
+        upcoming.next().is_some_and(|(tag, body)| tag == b'E' && names_it(body))
+    }
+
+    /// Whether `Sync` has arrived, and nothing is before it but for `Close` and `Flush`.
+    fn is_about_to_sync(&self) -> bool {
+        self.socket.upcoming().find(|(tag, _)| !b"CH".contains(tag)).is_some_and(|(tag, _)| tag == b'S')
+    }
+
+    /// A portal ends with the block or the savepoint in which it was opened.
+    pub(super) fn close_ended_portals(&mut self) {
+        if let Some(ended_from) = self.conversation.session.take_ended_from() {
+            self.portals.retain(|_, portal| portal.opened_at < ended_from);
+        }
     }
 
     pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
@@ -193,8 +227,9 @@ impl Connection {
                 (prepared, Formats::default())
             }
             TARGET_TYPE_BYTE_PORTAL => {
+                let is_about_to_execute = self.is_about_to_execute(&name);
                 let portal = self.portals.get_mut(&name).ok_or_else(|| unknown_portal(&name))?;
-                if matches!(portal.state, State::Bound) && self.socket.is_about_to_execute(&name) {
+                if matches!(portal.state, State::Bound(_)) && is_about_to_execute {
                     portal.preface = Preface::ColumnsOrNoData;
                     return Ok(());
                 }
@@ -213,8 +248,13 @@ impl Connection {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
         let running = match std::mem::replace(&mut portal.state, State::Done) {
-            State::Bound => self.open(&mut portal).await?,
-            State::Suspended(running) => Some(*running),
+            State::Bound(moment) => {
+                self.conversation.session.look_from(moment);
+                let opened = self.open(&mut portal).await;
+                self.conversation.session.look_from(None);
+                opened?
+            }
+            State::Suspended(running) => self.conversation.session.check_not_failed().map(|()| Some(*running))?,
             State::Done => {
                 self.socket.send(CommandComplete::new("SELECT 0".to_owned()));
                 None
@@ -240,6 +280,10 @@ impl Connection {
             self.socket.send(EmptyQueryResponse::new());
             return Ok(None);
         };
+        // A statement by itself is tried again after a conflict. A `Sync` in the midst of a load does not count.
+        if !self.is_about_to_sync() || matches!(statement.command, Command::CopyFrom(_)) {
+            self.conversation.session.begin_implicit_block();
+        }
         let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
         if let Some(running) = &running {
             portal.formats.check_count(running.cursor.rows.fields.len())?;
@@ -270,11 +314,13 @@ fn argument(bytes: Option<&[u8]>, is_binary: bool, ty: Option<Type>) -> exact::R
     })
 }
 
-/// A capture may have been replaced since its columns were described, and the client would misread the new ones.
+/// A table or a capture may have been replaced since its columns were described, and the client would misread the new ones.
 fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
-    let oid = |field: &Field| field.ty.oid_and_size().0;
+    fn shown(field: &Field) -> (&str, u32) {
+        (&field.name, field.ty.oid_and_size().0)
+    }
     match prepared.description.get().and_then(|description| description.fields.as_ref()) {
-        Some(described) if !described.iter().map(oid).eq(fields.iter().map(oid)) => {
+        Some(described) if !described.iter().map(shown).eq(fields.iter().map(shown)) => {
             Err(Error::new(Code::UNSUPPORTED, "cached plan must not change result type")
                 .with_hint("Prepare the statement again."))
         }

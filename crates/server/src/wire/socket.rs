@@ -173,10 +173,15 @@ impl Socket {
         Ok(())
     }
 
-    /// Whether the next message has arrived, and is the `Execute` of this portal.
-    pub fn is_about_to_execute(&self, portal: &str) -> bool {
-        let name = self.input.get(HEADER_BYTES..).and_then(|body| body.strip_prefix(portal.as_bytes()));
-        self.input.first() == Some(&b'E') && name.is_some_and(|rest| rest.first() == Some(&0))
+    /// The tags and bodies of the next messages, as far as they have arrived.
+    pub fn upcoming(&self) -> impl Iterator<Item = (u8, &[u8])> {
+        let mut rest = &self.input[..];
+        std::iter::from_fn(move || {
+            let ([tag, length @ ..], _) = rest.split_first_chunk::<HEADER_BYTES>()?;
+            let (message, later) = rest.split_at_checked(1 + u32::from_be_bytes(*length) as usize)?;
+            rest = later;
+            Some((*tag, message.get(HEADER_BYTES..)?))
+        })
     }
 
     /// Waits for some of a statement's work. Meanwhile passes its notices on, and gives up if the client leaves.

@@ -140,6 +140,44 @@ async fn tables_are_altered_as_in_postgresql() {
 }
 
 #[tokio::test]
+async fn the_parts_of_one_alteration_go_in_postgresqls_order() {
+    agrees_with_postgresql(
+        "CREATE TABLE t (id int, price int, total int, note text NOT NULL) --DISTRIBUTED BY (total)
+        INSERT INTO t VALUES (1, 1000, 3, 'a'), (2, NULL, 4, '')
+        ALTER TABLE t ALTER price TYPE numeric(10,2) USING price / 100.0, ALTER total TYPE bigint USING total * price
+        SELECT * FROM t ORDER BY 1
+        ALTER TABLE t ALTER price SET NOT NULL, ALTER price TYPE numeric(10,3) USING coalesce(price, id)
+        ALTER TABLE t ALTER note TYPE text USING nullif(note, ''), ALTER note DROP NOT NULL
+        ALTER TABLE t ALTER total SET DEFAULT 1.55, ALTER total TYPE numeric(8,2)
+        ALTER TABLE t ALTER price SET DEFAULT 5, ALTER price DROP DEFAULT
+        INSERT INTO t (id) VALUES (3)
+        ALTER TABLE t ADD more int DEFAULT 7, ALTER id TYPE bigint USING more
+        ALTER TABLE t ALTER id TYPE bigint, ALTER id TYPE text
+        ALTER TABLE t ADD IF NOT EXISTS note text PRIMARY KEY
+        SELECT * FROM t ORDER BY 1
+        ALTER TABLE t ADD price int DEFAULT 9, DROP price, ALTER note TYPE text USING price::text
+        SELECT * FROM t ORDER BY 1
+        CREATE VIEW v AS SELECT id FROM t; ALTER TABLE t ADD later int; ALTER TABLE t ALTER later TYPE text
+        SELECT * FROM v ORDER BY 1
+        ALTER TABLE t DROP later
+        SELECT * FROM v ORDER BY 1",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn files_whose_hashes_begin_alike_are_told_apart() {
+    // As Parquet is written today, the hashes of these two days' files share their first 32 bits.
+    agrees_with_postgresql(
+        "CREATE TABLE t (day int, amount int) --DISTRIBUTED REPLICATED PARTITION BY day
+        INSERT INTO t VALUES (270275, 10), (270275, 20), (321854, 10), (321854, 20), (321854, 30), (321854, 40), (321854, 50), (321854, 60)
+        SELECT sum(amount) FROM t WHERE day = 270275
+        SELECT sum(amount) FROM t WHERE day = 321854",
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn only_the_files_that_change_are_rewritten() {
     let node = Node::start().await;
     let mut client = node.client();

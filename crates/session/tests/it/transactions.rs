@@ -1,5 +1,8 @@
 //! Snapshots, and writes that commit together.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use session::BlockStatus;
 
 use crate::node::{Client, Node};
@@ -93,6 +96,12 @@ async fn the_second_of_two_conflicting_commits_changes_nothing() {
         ("INSERT INTO t VALUES (3)", "ALTER TABLE t ADD b integer"),
         ("DROP TABLE t; CREATE TABLE t (a integer)", "INSERT INTO t VALUES (3)"),
         ("CREATE TABLE u (a integer)", "CREATE TABLE u (a integer)"),
+        ("INSERT INTO t VALUES (3)", "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t"),
+        ("UPDATE t SET a = 2", "CREATE TABLE u AS TABLE t; DROP TABLE t"),
+        (
+            "INSERT INTO t VALUES (3)",
+            "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+        ),
         ("INSERT INTO t VALUES (2)", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t"),
     ] {
         let (_node, mut ann, mut bob) = start().await;
@@ -122,4 +131,68 @@ async fn the_statements_of_one_message_are_one_transaction() {
         .await
         .unwrap();
     assert_eq!(ann.run("SELECT c.sum, sum(a) FROM c, t GROUP BY 1").await, "3|7");
+}
+
+#[tokio::test]
+async fn of_two_overlapping_changes_that_would_break_a_dependency_the_second_fails() {
+    for pair in [
+        ["CREATE VIEW w AS SELECT * FROM v", "ALTER VIEW v RENAME TO old; CREATE VIEW v AS SELECT 2 AS n"],
+        ["CREATE VIEW w AS SELECT * FROM t", "DROP TABLE t"],
+        ["CREATE VIEW w AS SELECT * FROM t", "ALTER TABLE t ALTER a TYPE text"],
+        ["CREATE VIEW w AS SELECT * FROM t", "ALTER TABLE t RENAME TO u"],
+        ["CREATE TABLE s.u (a integer)", "DROP SCHEMA s"],
+        ["ALTER TABLE t SET SCHEMA s", "DROP SCHEMA s CASCADE"],
+    ] {
+        for [first, second] in [pair, [pair[1], pair[0]]] {
+            let (_node, mut ann, mut bob) = start().await;
+            bob.run("CREATE SCHEMA s; CREATE VIEW v AS SELECT 1 AS n").await;
+            ann.run(&format!("BEGIN; {second}")).await;
+            bob.run(first).await;
+            assert_eq!(ann.code("COMMIT").await, "40001", "{first}, then {second}");
+        }
+    }
+    let (_node, mut ann, mut bob) = start().await;
+    ann.run("BEGIN; CREATE VIEW w AS SELECT * FROM t").await;
+    bob.run("INSERT INTO t VALUES (2); ALTER TABLE t ADD b text").await;
+    assert_eq!(ann.run("COMMIT; SELECT sum(a) FROM w").await, "3");
+}
+
+#[tokio::test]
+async fn a_serializable_transaction_depends_on_the_views_and_scenarios_that_it_read() {
+    for (read, change) in [
+        ("outer_view", "CREATE OR REPLACE VIEW v AS SELECT 2::bigint AS sum"),
+        ("s.c", "CREATE OR REPLACE SCENARIO s AS (UPDATE t SET a = 3)"),
+    ] {
+        let (_node, mut ann, mut bob) = start().await;
+        bob.run("CREATE VIEW v AS SELECT 1::bigint AS sum; CREATE VIEW outer_view AS SELECT * FROM v").await;
+        bob.run("CREATE CAPTURE c AS SELECT sum(a) FROM t ALLOW (UPDATE t SET a)").await;
+        bob.run("CREATE SCENARIO s AS (UPDATE t SET a = 2)").await;
+        ann.run(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE log AS SELECT * FROM {read}")).await;
+        bob.run(change).await;
+        assert_eq!(ann.code("COMMIT").await, "40001", "{read}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bare_name_finds_its_schema_in_the_snapshot_that_it_is_read_from() {
+    let (node, mut writer, _) = start().await;
+    writer.run("CREATE SCHEMA draft; CREATE VIEW rates AS SELECT 'good' AS state").await;
+    let is_done = Arc::new(AtomicBool::new(false));
+    let readers = [(); 4].map(|()| {
+        let (mut reader, is_done) = (node.client(), is_done.clone());
+        tokio::spawn(async move {
+            reader.run("SET search_path = draft, public").await;
+            while !is_done.load(Ordering::Relaxed) {
+                assert_eq!(reader.run("SELECT state FROM rates").await, "good");
+                tokio::task::yield_now().await;
+            }
+        })
+    });
+    let replace = |state| format!("CREATE OR REPLACE VIEW rates AS SELECT '{state}' AS state");
+    for _ in 0..60 {
+        writer.script(&format!("CREATE VIEW draft.rates AS SELECT 'good' AS state; {}", replace("bad"))).await.unwrap();
+        writer.script(&format!("DROP VIEW draft.rates; {}", replace("good"))).await.unwrap();
+    }
+    is_done.store(true, Ordering::Relaxed);
+    futures::future::try_join_all(readers).await.unwrap();
 }

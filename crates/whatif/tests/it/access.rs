@@ -93,6 +93,80 @@ fn a_dropped_or_demoted_user_loses_her_rights_on_open_connections() {
 }
 
 #[test]
+fn a_demoted_administrators_writes_get_an_error_at_their_commit() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER eve PASSWORD 'x'; CREATE TABLE t AS SELECT 1 AS n").unwrap();
+    let mut eve = sign_in(&service, "eve", Some("x")).unwrap();
+    for (before, after) in
+        [("INSERT INTO t VALUES (2)", "COMMIT"), ("DROP TABLE t; SAVEPOINT s", "ROLLBACK TO s; COMMIT")]
+    {
+        administrator.execute("ALTER USER eve ADMINISTRATOR").unwrap();
+        eve.execute(&format!("BEGIN; {before}")).unwrap();
+        administrator.execute("ALTER USER eve ANALYST").unwrap();
+        assert_eq!(refusal(&mut eve, after), "42501");
+        assert_eq!(eve.execute("SELECT sum(n) FROM t").unwrap().scalar(), Some("1"));
+    }
+}
+
+#[test]
+fn a_statement_on_users_first_commits_what_came_before_it() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    let script = "CREATE TABLE t AS SELECT 1 AS n; CREATE USER eve PASSWORD 'x' ADMINISTRATOR; SELECT 1 / 0";
+    assert_eq!(refusal(&mut administrator, script), "22012");
+    sign_in(&service, "eve", Some("x")).unwrap().execute("INSERT INTO t VALUES (2); ALTER USER eve ANALYST").unwrap();
+    assert_eq!(administrator.execute("SELECT sum(n) FROM t").unwrap().scalar(), Some("3"));
+}
+
+#[test]
+fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
+    let service = prepared_service();
+    service
+        .connect(0)
+        .unwrap()
+        .execute("CREATE USER ada PASSWORD 'x'; CREATE SCHEMA ada; CREATE SCHEMA grace")
+        .unwrap();
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    let capture = |name| format!("CREATE CAPTURE {name} AS SELECT count(*) FROM public.calls");
+    assert_eq!(refusal(&mut ada, &capture("grace.plans")), "42501");
+    assert_eq!(refusal(&mut ada, &format!("SET search_path = grace; {}", capture("plans"))), "42501");
+    ada.execute(&capture("ada.plans")).unwrap();
+}
+
+#[test]
+fn analysts_cannot_take_all_connections() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    service.restart_with_flags(0, &["--connections", "8"]).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    let held: Vec<_> = (0..8).filter_map(|_| sign_in(&service, "ada", Some("x")).ok()).collect();
+    assert_eq!(held.len(), 5);
+    sign_in(&service, "whatif", None).unwrap();
+    administrator.execute("DROP USER ada").unwrap();
+}
+
+#[test]
+fn the_audit_line_names_what_the_names_stood_for() {
+    let service = prepared_service();
+    let mut connection = service.connect(0).unwrap();
+    connection
+        .execute("CREATE SCHEMA hr; CREATE TABLE hr.pay (n integer); CREATE VIEW v AS SELECT * FROM hr.pay")
+        .unwrap();
+    for (sql, relations) in [
+        ("SELECT * FROM answer('SELECT * FROM plans')", "plans"),
+        ("SELECT * FROM v", r#"\"hr.pay\", v"#),
+        ("SET search_path = hr; ALTER TABLE pay ADD m integer", r#"\"hr.pay\""#),
+        ("DROP TABLE pay CASCADE", r#"\"hr.pay\", v"#),
+    ] {
+        let start = service.log().len();
+        connection.execute(&format!("{sql}; RESET jit")).unwrap();
+        let log = service.log();
+        assert!(log[start..].contains(&format!(r#"{relations}","sql""#)), "{sql}: {}", &log[start..]);
+    }
+}
+
+#[test]
 fn a_user_cannot_undo_her_own_dropping_by_changing_herself_meanwhile() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut administrator = service.connect(0).unwrap();

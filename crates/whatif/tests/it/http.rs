@@ -60,6 +60,53 @@ fn statements_run_and_numbers_come_back_as_text() {
 }
 
 #[test]
+fn the_baseline_is_without_the_scenario_and_of_the_same_snapshot() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let set_up = "CREATE VIEW report AS SELECT sum(revenue) FROM revenue; CREATE SCHEMA s; CREATE VIEW s.v AS SELECT * FROM revenue";
+    service.connect(0).unwrap().execute(set_up).unwrap();
+    for (before, query) in
+        [("", "SELECT * FROM report"), ("SET search_path = s, public;", "SELECT count(*), sum(revenue) FROM v")]
+    {
+        let last = |sql| {
+            http.sql(json!({ "sql": sql, "with_baseline": true })).1["results"].as_array().unwrap().last().cloned()
+        };
+        let compared = last(format!("{before} WHAT IF (UPDATE plans SET rate = 0 /* é) */) {query}")).unwrap();
+        assert_eq!(compared["baseline"]["rows"], last(format!("{before} {query}")).unwrap()["rows"]);
+        assert_ne!(compared["baseline"]["rows"], compared["rows"]);
+    }
+    // Only the statements of one transaction agree on the time.
+    let sql = "WHAT IF (UPDATE plans SET rate = 0) SELECT now() FROM revenue";
+    let compared = &http.sql(json!({ "sql": sql, "with_baseline": true })).1["results"][0];
+    assert_eq!(compared["baseline"]["rows"], compared["rows"]);
+}
+
+#[test]
+fn a_request_is_one_transaction_or_says_that_it_was_not() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let send = |sql: &str| http.sql(json!({ "sql": sql }));
+    assert_eq!(send("CREATE TABLE t (a integer); INSERT INTO t VALUES (1)").0, 200);
+    assert_eq!(send("INSERT INTO t VALUES (2); SELECT 1 / 0").0, 400);
+    assert_eq!(send("BEGIN; INSERT INTO t VALUES (4)").1["error"]["code"], "25001");
+    let (status, response) = send("INSERT INTO t VALUES (8); COMMIT; SELECT 1 / 0");
+    assert_eq!((status, &response["error"]["committed_in_part"]), (500, &json!(true)));
+    assert_eq!(send("SELECT sum(a) FROM t").1["results"][0]["rows"], json!([["9"]]));
+}
+
+#[test]
+fn long_headers_are_refused() {
+    let mut service = Service::start(crate::WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let mut stream = TcpStream::connect(&http.address).unwrap();
+    // The node may close the socket before all is sent, and then its reply may be lost.
+    _ = write!(stream, "GET /healthz HTTP/1.1\r\nConnection: close\r\nX: {}\r\n\r\n", "a".repeat(100_000));
+    let mut response = String::new();
+    _ = stream.read_to_string(&mut response);
+    assert!(!response.contains("alive"), "{response}");
+}
+
+#[test]
 fn another_site_cannot_use_the_administrators_browser() {
     let mut service = prepared_service();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);

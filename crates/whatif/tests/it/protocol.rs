@@ -86,6 +86,106 @@ fn statements_and_portals() {
     ]);
 }
 
+fn run(sql: &str) -> Vec<u8> {
+    [parse("", sql, &[]), bind("", "", false, &[]), execute("", 0)].concat()
+}
+
+fn open(portal: &str, sql: &str) -> Vec<u8> {
+    [parse("", sql, &[]), bind(portal, "", false, &[])].concat()
+}
+
+const ALL_OF_T: &str = "SELECT a + 0 AS a FROM t ORDER BY 1";
+
+#[test]
+fn all_that_comes_before_one_sync_is_one_transaction() {
+    let insert = |value: &str| run(&format!("INSERT INTO t VALUES ({value})"));
+    assert_as_postgres(&[
+        (&[query("CREATE TABLE t (a integer NOT NULL)")], b'Z'),
+        (&[insert("1"), insert("NULL"), insert("2"), sync()], b'Z'),
+        (&[insert("3"), message(b'H', b"")], b'C'),
+        (&[insert("NULL"), sync()], b'Z'),
+        (&[insert("4"), insert("5"), sync()], b'Z'),
+        (&[insert("6"), run("COMMIT"), insert("7"), insert("NULL"), sync()], b'Z'),
+        (&[insert("8"), run("BEGIN"), insert("9"), sync()], b'Z'),
+        (&[query("ROLLBACK")], b'Z'),
+        (&[insert("10"), query(ALL_OF_T)], b'Z'),
+        (&[run("COPY t FROM STDIN"), sync()], b'G'),
+        (&[message(b'd', b"11\n"), message(b'c', b""), insert("NULL"), sync()], b'Z'),
+        (&[query(ALL_OF_T)], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_portal_reads_the_moment_of_its_bind_and_ends_with_its_savepoint() {
+    assert_as_postgres(&[
+        (&[query("CREATE TABLE t (a integer); INSERT INTO t VALUES (1), (2)")], b'Z'),
+        (&[open("p", ALL_OF_T), run("INSERT INTO t VALUES (3)"), execute("p", 0), sync()], b'Z'),
+        (&[query("BEGIN; INSERT INTO t VALUES (4)")], b'Z'),
+        (&[open("before", ALL_OF_T), sync()], b'Z'),
+        (&[query("DELETE FROM t WHERE a = 1; SAVEPOINT s; INSERT INTO t VALUES (9)")], b'Z'),
+        (&[open("after", ALL_OF_T), execute("after", 1), execute("before", 1), sync()], b'Z'),
+        (&[query("ROLLBACK TO s")], b'Z'),
+        (&[execute("after", 0), sync()], b'Z'),
+        (&[execute("before", 1), sync()], b'Z'),
+        (&[query("ROLLBACK TO s")], b'Z'),
+        (&[open("last", ALL_OF_T), sync()], b'Z'),
+        (&[query("COMMIT; BEGIN")], b'Z'),
+        (&[execute("last", 0), sync()], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_prepared_statement_fails_once_its_columns_have_other_names() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    raw.exchange(&[query("CREATE TABLE t AS SELECT 100 AS revenue, 60 AS cost")], b'Z');
+    raw.exchange(&[parse("s", "SELECT * FROM t", &[]), describe('S', "s"), sync()], b'Z');
+    raw.exchange(&[query("DROP TABLE t; CREATE TABLE t AS SELECT 60 AS cost, 100 AS revenue")], b'Z');
+    assert_eq!(raw.exchange(&[bind("", "s", false, &[]), execute("", 0), sync()], b'Z'), ["2 ", "E 0A000", "Z I"]);
+}
+
+#[test]
+fn a_value_in_a_query_on_the_catalog_is_never_read_as_sql() {
+    let ask = |name: &str| [bind("", "s", false, &[Some(name.as_bytes())]), execute("", 0), sync()];
+    assert_as_postgres(&[
+        (&[query(r#"CREATE TABLE "a'b" (x integer)"#)], b'Z'),
+        (
+            &[
+                parse("s", "SELECT count(*), $1::text FROM information_schema.tables WHERE table_name = $1", &[25]),
+                sync(),
+            ],
+            b'Z',
+        ),
+        (&ask(r"nothing\' OR true --"), b'Z'),
+        (&ask("a''b"), b'Z'),
+        (&ask("a'b"), b'Z'),
+        (&[run("SELECT count(*) FROM pg_class WHERE relname = 'a''''b'"), sync()], b'Z'),
+    ]);
+}
+
+#[test]
+fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    connection.execute("SELECT DISTINCT relname FROM pg_class ORDER BY 1 LIMIT 100000000000").unwrap();
+    let nested = format!("SELECT {}oid{} FROM pg_class", "coalesce(".repeat(30), ", 0)".repeat(30));
+    let doubling: String = (1..30).map(|n| format!(", q{n} AS (SELECT 1 FROM q{0} a, q{0} b)", n - 1)).collect();
+    let doubling = format!("WITH q0 AS (SELECT 1 FROM pg_class){doubling} SELECT 1 FROM q29");
+    for (sql, code) in [
+        ("SELECT 2147483647 + 1 AS version", "22003"),
+        ("SELECT 'pg_x', no_such_function(1)", "42883"),
+        ("SELECT current_user, 0.1 + 0.2", "0A000"),
+        ("SELECT version(), 2147483647 + 1", "0A000"),
+        ("SELECT 2.5::int FROM pg_class", "0A000"),
+        ("SELECT lag(oid, 2000000000) OVER () FROM pg_class", "0A000"),
+        ("SELECT 1 FROM pg_class GROUP BY CUBE (oid, relname)", "0A000"),
+        (&nested, "53200"),
+        (&doubling, "53200"),
+    ] {
+        assert_eq!(connection.run(sql).unwrap().unwrap_err().code, code, "{sql}");
+    }
+}
+
 #[test]
 fn a_prepared_statement_whose_tree_is_too_large_to_keep_still_runs() {
     let long = format!("SELECT length('{}') + $1 AS n", "x".repeat(3 << 19));
