@@ -14,9 +14,9 @@ use crate::catalog::snapshot::Snapshot;
 use crate::commit::committer::WriteStatus;
 use crate::commit::write::Write;
 use crate::config::Config;
-use crate::context::UNREACHABLE_TIMEOUT;
-use crate::control::fitness;
+use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
 use crate::control::health::NodeStatus;
+use crate::control::{fitness, retirement};
 use crate::disk::blocking;
 use crate::file::SegmentFile;
 use crate::gather::receipt::Complete;
@@ -107,7 +107,7 @@ impl Cluster {
 
     /// Tells the others that this node is about to close, so that no write waits for it. It takes a few seconds at most.
     pub async fn leave(&self) {
-        if self.node_count() > 1 {
+        if self.node.catalog.view().map.members.len() > 1 {
             fitness::leave(&self.node.catalog).await;
         }
     }
@@ -119,14 +119,20 @@ impl Cluster {
 
     /// Returns once this node has been retired and nothing depends on it any more.
     pub async fn retired(&self) {
-        self.node.repair.drained.cancelled().await;
-        self.node.catalog.backend.relieved().await;
+        self.node.retired().await;
+    }
+
+    /// Returns once this node coordinates no write.
+    pub async fn writes_ended(&self) {
+        while !self.node.catalog.running_writes.lock().is_empty() {
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
     }
 
     /// After [`Cluster::close`], a retired node waits to be struck off the map. Until then, whatever starts at its
     /// address would be taken to be retiring too.
     pub async fn struck_off(&self) {
-        self.node.monitor.await_removal().await;
+        retirement::await_removal(&self.node.catalog).await;
     }
 
     /// How many shards every table has. It never changes.
@@ -270,6 +276,11 @@ impl Cluster {
     /// How the cluster is, found out afresh.
     pub async fn health(&self) -> Result<Health> {
         self.timed(self.node.monitor.health()).await
+    }
+
+    /// How the cluster was a few seconds ago at most. All nodes may ask this often.
+    pub async fn recent_health(&self) -> Result<Health> {
+        self.timed(self.node.monitor.recent_health()).await
     }
 
     /// One of the small values, such as users, which are cached like names.

@@ -3,9 +3,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::catalog::record::Standing;
 use crate::disk::folder::Folder;
+use crate::disk::pulse::Pulse;
 
 /// The pause before something that failed is tried again.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -37,6 +40,9 @@ pub(crate) struct Settings {
 pub(crate) struct Context {
     pub settings: Settings,
     pub stop: CancellationToken,
+    /// What the next heartbeat will say.
+    pub standing: Mutex<Standing>,
+    pub pulse: Pulse,
 }
 
 impl Context {

@@ -60,7 +60,8 @@ impl SegmentFile {
             return Err(Error::Invalid(format!("{} has no bytes {range:?}", self.segment)));
         }
         for _ in 0..FETCHES_A_READ_MAX {
-            if let Some(content) = self.read_locally(range.clone())? {
+            // What keeps this disk from reading is told by the last resort, if no other node can help.
+            if let Ok(Some(content)) = self.read_locally(range.clone()) {
                 return Ok(content);
             }
             self.close();
@@ -94,11 +95,11 @@ impl SegmentFile {
         })
     }
 
-    /// Tells whether the disk had room for it.
+    /// Tells whether the disk could take it.
     async fn fetch(&self) -> Result<bool> {
         let (node, segment) = (self.node.clone(), self.segment);
         match self.on_network(async move { node.fetcher.bring(segment).await }).await {
-            Err(Error::DiskFull(_)) => Ok(false),
+            Err(Error::DiskFull(_) | Error::Io(_)) => Ok(false),
             brought => brought.map(|()| true),
         }
     }

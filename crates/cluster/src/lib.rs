@@ -52,6 +52,7 @@ pub use commit::committer::WriteStatus;
 pub use commit::write::Write;
 pub use config::{Config, Peering};
 pub use control::health::NodeStatus;
+pub use control::retirement::has_retired;
 pub use disk::folder::process_using;
 pub use error::{Error, Result};
 pub use file::SegmentFile;

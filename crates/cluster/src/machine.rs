@@ -19,6 +19,7 @@ use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
 use crate::control::fitness::watch_for_limping;
+use crate::control::retirement::{has_retired, retired};
 use crate::disk::folder::{check_format, claim_folder, claimed_cluster, lock_folder};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
@@ -30,7 +31,7 @@ use crate::transport::address::Address;
 use crate::transport::credentials::Tls;
 use crate::transport::grpc;
 use crate::transport::grpc::Connections;
-use crate::transport::message::{Network, Request};
+use crate::transport::message::Request;
 use crate::{Error, Result};
 
 const SHARDS_A_NODE: u32 = 4;
@@ -63,6 +64,9 @@ impl Machine {
         std::fs::create_dir_all(data)?;
         let lock = Mutex::new(Some(lock_folder(data).await?));
         check_format(data)?;
+        if has_retired(data) {
+            return Err(retired());
+        }
         if let Some(cluster) = claimed_cluster(data)? {
             settings.cluster.get_or_init(|| cluster);
         }
@@ -165,7 +169,7 @@ impl Drop for Machine {
 /// Returns if the seeds that answer all have another format, since this node would then wait for them for ever.
 async fn refusal_by_seeds(connections: &Connections, seeds: &[&String]) -> Error {
     loop {
-        let pings = seeds.iter().map(|seed| timeout(SEEDS_ASKED_EVERY, connections.call(seed, Request::Ping)));
+        let pings = seeds.iter().map(|seed| timeout(SEEDS_ASKED_EVERY, connections.call_anyone(seed, Request::Ping)));
         let replies = Vec::from_iter(join_all(pings).await.into_iter().flatten());
         if replies.iter().any(Result::is_ok) {
             return std::future::pending().await;

@@ -8,26 +8,31 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::Result;
 use crate::catalog::Catalog;
 use crate::catalog::lease::CatalogClient;
+use crate::catalog::record::Standing;
 use crate::commit::committer::Committer;
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::control::controller::stand_for_controller;
 use crate::control::health::Monitor;
+use crate::control::retirement;
+use crate::control::watchdog::Watchdog;
 use crate::disk::Disk;
+use crate::disk::pulse::Pulse;
 use crate::gather::gatherer::Gatherer;
 use crate::replication::copies::Replicator;
 use crate::replication::fetch::Fetcher;
 use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
 use crate::replication::scratch::ScratchWrites;
-use crate::transport::message::{Network, Reply, Request, Responder};
+use crate::replication::surplus::Surplus;
+use crate::transport::message::{Addressee, Network, Reply, Request, Responder};
 use crate::transport::peers::Peers;
+use crate::{NodeId, Result};
 
 /// Each part knows only those that are listed before it.
 pub(crate) struct Node {
@@ -38,8 +43,10 @@ pub(crate) struct Node {
     pub fetcher: Arc<Fetcher>,
     pub manifests: Arc<Manifests>,
     pub scratch: Arc<ScratchWrites>,
-    pub repair: Arc<Repair>,
+    pub surplus: Arc<Surplus>,
     pub replicator: Arc<Replicator>,
+    pub repair: Arc<Repair>,
+    pub watchdog: Arc<Watchdog>,
     pub committer: Arc<Committer>,
     pub gatherer: Arc<Gatherer>,
     pub monitor: Monitor,
@@ -58,17 +65,20 @@ impl Node {
         stop: CancellationToken,
     ) -> Arc<Node> {
         Arc::new_cyclic(|node: &Weak<Node>| {
-            let context = Arc::new(Context { settings, stop });
+            let standing = Mutex::new(Standing { is_unsteady: true, ..Standing::default() });
+            let context = Arc::new(Context { settings, stop, standing, pulse: Pulse::default() });
             let catalog = CatalogClient::new(&context, backend);
             let peers = Peers::new(&context, &catalog, network, node.clone());
             let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
             let manifests = Manifests::new(&catalog, &fetcher);
             let scratch = ScratchWrites::new(&context, &disk, &catalog, &peers);
-            let repair = Repair::new(&disk, &catalog, &peers, &fetcher, &manifests, &scratch);
-            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &repair, &scratch);
+            let surplus = Surplus::new(&disk, &catalog, &peers);
+            let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);
+            let repair = Repair::new(&disk, &catalog, &fetcher, &manifests, &surplus, &replicator);
+            let watchdog = Watchdog::new(&disk, &catalog, &repair);
             let committer = Committer::new(&context, &catalog, &peers, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
-            let monitor = Monitor::new(&context, &disk, &catalog, &peers, &manifests, &repair);
+            let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair);
             Node {
                 context,
                 disk,
@@ -77,8 +87,10 @@ impl Node {
                 fetcher,
                 manifests,
                 scratch,
-                repair,
+                surplus,
                 replicator,
+                repair,
+                watchdog,
                 committer,
                 gatherer,
                 monitor,
@@ -90,12 +102,20 @@ impl Node {
     /// Starts the node's work, and returns once the map has it as up. `claim` is told which cluster this is,
     /// before anything on the disk is judged by its catalog.
     pub async fn join(&self, claim: impl FnOnce(u64) -> Result<()>) -> Result<()> {
+        retirement::recall_member(&self.context).await?;
         self.context.spawn(self.catalog.clone().keep_lease());
         self.context.spawn(stand_for_controller(self.context.clone(), self.catalog.clone()));
-        while !self.catalog.view().is_up() {
-            sleep(RETRY_AFTER / 10).await;
-        }
+        let me = self.await_place().await;
         claim(self.catalog.view().map.cluster)?;
+        let Some(me) = me else {
+            tracing::warn!("this node was retired while it was away; it stops once others have all that it has");
+            self.context.spawn(self.repair.clone().keep_copies());
+            self.retired().await;
+            return Err(retirement::retired());
+        };
+        let context = self.context.clone();
+        self.context.spawn(async move { retirement::remember_member(&context, me).await });
+        self.context.spawn(self.watchdog.clone().keep_watching());
         self.context.spawn(self.catalog.clone().tend_proposals());
         self.context.spawn(self.peers.clone().keep_connections_warm());
         self.context.spawn(self.repair.clone().keep_copies());
@@ -104,13 +124,36 @@ impl Node {
         Ok(())
     }
 
+    /// This node's number once the map has it as up, or `None` if it has been struck off.
+    async fn await_place(&self) -> Option<NodeId> {
+        loop {
+            let view = self.catalog.view();
+            let member = view.me.or(self.context.standing.lock().member);
+            self.context.standing.lock().member = member;
+            if view.is_up() || member.is_some_and(|member| view.map.has_struck_off(member)) {
+                return view.me;
+            }
+            sleep(RETRY_AFTER / 10).await;
+        }
+    }
+
+    /// Returns once this node is retiring, nothing depends on it any more, and its folder says so.
+    pub async fn retired(&self) {
+        self.repair.drained.cancelled().await;
+        self.catalog.backend.relieved().await;
+        retirement::leave_tombstone(&self.context).await;
+    }
+
     async fn dispatch(&self, request: Request) -> Result<Reply> {
         Ok(match request {
-            Request::Ping => Reply::Done,
+            Request::Ping => {
+                self.context.pulse.beat().await;
+                Reply::Done
+            }
             Request::Notice(notice) => self.catalog.take_notice(notice).map(|()| Reply::Done)?,
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
-            Request::Holds { segments, map } => Reply::Held(self.repair.confirm(&segments, map).await?),
+            Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
             Request::ScratchWrites => Reply::ScratchWrites(self.scratch.running()),
             Request::Relay { requests, ping_timeout } => {
                 Reply::Relayed(self.peers.ask_each(requests, ping_timeout).await)
@@ -121,23 +164,31 @@ impl Node {
                 self.gatherer.forget(gather);
                 Reply::Done
             }
-            Request::Keep { segment, sources, content } => {
-                self.replicator.keep(segment, sources, content).await.map(|()| Reply::Done)?
-            }
+            Request::Keep { segment, sources, content } => self.replicator.keep(segment, sources, content).await?,
             Request::Audit { map } => Reply::Audit(self.monitor.audit(map).await?),
             Request::Ask { topic, question } => {
                 let answer = self.answerers.read().get(&*topic).and_then(|answer| answer(&question));
                 answer.map_or(Reply::Declined, Reply::Answer)
             }
             Request::Health => Reply::Health(self.monitor.health().await?),
-            Request::Retire(address) => self.monitor.retire(&address).await.map(|()| Reply::Done)?,
+            Request::SharedHealth => Reply::Health(self.monitor.shared_health().await?),
+            Request::Retire(address) => retirement::retire(&self.catalog, &address).await.map(|()| Reply::Done)?,
         })
     }
 }
 
 #[async_trait]
 impl Responder for Node {
-    async fn answer(&self, request: Request) -> Reply {
-        self.dispatch(request).await.unwrap_or_else(Reply::Failed)
+    async fn answer(&self, to: Option<&Addressee>, request: Request) -> Option<Reply> {
+        let is_foreign = |to: &Addressee| to.cluster.zip(self.context.cluster()).is_some_and(|(its, ours)| its != ours);
+        if to.is_some_and(|to| to.address != self.context.settings.address || is_foreign(to)) {
+            return None;
+        }
+        // A node keeps its lease while its disk is stalled, so every write waits for it to take notice.
+        let reply = match request {
+            Request::Notice(_) => self.dispatch(request).await,
+            _ => self.watchdog.unless_stalled(self.dispatch(request)).await?,
+        };
+        Some(reply.unwrap_or_else(Reply::Failed))
     }
 }

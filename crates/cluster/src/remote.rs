@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::Result;
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
-use crate::transport::message::{Health, Network, Reply, Request};
+use crate::transport::message::{Health, Reply, Request};
 
 /// A connection to one node's peer port.
 pub struct Remote {
@@ -23,7 +23,7 @@ impl Remote {
 
     /// How the cluster is, as that node finds.
     pub async fn health(&self) -> Result<Health> {
-        match self.connections.call(&self.address, Request::Health).await? {
+        match self.connections.call_anyone(&self.address, Request::Health).await? {
             Reply::Health(health) => Ok(health),
             other => Err(other.into_error(&self.address)),
         }
@@ -31,7 +31,7 @@ impl Remote {
 
     /// Has the node at `address`, dead or alive, give up its shards and its vote. A live one then exits.
     pub async fn retire(&self, address: &str) -> Result<()> {
-        match self.connections.call(&self.address, Request::Retire(address.into())).await? {
+        match self.connections.call_anyone(&self.address, Request::Retire(address.into())).await? {
             Reply::Done => Ok(()),
             other => Err(other.into_error(&self.address)),
         }

@@ -8,7 +8,6 @@ use algebra::Thresholds;
 use cluster::{Cluster, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
-use tables::from_io;
 use term_executor::Batch;
 
 use crate::budget::Budget;
@@ -48,14 +47,10 @@ pub struct Node {
 }
 
 impl Node {
-    /// Queries spill into `scratch`, which is emptied.
+    /// Queries spill into `scratch`.
     pub fn new(cores: usize, memory_bytes: usize, scratch: &Path) -> Result<Node> {
         // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms keep theirs filled.
         let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
-        // A node that was killed may have left spilled rows behind.
-        if scratch.exists() {
-            std::fs::remove_dir_all(scratch).map_err(from_io)?;
-        }
         Ok(Node {
             cores,
             pools: PriorityPools::new(cores, share(6)),

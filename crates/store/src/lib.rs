@@ -9,7 +9,8 @@
 //! [`SegmentReader`] for any range of one. Nothing is mapped and no path is handed out.
 //!
 //! A damaged file is moved aside, after which the segment is simply missing. That is the only kind of loss that the
-//! layers above must handle. Damage where nobody reads is found by [`Store::scrub`].
+//! layers above must handle. Damage where nobody reads is found by [`Store::scrub`]. A file that cannot be read is missing
+//! too, for the moment, but stays where it is. The store deletes neither until it has a good copy, or is told to.
 //!
 //! Every function here blocks.
 

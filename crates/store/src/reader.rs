@@ -30,7 +30,7 @@ impl SegmentReader {
         SegmentReader { store, id, content }
     }
 
-    /// A verified copy of this range. None if a block of it is damaged: the file has then been moved aside.
+    /// A verified copy of this range. None if a block of it is damaged or unreadable: the segment then counts as missing.
     pub fn read(&self, range: Range<u64>) -> io::Result<Option<Bytes>> {
         if range.start > range.end || range.end > self.id.bytes {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{:?} has no bytes {range:?}", self.id)));
@@ -43,20 +43,28 @@ impl SegmentReader {
         let end = range.end.next_multiple_of(BLOCK_BYTES).min(self.id.bytes);
         let mut blocks = vec![0; (end - start) as usize];
         for (offset, block) in (start..).step_by(BLOCK_BYTES as usize).zip(blocks.chunks_mut(BLOCK_BYTES as usize)) {
-            if !read_or_damaged(file, block, offset)? || !checksums.vouch_for(offset, block) {
-                return self.store.quarantine(&self.id, file).map(|()| None);
+            let flaw = read_piece(file, block, offset).err();
+            if let Some(flaw) = flaw.or_else(|| (!checksums.vouch_for(offset, block)).then_some(Flaw::Damaged)) {
+                return self.store.distrust(&self.id, file, flaw).map(|()| None);
             }
         }
         Ok(Some(Bytes::from(blocks).slice((range.start - start) as usize..(range.end - start) as usize)))
     }
 }
 
-/// Fills the buffer, or tells that the file is cut short or unreadable there. A lack of memory says nothing about the file.
-pub(crate) fn read_or_damaged(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-    match file.read_exact_at(buffer, offset) {
-        Err(error) if error.kind() == io::ErrorKind::OutOfMemory => Err(error),
-        read => Ok(read.is_ok()),
-    }
+/// Why a file did not give a segment's bytes.
+pub(crate) enum Flaw {
+    /// It gave other bytes, or too few.
+    Damaged,
+    /// This says nothing about its bytes.
+    Unreadable(io::Error),
+}
+
+pub(crate) fn read_piece(file: &File, buffer: &mut [u8], offset: u64) -> Result<(), Flaw> {
+    file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => Flaw::Damaged,
+        _ => Flaw::Unreadable(error),
+    })
 }
 
 /// A buffer of a known size whose content starts at a multiple of 64 bytes.

@@ -2,17 +2,19 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
 use crate::checksums::{BlockHasher, Checksums};
-use crate::reader::{Aligned, Content, read_or_damaged};
+use crate::reader::{Aligned, Content, Flaw, read_piece};
 use crate::space::{Ballast, Space};
 use crate::{SegmentId, SegmentReader, SegmentWriter};
 
@@ -20,10 +22,13 @@ use crate::{SegmentId, SegmentReader, SegmentWriter};
 const CHECKSUMS_FROM_BYTES: u64 = 1 << 20;
 /// So much is hashed at a time, while it is still in the processor's cache.
 const BUFFER_BYTES: usize = 256 << 10;
-/// How many damaged files are kept for an operator to look at.
+/// How many damaged files are kept for an operator to look at, once good copies have replaced them.
 const QUARANTINED_MAX: usize = 8;
+/// How often a file in quarantine is read again while its segment is missed.
+const REEXAMINE_EVERY: Duration = Duration::from_secs(10);
+const PROBE_CONTENT: &[u8] = b"Does this disk work?";
 
-/// The segments in one folder. A missing or damaged segment is `None`; errors are the disk's.
+/// The segments in one folder. A missing, damaged or unreadable segment is `None`; errors are the disk's.
 #[derive(Clone)]
 pub struct Store(Arc<Folders>);
 
@@ -39,6 +44,9 @@ struct Folders {
     unsaved_checksums: Mutex<HashMap<SegmentId, Vec<u8>>>,
     /// Has a clone for each [`Store::read`] that is under way.
     readers: Arc<()>,
+    /// When each file in quarantine was last read again.
+    reexamined: Mutex<HashMap<SegmentId, Instant>>,
+    synced_segments: AtomicU64,
 }
 
 /// Changes when a file is replaced or written to.
@@ -89,6 +97,8 @@ impl Store {
             verified: Mutex::default(),
             unsaved_checksums: Mutex::default(),
             readers: Arc::default(),
+            reexamined: Mutex::default(),
+            synced_segments: AtomicU64::default(),
         };
         Ok(Store(Arc::new(folders)))
     }
@@ -133,7 +143,7 @@ impl Store {
         Ok(content.map(|content| SegmentReader::new(self.clone(), *id, content)))
     }
 
-    /// Reads the whole file again and tells whether it is intact. If not, it is moved aside.
+    /// Reads the whole file again and tells whether it is intact. If it is damaged, it is moved aside.
     pub fn scrub(&self, id: &SegmentId) -> io::Result<bool> {
         Ok(self.verify(id, |_| ())?.is_some())
     }
@@ -148,26 +158,18 @@ impl Store {
         }
     }
 
-    /// Hashes the whole file, and shows `see` each piece that it hashes. None if the file is missing or damaged.
-    fn verify(&self, id: &SegmentId, mut see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
-        let Some(file) = found(File::open(self.file(id)))? else {
+    /// Hashes the whole file, and shows `see` each piece that it hashes. None if the file is missing or has a flaw.
+    fn verify(&self, id: &SegmentId, see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
+        let file = found(File::open(self.file(id)))?.map_or_else(|| self.reinstate(id), |file| Ok(Some(file)))?;
+        let Some(file) = file else {
             self.0.verified.lock().remove(id);
             return Ok(None);
         };
         let stamp = Stamp::of(&file.metadata()?);
-        let mut buffer = vec![0; BUFFER_BYTES.min(id.bytes as usize)];
-        let mut hasher = BlockHasher::default();
-        for offset in (0..id.bytes).step_by(BUFFER_BYTES) {
-            let piece = &mut buffer[..BUFFER_BYTES.min((id.bytes - offset) as usize)];
-            if !read_or_damaged(&file, piece, offset)? {
-                return self.quarantine(id, &file).map(|()| None);
-            }
-            hasher.update(piece);
-            see(piece);
-        }
-        if stamp.bytes != id.bytes || hasher.hash() != id.hash {
-            return self.quarantine(id, &file).map(|()| None);
-        }
+        let hasher = match hash(id, &file, see) {
+            Ok(hasher) => hasher,
+            Err(flaw) => return self.distrust(id, &file, flaw).map(|()| None),
+        };
         if self.0.verified.lock().get(id) != Some(&stamp) {
             // Its writer may not have synced the name yet, and a verified copy is counted on as durable.
             self.sync_names()?;
@@ -177,22 +179,59 @@ impl Store {
         Ok(Some(hasher))
     }
 
-    /// Every segment that has a file, verified or not.
-    pub fn list(&self) -> io::Result<Vec<SegmentId>> {
-        let mut ids = Vec::new();
-        for entry in fs::read_dir(&self.0.segments)? {
-            ids.extend(entry?.file_name().to_str().and_then(SegmentId::parse));
+    /// Takes a file back from quarantine if it now reads well, since a disk may give wrong bytes only for a time.
+    fn reinstate(&self, id: &SegmentId) -> io::Result<Option<File>> {
+        let Some(file) = found(File::open(self.quarantined_file(id)))? else { return Ok(None) };
+        {
+            let mut reexamined = self.0.reexamined.lock();
+            reexamined.retain(|_, at| at.elapsed() < REEXAMINE_EVERY);
+            if reexamined.contains_key(id) {
+                return Ok(None);
+            }
+            reexamined.insert(*id, Instant::now());
         }
-        ids.sort_unstable();
-        Ok(ids)
+        if hash(id, &file, |_| ()).is_err() {
+            return Ok(None);
+        }
+        tracing::warn!(segment = %id, "a file in quarantine reads well again, and is taken back");
+        Ok(found(fs::rename(self.quarantined_file(id), self.file(id)))?.map(|()| file))
     }
 
-    /// Removes a segment. Content that was read from it stays valid.
+    /// Every segment that has a file, verified or not.
+    pub fn list(&self) -> io::Result<Vec<SegmentId>> {
+        list(&self.0.segments)
+    }
+
+    /// Every segment that has a file in quarantine.
+    pub fn list_quarantined(&self) -> io::Result<Vec<SegmentId>> {
+        list(&self.0.quarantine)
+    }
+
+    /// Removes a segment, also from quarantine. Content that was read from it stays valid.
     pub fn remove(&self, id: &SegmentId) -> io::Result<()> {
-        let removed = found(fs::remove_file(self.file(id)));
+        let files = [self.quarantined_file(id), self.file(id), self.checksums_file(id)];
+        let removed = files.map(|file| found(fs::remove_file(file)));
         self.0.verified.lock().remove(id);
         self.0.unsaved_checksums.lock().remove(id);
-        removed.and(found(fs::remove_file(self.checksums_file(id)))).map(drop)
+        removed.into_iter().try_for_each(|removed| removed.map(drop))
+    }
+
+    /// Writes and syncs a small file as a segment would be, and reads it back. A full disk has not failed.
+    pub fn probe(&self) -> io::Result<()> {
+        let probed = self.writer().and_then(|mut writer| {
+            writer.write_all(PROBE_CONTENT)?;
+            writer.read_back()
+        });
+        match probed {
+            Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {}
+            probed => probed?,
+        }
+        fs::read_dir(&self.0.segments).map(drop)
+    }
+
+    /// How many segments this process has synced. While that grows, the disk is at worst slow.
+    pub fn synced_segments(&self) -> u64 {
+        self.0.synced_segments.load(Ordering::Relaxed)
     }
 
     /// How much room the disk has.
@@ -219,7 +258,8 @@ impl Store {
         let file = file.persist(self.file(id))?;
         self.sync_names()?;
         self.0.verified.lock().insert(*id, Stamp::of(&file.metadata()?));
-        Ok(())
+        self.0.synced_segments.fetch_add(1, Ordering::Relaxed);
+        if self.quarantined_file(id).exists() { self.trim_quarantine() } else { Ok(()) }
     }
 
     /// For a hasher that has been given the segment. Without its checksums it is only slower to open.
@@ -235,21 +275,33 @@ impl Store {
         }
     }
 
-    /// Moves a segment's file aside, if it is still the one that was found to be damaged.
-    pub(crate) fn quarantine(&self, id: &SegmentId, damaged: &File) -> io::Result<()> {
+    /// Stops counting a file as a good copy. A damaged one is moved aside. One that could not be read may be intact, and
+    /// the last copy, so it stays until a good one takes its place.
+    pub(crate) fn distrust(&self, id: &SegmentId, file: &File, flaw: Flaw) -> io::Result<()> {
         // Another reader may have moved it already, and a good copy may have taken its place.
-        let inode = damaged.metadata()?.ino();
+        let inode = file.metadata()?.ino();
         if !fs::metadata(self.file(id)).is_ok_and(|file| file.ino() == inode) {
+            return Ok(());
+        }
+        self.0.verified.lock().remove(id);
+        if let Flaw::Unreadable(error) = flaw {
+            tracing::error!(segment = %id, %error, "a segment cannot be read");
+            metrics::counter!("whatif_read_errors_total").increment(1);
             return Ok(());
         }
         tracing::error!(segment = %id, "a segment is damaged, and is moved to quarantine");
         metrics::counter!("whatif_damaged_segments_total").increment(1);
-        self.0.verified.lock().remove(id);
-        for older in fs::read_dir(&self.0.quarantine)?.skip(QUARANTINED_MAX - 1) {
-            found(fs::remove_file(older?.path()))?;
-        }
         // On a full disk there may be no room for the new name.
-        found(fs::rename(self.file(id), self.0.quarantine.join(id.to_string()))).map(drop).or_else(|_| self.remove(id))
+        if let Err(error) = found(fs::rename(self.file(id), self.quarantined_file(id))) {
+            tracing::warn!(segment = %id, %error, "a damaged segment stays where it is until it is replaced");
+        }
+        Ok(())
+    }
+
+    /// Only a file that a good copy has replaced is known to be of no use.
+    fn trim_quarantine(&self) -> io::Result<()> {
+        let replaced = self.list_quarantined()?.into_iter().filter(|id| self.is_verified(id));
+        replaced.skip(QUARANTINED_MAX).try_for_each(|id| found(fs::remove_file(self.quarantined_file(&id))).map(drop))
     }
 
     fn still_has(&self, id: &SegmentId, stamp: Stamp) -> bool {
@@ -264,9 +316,36 @@ impl Store {
         self.0.segments.join(id.to_string())
     }
 
+    fn quarantined_file(&self, id: &SegmentId) -> PathBuf {
+        self.0.quarantine.join(id.to_string())
+    }
+
     fn checksums_file(&self, id: &SegmentId) -> PathBuf {
         self.0.checksums.join(id.to_string())
     }
+}
+
+/// Holds a whole file to the segment's name, and shows `see` each piece that it hashes.
+fn hash(id: &SegmentId, file: &File, mut see: impl FnMut(&[u8])) -> Result<BlockHasher, Flaw> {
+    let mut buffer = vec![0; BUFFER_BYTES.min(id.bytes as usize)];
+    let mut hasher = BlockHasher::default();
+    for offset in (0..id.bytes).step_by(BUFFER_BYTES) {
+        let piece = &mut buffer[..BUFFER_BYTES.min((id.bytes - offset) as usize)];
+        read_piece(file, piece, offset)?;
+        hasher.update(piece);
+        see(piece);
+    }
+    let bytes = file.metadata().map_err(Flaw::Unreadable)?.len();
+    if bytes == id.bytes && hasher.hash() == id.hash { Ok(hasher) } else { Err(Flaw::Damaged) }
+}
+
+fn list(folder: &Path) -> io::Result<Vec<SegmentId>> {
+    let mut ids = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        ids.extend(entry?.file_name().to_str().and_then(SegmentId::parse));
+    }
+    ids.sort_unstable();
+    Ok(ids)
 }
 
 fn found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

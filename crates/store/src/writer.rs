@@ -1,6 +1,7 @@
 //! Writing a segment as a stream.
 
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
 
 use tempfile::NamedTempFile;
 
@@ -52,6 +53,17 @@ impl SegmentWriter {
         self.store.publish(id, file)?;
         self.store.keep_checksums(id, &self.hasher);
         Ok(())
+    }
+
+    /// Syncs what was written, checks that it reads the same, and throws it away.
+    pub(crate) fn read_back(self) -> io::Result<()> {
+        let written = self.id(0, 0);
+        let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
+        file.as_file().sync_all()?;
+        let mut content = vec![0; written.bytes as usize];
+        file.as_file().read_exact_at(&mut content, 0)?;
+        let is_same = SegmentId::of(0, 0, &content) == written;
+        is_same.then_some(()).ok_or_else(|| io::Error::other("the disk gives other bytes than it was given"))
     }
 
     fn id(&self, owner: u64, tag: u32) -> SegmentId {

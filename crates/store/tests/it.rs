@@ -84,6 +84,40 @@ fn damaged_checksums_are_not_believed_but_made_again() {
     assert!(reader.read(0..id.bytes + 1).is_err());
 }
 
+#[test]
+fn a_file_that_cannot_be_read_is_missing_but_stays_until_it_is_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    let id = put(&store, b"rows");
+    // A folder can be opened, and gives an error when it is read.
+    let path = file(folder.path(), &id);
+    fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(folder.path(), &path)).unwrap();
+    assert_eq!(store.read(&id).unwrap(), None);
+    assert!(store.has_file(&id) && !store.is_verified(&id));
+    assert_eq!(store.read(&put(&store, b"rows")).unwrap().unwrap(), &b"rows"[..]);
+}
+
+#[test]
+fn files_leave_quarantine_only_when_they_read_well_or_are_replaced_or_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    let quarantine = folder.path().join("quarantine");
+    let ids = Vec::from_iter((0..20).map(|number| put(&store, &[number])));
+    for id in &ids {
+        fs::write(file(folder.path(), id), "?").unwrap();
+        assert_eq!(store.read(id).unwrap(), None);
+    }
+    assert_eq!(fs::read_dir(&quarantine).unwrap().count(), 20);
+
+    fs::write(quarantine.join(ids[0].to_string()), [0]).unwrap();
+    assert_eq!(store.read(&ids[0]).unwrap().unwrap(), &[0][..]);
+    (2..20).for_each(|number| _ = put(&store, &[number]));
+    assert_eq!(fs::read_dir(&quarantine).unwrap().count(), 8 + 1);
+    assert!(quarantine.join(ids[1].to_string()).exists());
+    ids.iter().for_each(|id| store.remove(id).unwrap());
+    assert_eq!(fs::read_dir(&quarantine).unwrap().count(), 0);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

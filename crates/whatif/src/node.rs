@@ -52,7 +52,16 @@ pub struct NodeFlags {
 }
 
 pub fn run(flags: &NodeFlags) -> Result<()> {
-    process::run(LOG_FILTER, async { Node::start(flags, Larkspur::default()).await?.serve_until_stopped().await })
+    process::run(LOG_FILTER, async {
+        match Node::start(flags, Larkspur::default()).await {
+            // With success, so that it is not started again and again.
+            Err(refusal) if cluster::has_retired(&flags.data) => {
+                tracing::warn!("{refusal}");
+                Ok(())
+            }
+            node => node?.serve_until_stopped().await,
+        }
+    })
 }
 
 pub struct Node {
@@ -88,13 +97,21 @@ impl Node {
             () = cluster.retired() => true,
         };
         tracing::info!(is_retired, "draining");
+        let drained = async {
+            // Nothing hurries a node that retires, so its loads and captures get the time that they need.
+            if is_retired {
+                tokio::select! {
+                    _ = self.server.drain(Duration::MAX) => {}
+                    () = cluster.writes_ended() => {}
+                }
+            }
+            self.server.drain(self.drain).await
+        };
         tokio::select! {
-            is_clean = self.server.drain(self.drain) => tracing::info!(is_clean, "drained"),
+            is_clean = drained => tracing::info!(is_clean, "drained"),
             again = process::stop_signal() => again?,
         }
-        if !is_retired {
-            cluster.leave().await;
-        }
+        cluster.leave().await;
         cluster.close().await;
         if is_retired {
             tokio::select! {

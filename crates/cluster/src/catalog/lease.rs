@@ -368,6 +368,7 @@ impl CatalogClient {
             seen: old.revision,
             pinned: superseded.filter(|manifest| self.pins.is_pinned(manifest)).collect(),
             writes: self.running_writes.lock().clone().into_iter().collect(),
+            standing: *self.context.standing.lock(),
         };
         let key = format!("{}{}", record::HEARTBEATS, self.context.settings.address);
         let mut transaction = Transaction::default().put(&key, &heartbeat);

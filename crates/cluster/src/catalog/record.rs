@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Segment;
+use crate::{NodeId, Segment};
 
 /// Grows with every transaction. As the stamp of a key, 0 says that the key is absent.
 pub type Revision = u64;
@@ -19,6 +19,8 @@ pub const TICK: &str = "tick";
 /// A `u64`, absent for 0, that an operator raises to have the nodes accept a catalog that is behind what they saw.
 #[allow(dead_code)]
 pub const EPOCH: &str = "epoch";
+/// Stamped by each retirement, so that two cannot each count on the other's node staying.
+pub const LAST_RETIREMENT: &str = "last-retirement";
 /// A [`Heartbeat`] for each address.
 pub const HEARTBEATS: &str = "heartbeats/";
 
@@ -70,6 +72,21 @@ pub struct Heartbeat {
     pub pinned: Vec<Segment>,
     /// The keys of the writes that it coordinates, with their progress.
     pub writes: Vec<(String, f32)>,
+    #[serde(default)]
+    pub standing: Standing,
+}
+
+/// What a node says of its process and its disk, from which the controller tells whether copies are safe with it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// The member that its folder belongs to, if it has belonged to any.
+    pub member: Option<NodeId>,
+    /// Whether its process is new, or its disk has lately failed (`control::watchdog`).
+    pub is_unsteady: bool,
+    /// The stamp of the map by which it has all the copies that it owes, or 0.
+    pub whole_by_map: Revision,
+    /// Whether it is retiring, and everything on its disk has its copies elsewhere.
+    pub is_drained: bool,
 }
 
 /// Whether others should wait for a node. A heartbeat that does not say `Fit` waives its lease.

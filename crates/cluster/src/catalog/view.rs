@@ -23,6 +23,11 @@ pub(crate) struct View {
 }
 
 impl View {
+    /// For long work that needs only the map. To hold the names is to keep what they list from being collected.
+    pub fn without_names(self) -> View {
+        View { state: Arc::default(), ..self }
+    }
+
     pub fn is_up(&self) -> bool {
         self.me.is_some_and(|me| self.map.members[&me].is_up())
     }

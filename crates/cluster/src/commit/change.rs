@@ -55,8 +55,10 @@ pub(super) struct Swap<'a> {
     pub write: WriteId,
     pub view: &'a View,
     pub names: &'a Names,
-    /// What the write has staged and secured.
+    /// What the write has staged.
     pub staged: BTreeSet<Segment>,
+    /// The manifests that names will stand for. The write depends on these, and on all that they list.
+    pub manifests: Vec<Snapshot>,
     pub transaction: Transaction,
 }
 
@@ -72,17 +74,15 @@ impl Swap<'_> {
                 return Ok(Swap { transaction: transaction.set(&key, old.map(|old| old.value.clone())), ..self });
             }
             Change::Alias(source) => {
-                let segments = source.segments().iter().copied().chain([source.id()]).collect();
-                self.take_up(&source, segments).await?;
+                self.take_up(&source)?;
                 Some(source)
             }
             Change::Put { body, segments, sources } => {
                 let mut foreign: BTreeSet<_> =
                     segments.iter().filter(|it| !self.staged.contains(it)).copied().collect();
                 for source in &sources {
-                    let taken: Vec<_> = source.segments().iter().filter(|it| foreign.remove(it)).copied().collect();
-                    if !taken.is_empty() {
-                        self.take_up(source, taken).await?;
+                    if source.segments().iter().filter(|it| foreign.remove(it)).count() > 0 {
+                        self.take_up(source)?;
                     }
                 }
                 if !foreign.is_empty() {
@@ -91,6 +91,7 @@ impl Swap<'_> {
                 Some(self.committer.stage_manifest(self.write, Manifest { body, segments }).await?)
             }
         };
+        self.manifests.extend(new.clone());
         let mut transaction = self.transaction.expect(&key, old.map_or(0, |old| old.stamp));
         if let Some(old) = old {
             let manifest = old.pin.as_ref().expect("a name stands for a manifest").id;
@@ -104,25 +105,19 @@ impl Swap<'_> {
         Ok(Swap { transaction: transaction.set(&key, new.map(|new| encode(&new.id()))), ..self })
     }
 
-    /// Makes the transaction depend on the source being live, and makes sure that these segments of it have their copies.
-    async fn take_up(&mut self, source: &Snapshot, mut segments: Vec<Segment>) -> Result<()> {
+    /// Makes the transaction depend on the source being live.
+    fn take_up(&mut self, source: &Snapshot) -> Result<()> {
         let state = &self.view.state;
         let mut named = state.bindings.iter();
         if let Some((key, binding)) = named.find(|(_, it)| it.pin.as_ref().is_some_and(|it| it.id == source.id())) {
             self.transaction.expected.push((key.clone(), binding.stamp));
             return Ok(());
         }
-        let Some((stamp, key, superseded)) = state.superseded.iter().find(|(.., it)| it.manifest == source.id()) else {
+        let Some((stamp, key, _)) = state.superseded.iter().find(|(.., it)| it.manifest == source.id()) else {
             return Err(Error::Aborted("this node was out of touch for so long that what it read was let go".into()));
         };
         self.transaction.expected.push((key.clone(), *stamp));
-        // Repair has not been looking after what is only superseded.
-        if let Some(successor) = self.names.get(&superseded.name).await? {
-            let repaired: BTreeSet<_> = successor.segments().iter().collect();
-            segments.retain(|segment| !repaired.contains(segment));
-        }
-        let at_home = |segment| Staged { segment, copies: self.view.map.holders_of(&segment).to_vec() };
-        self.committer.replicator.secure(&segments.into_iter().map(at_home).collect::<Vec<_>>()).await
+        Ok(())
     }
 }
 

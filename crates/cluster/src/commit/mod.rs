@@ -5,10 +5,11 @@
 //! stage      any node syncs segments on three nodes
 //! secure     those copies are confirmed, and any that were lost meanwhile are made again
 //! decide     the writer looks at the names as they are, and says what is to become of some (`change`)
-//! manifest   each new list of segments is staged like one of them
+//! manifest   each new list of segments is staged like one of them, and what it takes up from older ones is secured
 //! swap       if the write still runs and those names are as they were: all change, and the write is
 //!            committed; this takes two steps (`catalog::proposal`)
 //! announce   no node can answer the old way any more, and the record is removed
+//! look again all that the new manifests list has three copies now, or the outcome is unknown
 //! ```
 //!
 //! Whoever gives a write up, its coordinator or the controller, moves the same record from running to

@@ -16,7 +16,7 @@ use crate::catalog::lease::Notice;
 use crate::catalog::record::{WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
-use crate::{Decision, Error, Names, Result, Staged, WriteId};
+use crate::{Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
@@ -29,6 +29,17 @@ pub struct Write {
     id: WriteId,
     record: WriteRecord,
     timeout: Duration,
+}
+
+/// The last swap that was sent.
+#[derive(Default)]
+struct Sent {
+    keys: Vec<String>,
+    manifests: Vec<Snapshot>,
+}
+
+fn depended_on(manifests: &[Snapshot]) -> BTreeSet<Segment> {
+    manifests.iter().flat_map(|manifest| manifest.segments().iter().copied().chain([manifest.id()])).collect()
 }
 
 impl Write {
@@ -66,13 +77,12 @@ impl Write {
         staged: Vec<Staged>,
         decide: impl Fn(Names) -> Deciding + Send + Sync,
     ) -> Result<()> {
-        // The keys of the last swap that was sent.
-        let mut swapped = Vec::new();
+        let mut swapped = Sent::default();
         let decide = |names| decide(names).boxed();
         let published = Box::pin(self.publish(staged, &decide, &mut swapped));
         let outcome = match UNREACHABLE_TIMEOUT.scope(self.timeout, published).await {
             Ok(outcome) => outcome,
-            Err(error) if swapped.is_empty() => {
+            Err(error) if swapped.keys.is_empty() => {
                 self.fail(&error.to_string()).await;
                 return Err(error);
             }
@@ -87,7 +97,7 @@ impl Write {
             }
         };
         step("commit::swapped");
-        self.committer.announce(&swapped, &outcome).await;
+        self.committer.announce(&swapped.keys, &outcome).await;
         step("commit::announced");
         // The segments survive two more losses from now on, and so should the catalog that names them.
         if timeout(self.timeout, self.committer.catalog.backend.at_strength()).await.is_err() {
@@ -96,43 +106,50 @@ impl Write {
         let margin = UNREACHABLE_TIMEOUT.scope(self.timeout, self.committer.catalog.await_margin()).await;
         let committed = Transaction::default().expect(&self.key, outcome.stamp(&self.key));
         self.tidy(&committed.set(&self.key, None)).await;
-        margin.map_err(unknown)
+        margin.map_err(unknown)?;
+        // Last of all, since a node that held a copy may be the very one that all this has waited for.
+        let segments = Vec::from_iter(depended_on(&swapped.manifests));
+        let secured = Box::pin(self.committer.replicator.secure_at_once(&segments));
+        UNREACHABLE_TIMEOUT.scope(self.timeout, secured).await.map_err(unknown)
     }
 
     /// Returns a transaction that found the write committed.
     async fn publish<'a>(
         &self,
-        mut staged: Vec<Staged>,
+        staged: Vec<Staged>,
         decide: &(dyn Fn(Names) -> BoxFuture<'a, Result<Decision>> + Send + Sync),
-        swapped: &mut Vec<String>,
+        swapped: &mut Sent,
     ) -> Result<Outcome> {
         let committer = &*self.committer;
-        staged.sort_by_key(Staged::segment);
-        staged.dedup_by_key(|staged| staged.segment);
+        let mut secured: BTreeSet<_> = staged.iter().map(Staged::segment).collect();
         step("commit::staged");
-        committer.replicator.secure(&staged).await?;
+        committer.replicator.secure(&Vec::from_iter(secured.iter().copied())).await?;
         step("commit::secured");
         // Those before it may all be waiting for voters, and then they had better wait side by side.
         let _turn = timeout(self.timeout, committer.turn(&self.record.name).lock()).await;
         for swaps in 0..SWAPS_MAX {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
-            committer.replicator.secure(&decision.staged).await?;
             let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
             if decision.changes.is_empty() || staged.iter().any(|segment| segment.write() != self.id) {
                 return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
             }
             let keys = decision.changes.keys().map(|name| record::name_key(name)).collect();
             let transaction = self.leave_running(WriteState::Committed);
-            let mut swap = Swap { committer, write: self.id, view: &view, names: &names, staged, transaction };
+            let manifests = Vec::new();
+            let mut swap =
+                Swap { committer, write: self.id, view: &view, names: &names, staged, manifests, transaction };
             for (name, change) in decision.changes {
                 check_size(&name, &[])?;
                 swap = swap.add(&name, change).await?;
             }
+            // What it borrows or pins too, for repair may take hours to get to that.
+            let unsecured = depended_on(&swap.manifests).into_iter().filter(|segment| secured.insert(*segment));
+            committer.replicator.secure(&Vec::from_iter(unsecured)).await?;
             step("commit::manifest");
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
             committer.catalog.await_margin().await?;
-            *swapped = keys;
+            *swapped = Sent { keys, manifests: swap.manifests };
             let outcome = committer.catalog.swap(swap.transaction, self.leave_running(WriteState::Proposed)).await?;
             match self.state(&outcome)? {
                 WriteState::Committed => return Ok(outcome),

@@ -12,12 +12,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::lease::{CatalogClient, ControllerSeen};
-use crate::catalog::record::{Fitness, Heartbeat, Revision, WriteRecord, WriteState};
+use crate::catalog::record::{Fitness, Heartbeat, Revision, Standing, WriteRecord, WriteState};
 use crate::catalog::view::View;
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::encoding::decode;
-use crate::placement::{Liveness, Map, dedicated_voters, voters_wanted};
+use crate::placement::{COPIES, Liveness, Map, Member, dedicated_voters, voters_wanted};
 use crate::{NodeId, Result};
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
@@ -33,6 +33,8 @@ const LEVEL_AFTER_HEARTBEATS: u32 = 8;
 const FAILURES_KEPT: usize = 64;
 /// Keeps a transaction under etcd's limit of 128 operations.
 const BATCH_MAX: usize = 100;
+/// The same for the nodes that are struck off at once, which take two each.
+const STRUCK_OFF_MAX: usize = 40;
 
 struct Controller<'a> {
     settings: &'a Settings,
@@ -41,6 +43,8 @@ struct Controller<'a> {
     last_round: Instant,
     /// By address.
     heartbeats: BTreeMap<String, Heard>,
+    /// Since when each member's heartbeats have said that it is unsteady.
+    unsteady: BTreeMap<NodeId, Instant>,
 }
 
 struct Heard {
@@ -60,17 +64,30 @@ struct Heard {
 pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<CatalogClient>) {
     let settings = &context.settings;
     loop {
-        let mine = |address: &String| *address == settings.address;
+        // A node that took its role back at every start would, in a crash loop, keep it and never get anything done.
+        let mine = |address: &String| *address == settings.address && catalog.view().map.members.len() <= 1;
         let vacant = catalog.controller_seen().filter(|seen| {
             seen.address.as_ref().is_none_or(mine) || seen.last.duration_since(seen.first) > ABSENT_AFTER
         });
         if let Some(ControllerSeen { stamp, .. }) = vacant.filter(|_| !catalog.has_stepped_aside()) {
-            Controller { settings, catalog: &catalog, stamp, last_round: Instant::now(), heartbeats: BTreeMap::new() }
-                .serve()
-                .await;
+            Controller {
+                settings,
+                catalog: &catalog,
+                stamp,
+                last_round: Instant::now(),
+                heartbeats: BTreeMap::new(),
+                unsteady: BTreeMap::new(),
+            }
+            .serve()
+            .await;
         }
         sleep(if catalog.view().is_up() { ROUND_EVERY } else { RETRY_AFTER / 10 }).await;
     }
+}
+
+/// How long a node may be in trouble, once its lease has run out, while so many are.
+fn lost_after(map: &Map, in_trouble: usize) -> Duration {
+    if in_trouble > (map.members.len() / 3).max(2) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER }
 }
 
 impl Controller<'_> {
@@ -103,6 +120,9 @@ impl Controller<'_> {
         let now = Instant::now();
         let before = std::mem::take(&mut self.heartbeats);
         let was_away = now - std::mem::replace(&mut self.last_round, now) > ABSENT_AFTER;
+        if was_away {
+            self.unsteady.clear();
+        }
         for (key, stored) in &outcome.found {
             let Some(address) = key.strip_prefix(record::HEARTBEATS) else { continue };
             let unchanged = before.get(address).filter(|heard| heard.stamp == stored.stamp);
@@ -136,6 +156,7 @@ impl Controller<'_> {
         let Some(mut map) = map else { return Ok(()) };
         let mut change = Transaction::default().expect(record::MAP, view.map_stamp);
         let mut moves_shards = self.mark_liveness(view, &mut map, &mut change);
+        moves_shards |= self.mark_ailing(&mut map);
         moves_shards |= self.admit(view, &mut map);
         moves_shards |= self.dedicate_voters(&mut map);
         if moves_shards {
@@ -143,7 +164,7 @@ impl Controller<'_> {
         } else if let Some(used) = self.take_usage(&map) {
             map.level_work(&used);
         }
-        self.strike_off(&mut map, &mut change);
+        self.strike_off(view, &mut map, &mut change);
         if map != *view.map {
             self.catalog.transact(&change.put(record::MAP, &map)).await?;
             self.catalog.refresh().await?;
@@ -164,8 +185,7 @@ impl Controller<'_> {
 
     /// Marks members up, down, lost and retiring. Tells whether shards must move.
     fn mark_liveness(&self, view: &View, map: &mut Map, change: &mut Transaction) -> bool {
-        let outage = map.members.values().filter(|member| member.liveness == Liveness::Down).count();
-        let lost_after = if outage > (map.members.len() / 3).max(2) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER };
+        let lost_after = lost_after(map, map.members.values().filter(|it| it.liveness == Liveness::Down).count());
         let lease = map.lease();
         let mut moves_shards = false;
         let mut is_first_to_limp = true;
@@ -203,13 +223,44 @@ impl Controller<'_> {
         moves_shards
     }
 
+    /// Takes the shards from a member that stays unsteady for as long as a silent one may be silent. Tells whether shards
+    /// must move.
+    fn mark_ailing(&mut self, map: &mut Map) -> bool {
+        let is_unsteady = |member: &Member| self.standing(member).is_some_and(|standing| standing.is_unsteady);
+        let unsteady = map.members.iter().filter(|(_, member)| is_unsteady(member));
+        let since = |id| self.unsteady.get(&id).copied().unwrap_or_else(Instant::now);
+        self.unsteady = unsteady.map(|(&id, _)| (id, since(id))).collect();
+        let in_doubt = self.unsteady.keys().filter(|id| map.members[id].takes_shards()).count();
+        let patience = map.lease() + lost_after(map, in_doubt);
+        let has_successors = map.members.values().filter(|member| member.takes_shards()).count() >= in_doubt + COPIES;
+        let mut moves_shards = false;
+        for (id, member) in &mut map.members {
+            let is_overdue = |since: &Instant| has_successors && since.elapsed() > patience;
+            let is_ailing = self.unsteady.get(id).is_some_and(|since| member.is_ailing || is_overdue(since));
+            if std::mem::replace(&mut member.is_ailing, is_ailing) != is_ailing {
+                tracing::warn!(
+                    node = member.address,
+                    is_ailing,
+                    "a node's disk or process has failed, or is well again"
+                );
+                moves_shards = true;
+            }
+        }
+        moves_shards
+    }
+
+    fn standing(&self, member: &Member) -> Option<Standing> {
+        self.heartbeats.get(&member.address).map(|heard| heard.heartbeat.standing)
+    }
+
     /// Lets in the nodes that ask to join. Tells whether there were any.
     fn admit(&self, view: &View, map: &mut Map) -> bool {
         let members: BTreeSet<_> = view.map.members.values().map(|member| &member.address).collect();
         let mut has_admitted = false;
         for (address, heard) in self.heartbeats.iter().filter(|(address, _)| !members.contains(address)) {
             // One heartbeat may be a late copy from a node that has since retired. Two show a living one.
-            if heard.heartbeat.joining && (heard.has_asked_before || view.map_stamp == 0) {
+            let has_retired = heard.heartbeat.standing.member.is_some_and(|member| map.has_struck_off(member));
+            if heard.heartbeat.joining && !has_retired && (heard.has_asked_before || view.map_stamp == 0) {
                 map.admit(address.clone(), heard.heartbeat.label.clone());
                 has_admitted = true;
             }
@@ -229,13 +280,19 @@ impl Controller<'_> {
         moves_shards
     }
 
-    /// Takes a node that has retired off the map.
-    fn strike_off(&self, map: &mut Map, change: &mut Transaction) {
-        let gone =
-            map.members.iter().find(|(id, member)| member.retiring && !member.is_up() && !map.holds_shards(**id));
-        if let Some((&id, member)) = gone {
-            let [heartbeat, retiring] =
-                [record::HEARTBEATS, record::RETIRING].map(|keys| format!("{keys}{}", member.address));
+    /// Takes retiring nodes off the map once they hold no lease, and nothing depends on their disks: either the node
+    /// says so itself, or all holders say that they have what they owe by this very map.
+    fn strike_off(&self, view: &View, map: &mut Map, change: &mut Transaction) {
+        let holders: BTreeSet<_> = (0..map.shard_count()).flat_map(|shard| map.holders(shard)).copied().collect();
+        let is_whole = |node| self.standing(&map.members[node]).is_some_and(|it| it.whole_by_map == view.map_stamp);
+        let no_copy_is_missing = *map == *view.map && holders.iter().all(is_whole);
+        let gone = map.members.iter().filter(|(id, member)| {
+            let is_drained = self.standing(member).is_some_and(|it| it.is_drained && it.member == Some(**id));
+            member.retiring && !member.is_up() && !holders.contains(id) && (is_drained || no_copy_is_missing)
+        });
+        let gone: Vec<_> = gone.map(|(&id, member)| (id, member.address.clone())).take(STRUCK_OFF_MAX).collect();
+        for (id, address) in gone {
+            let [heartbeat, retiring] = [record::HEARTBEATS, record::RETIRING].map(|keys| format!("{keys}{address}"));
             *change = std::mem::take(change).set(&heartbeat, None).set(&retiring, None);
             map.members.remove(&id);
         }

@@ -1,20 +1,20 @@
 //! How the cluster is, found out afresh each time: an operator acts on "all is well", so it is never stale.
+//!
+//! Only the metrics, which are asked of every node again and again, share one answer for a few seconds.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::catalog::lease::CatalogClient;
+use crate::catalog::record;
 use crate::catalog::record::Revision;
 use crate::catalog::view::View;
-use crate::catalog::{Read, Transaction, record};
-use crate::context::{Context, RETRY_AFTER};
 use crate::disk::Disk;
-use crate::placement::{COPIES, Liveness, voters_wanted};
+use crate::placement::{Liveness, voters_wanted};
 use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
 use crate::transport::latency::PingTimeout;
@@ -26,8 +26,8 @@ use crate::{Error, NodeId, Result, Segment};
 const AUDIT_FOR: Duration = Duration::from_secs(2);
 /// How many of the copies that it lacks a node lists: the newest.
 const LISTED_MAX: usize = 256;
-/// A lease, and a change of controller, with much to spare.
-const REMOVED_WITHIN: Duration = Duration::from_secs(60);
+/// For how long all who watch the cluster's metrics get the same answer.
+const SHARED_FOR: Duration = Duration::from_secs(5);
 /// The share of each disk that is left for spills, repair and the catalog.
 const DISK_RESERVE: f64 = 0.2;
 
@@ -56,19 +56,19 @@ pub struct NodeStatus {
     pub missing_copies: u64,
 }
 
-/// Finds out how the nodes are, and retires them.
+/// Finds out how the nodes are.
 pub(crate) struct Monitor {
-    context: Arc<Context>,
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
     manifests: Arc<Manifests>,
     repair: Arc<Repair>,
+    /// The last answer to [`Monitor::shared_health`], with when it was found and by which map.
+    shared: tokio::sync::Mutex<Option<(Instant, Revision, Health)>>,
 }
 
 impl Monitor {
     pub fn new(
-        context: &Arc<Context>,
         disk: &Arc<dyn Disk>,
         catalog: &Arc<CatalogClient>,
         peers: &Arc<Peers>,
@@ -76,12 +76,12 @@ impl Monitor {
         repair: &Arc<Repair>,
     ) -> Monitor {
         Monitor {
-            context: context.clone(),
             disk: disk.clone(),
             catalog: catalog.clone(),
             peers: peers.clone(),
             manifests: manifests.clone(),
             repair: repair.clone(),
+            shared: tokio::sync::Mutex::default(),
         }
     }
 
@@ -140,14 +140,13 @@ impl Monitor {
 
     /// Stops counting as missing the segments that have all their copies somewhere.
     async fn excuse_substitutes(&self, view: &View, audits: &mut BTreeMap<NodeId, Audit>) {
-        let retiring = Vec::from_iter(view.map.up().filter(|node| view.map.members[node].retiring));
         let mut asked = BTreeMap::<_, Vec<_>>::new();
         let listed = audits.values().filter(|audit| audit.lacking.len() as u64 == audit.missing_copies);
         for &segment in listed.flat_map(|audit| &audit.lacking) {
-            // A node that retires takes no new copies, but those that it has still count.
-            let copy_targets = view.map.copy_targets(&segment).into_iter().chain(retiring.iter().copied());
-            let copy_targets = copy_targets.filter(|target| audits.contains_key(target));
-            copy_targets.for_each(|target| asked.entry(target).or_default().push(segment));
+            // A node that retires stays until others have its copies, so those still count.
+            let counts = |node: &NodeId| audits.contains_key(node) && !view.map.members[node].is_ailing;
+            let places = view.map.likely_places(&segment).into_iter().filter(counts);
+            places.for_each(|node| asked.entry(node).or_default().push(segment));
         }
         let found = self.peers.who_holds(view, asked, None, PingTimeout::Ordinary.duration()).await;
         let has_all_copies =
@@ -165,6 +164,8 @@ impl Monitor {
         // Only what a silent node owes has to be counted here.
         let pins = if audits.len() < view.map.members.len() { view.state.pins() } else { Vec::new() };
         let live = timeout(AUDIT_FOR, self.manifests.live(pins)).await;
+        // A manifest that cannot be read here may list anything.
+        let unread = live.as_ref().map_or(1, |live| live.unread);
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for node in live.iter().flat_map(|live| live.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
             *owed.entry(*node).or_default() += 1;
@@ -174,12 +175,13 @@ impl Monitor {
         }
         let statuses = view.map.members.iter().map(|(&id, member)| {
             let (audit, state) = match (audits.remove(&id), member.liveness) {
+                (Some(audit), _) if member.is_ailing => (audit, "limping"),
                 (Some(audit), _) => (audit, if member.retiring { "draining" } else { "up" }),
                 (None, liveness) => {
-                    let missing_copies = owed.get(&id).copied().unwrap_or(live.is_err().into());
+                    let missing_copies = owed.get(&id).copied().unwrap_or_default() + unread;
                     let state = match liveness {
                         Liveness::Lost => "lost",
-                        _ if member.is_limping => "limping",
+                        _ if member.is_limping || (member.is_ailing && member.is_up()) => "limping",
                         _ => "down",
                     };
                     (Audit { missing_copies, ..Audit::default() }, state)
@@ -215,6 +217,32 @@ impl Monitor {
         })
     }
 
+    /// How the cluster was a few seconds ago at most, as the controller's node found if it will tell.
+    pub async fn recent_health(&self) -> Result<Health> {
+        self.catalog.refresh().await?;
+        if let Some(controller) = self.catalog.controller_seen().and_then(|seen| seen.address)
+            && let Ok(Reply::Health(health)) =
+                self.peers.ask(&controller, Request::SharedHealth, PingTimeout::Short.duration()).await
+        {
+            return Ok(health);
+        }
+        self.shared_health().await
+    }
+
+    /// The last answer if it is recent, or else a new one, which those who ask meanwhile get too.
+    pub async fn shared_health(&self) -> Result<Health> {
+        let mut shared = self.shared.lock().await;
+        let map = self.catalog.view().map_stamp;
+        if let Some((.., health)) =
+            shared.as_ref().filter(|(at, by_map, _)| at.elapsed() < SHARED_FOR && *by_map == map)
+        {
+            return Ok(health.clone());
+        }
+        let health = self.health().await?;
+        *shared = Some((Instant::now(), map, health.clone()));
+        Ok(health)
+    }
+
     /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.
     pub async fn available_bytes(&self) -> Result<u64> {
         let view = self.catalog.view();
@@ -224,32 +252,5 @@ impl Monitor {
         free.sort_unstable();
         let median = free.get(free.len() / 2).ok_or_else(|| Error::Unreachable("no node is reachable".into()))?;
         Ok((*median as f64 * (1.0 - DISK_RESERVE) * free.len() as f64 / view.map.copies() as f64) as u64)
-    }
-
-    pub async fn retire(&self, address: &str) -> Result<()> {
-        let view = self.catalog.refresh().await?;
-        if view.map.find(address).is_none() {
-            return Err(Error::Invalid(format!("the cluster has no node {address}")));
-        }
-        let stays = |other: &String| other != address && !view.state.retiring.contains(other);
-        if view.map.members.values().filter(|member| stays(&member.address)).count() < COPIES {
-            return Err(Error::Invalid(format!("fewer than {COPIES} nodes would be left without {address}")));
-        }
-        let key = format!("{}{address}", record::RETIRING);
-        self.catalog.transact(&Transaction::default().set(&key, Some(Bytes::new()))).await.map(drop)
-    }
-
-    /// Asks without a heartbeat, since the controller removes only a node whose lease has run out.
-    pub async fn await_removal(&self) {
-        let key = format!("{}{}", record::RETIRING, self.context.settings.address);
-        let reading = Transaction::default().read(Read::Stamp, &key);
-        let removed = async {
-            while !self.catalog.transact(&reading).await.is_ok_and(|outcome| outcome.stamp(&key) == 0) {
-                sleep(RETRY_AFTER).await;
-            }
-        };
-        if timeout(REMOVED_WITHIN, removed).await.is_err() {
-            tracing::warn!("this node has retired, but whatif.nodes may list it for a while");
-        }
     }
 }

@@ -4,3 +4,5 @@
 pub(crate) mod controller;
 pub(crate) mod fitness;
 pub(crate) mod health;
+pub(crate) mod retirement;
+pub(crate) mod watchdog;

@@ -22,6 +22,12 @@ pub(crate) static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("a runtime without drivers needs nothing that could be refused")
 });
 
+/// For the watchdog's probes alone, at the usual priority.
+pub(crate) static PROBING: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().thread_name("probe").build();
+    runtime.expect("a runtime without drivers needs nothing that could be refused")
+});
+
 /// Of the calling thread. Only on Linux does each have a niceness of its own.
 fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") && niceness > 0 {

@@ -2,6 +2,7 @@
 
 pub(crate) mod background;
 pub(crate) mod folder;
+pub(crate) mod pulse;
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use store::{SegmentWriter, Store};
 use tokio::task::JoinError;
 
-use self::background::BACKGROUND;
+use self::background::{BACKGROUND, PROBING};
 use crate::{Error, Result, Segment};
 
 /// How much of a segment one message carries.
@@ -32,7 +33,13 @@ pub(crate) trait Disk: Send + Sync {
     async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>>;
     async fn receive(&self) -> Result<Box<dyn Receiver>>;
     async fn list(&self) -> Result<Vec<Segment>>;
+    /// The segments of which a damaged file is kept. `remove` takes that too.
+    async fn list_quarantined(&self) -> Result<Vec<Segment>>;
     async fn remove(&self, segment: Segment) -> Result<()>;
+    /// Whether the disk can write and read, or is merely full.
+    async fn probe(&self) -> Result<()>;
+    /// Grows while the disk gets writes done, however slowly.
+    fn progress(&self) -> u64;
     /// What segments may still take, which leaves out the reserve.
     async fn free_bytes(&self) -> Result<u64>;
 }
@@ -81,6 +88,20 @@ impl Disk for Store {
 
     async fn list(&self) -> Result<Vec<Segment>> {
         Ok(at_once(self, Store::list).await?.into_iter().map(Segment).collect())
+    }
+
+    async fn list_quarantined(&self) -> Result<Vec<Segment>> {
+        Ok(at_once(self, Store::list_quarantined).await?.into_iter().map(Segment).collect())
+    }
+
+    /// On a thread of its own, since to wait for a shared one would say nothing of the disk.
+    async fn probe(&self) -> Result<()> {
+        let store = self.clone();
+        joined(PROBING.spawn_blocking(move || Ok(store.probe()?))).await
+    }
+
+    fn progress(&self) -> u64 {
+        self.synced_segments()
     }
 
     async fn remove(&self, segment: Segment) -> Result<()> {

@@ -32,6 +32,7 @@ impl Map {
                 retiring: false,
                 is_limping: false,
                 is_dedicated_voter: false,
+                is_ailing: false,
             },
         );
         self.next_id += 1;
@@ -60,6 +61,10 @@ impl Map {
             let kept = |shard: usize, rank: usize| self.holders[shard].get(rank).copied().filter(|n| nodes.contains(n));
             let mut slots: Vec<Slots> = shards.iter().map(|&s| std::array::from_fn(|rank| kept(s, rank))).collect();
             let ranks = COPIES.min(nodes.len());
+            if ranks < COPIES {
+                // A node that kept a rank which is cut off could not take another.
+                slots.iter_mut().for_each(|slots| slots.sort_by_key(Option::is_none));
+            }
             (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes));
             (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes));
             for (shard, slots) in shards.into_iter().zip(slots) {
@@ -207,6 +212,16 @@ pub(super) mod tests {
             map.balance();
             let moved = copies(&map).difference(&before).count();
             assert!(moved <= 16, "{moved} copies moved among {nodes} nodes");
+        }
+    }
+
+    #[test]
+    fn the_last_nodes_hold_every_shard() {
+        for staying in 1..=COPIES {
+            let mut map = founded(5);
+            map.members.values_mut().skip(staying).for_each(|member| member.retiring = true);
+            map.balance();
+            assert!(map.holders.iter().all(|holders| holders.len() == staying), "{:?}", map.holders);
         }
     }
 

@@ -47,6 +47,9 @@ pub(crate) struct Member {
     pub is_limping: bool,
     /// Whether it serves the catalog instead of holding shards. See [`dedicated_voters`].
     pub is_dedicated_voter: bool,
+    /// Whether its disk has failed or its process keeps dying, for so long that its shards go to others.
+    #[serde(default)]
+    pub is_ailing: bool,
 }
 
 impl Member {
@@ -54,8 +57,13 @@ impl Member {
         self.liveness == Liveness::Up
     }
 
-    fn takes_shards(&self) -> bool {
-        self.liveness != Liveness::Lost && !self.retiring && !self.is_dedicated_voter
+    /// Whether a copy on its disk is one of a segment's three.
+    pub fn keeps_copies(&self) -> bool {
+        !self.retiring && !self.is_ailing
+    }
+
+    pub fn takes_shards(&self) -> bool {
+        self.liveness != Liveness::Lost && self.keeps_copies() && !self.is_dedicated_voter
     }
 }
 
@@ -96,6 +104,10 @@ impl Map {
     /// Whether the node is a member or once was.
     pub fn has_known(&self, node: NodeId) -> bool {
         node < self.next_id
+    }
+
+    pub fn has_struck_off(&self, node: NodeId) -> bool {
+        self.has_known(node) && !self.members.contains_key(&node)
     }
 
     /// The nodes that are meant to stay, whether up or not.
@@ -156,7 +168,15 @@ impl Map {
         let (holders, group) = (self.holders(home), self.group_of(home));
         let near = self.group(group, home).into_iter().filter(|node| !holders.contains(node));
         let distant = self.up().filter(|node| self.members[node].group != group).take(DISTANT_SUBSTITUTES_MAX);
-        holders.iter().copied().chain(near).chain(distant).filter(|node| !self.members[node].retiring).collect()
+        holders.iter().copied().chain(near).chain(distant).filter(|node| self.members[node].keeps_copies()).collect()
+    }
+
+    /// The nodes that are up and may well have a segment: its copy targets, and those that are giving up their copies.
+    pub fn likely_places(&self, segment: &Segment) -> Vec<NodeId> {
+        let mut places = self.copy_targets(segment);
+        places.retain(|node| self.members[node].is_up());
+        places.extend(self.up().filter(|node| !self.members[node].keeps_copies()));
+        places
     }
 
     pub fn holds_shards(&self, node: NodeId) -> bool {

@@ -8,17 +8,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use store::SegmentId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::fetch::Fetcher;
-use super::repair::Repair;
 use super::scratch::ScratchWrites;
+use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
+use crate::catalog::record::Revision;
+use crate::catalog::view::View;
 use crate::context::{Context, RETRY_AFTER};
 use crate::disk::{CHUNK_BYTES, Disk};
 use crate::transport::latency::PingTimeout;
@@ -28,6 +31,11 @@ use crate::{Error, NodeId, Place, Result, Segment, Staged, WriteId};
 
 /// How many segments of one commit get missing copies made at a time.
 const COPYING_MAX: usize = 16;
+/// One more node is asked for a copy when none has been made for so long, and the time for its bytes at this rate.
+const OVERDUE_AFTER: Duration = Duration::from_secs(5);
+const OVERDUE_BYTES_A_SECOND: f64 = 200e3;
+/// How often an acknowledgement may find that copies were lost while it made others.
+const LOOKS_MAX: usize = 5;
 
 /// Gives new segments their copies, and keeps copies for others.
 pub(crate) struct Replicator {
@@ -36,7 +44,7 @@ pub(crate) struct Replicator {
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
-    repair: Arc<Repair>,
+    surplus: Arc<Surplus>,
     scratch: Arc<ScratchWrites>,
 }
 
@@ -47,7 +55,7 @@ impl Replicator {
         catalog: &Arc<CatalogClient>,
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
-        repair: &Arc<Repair>,
+        surplus: &Arc<Surplus>,
         scratch: &Arc<ScratchWrites>,
     ) -> Arc<Replicator> {
         Arc::new(Replicator {
@@ -56,7 +64,7 @@ impl Replicator {
             catalog: catalog.clone(),
             peers: peers.clone(),
             fetcher: fetcher.clone(),
-            repair: repair.clone(),
+            surplus: surplus.clone(),
             scratch: scratch.clone(),
         })
     }
@@ -79,35 +87,73 @@ impl Replicator {
         let sources = vec![self.context.settings.address.clone()];
         let copies = self.replicate(segment, Vec::new(), sources, content, ping_timeout).await?;
         if segment.place() != Place::Replicated && view.me.is_none_or(|me| !copies.contains(&me)) {
-            let repair = self.repair.clone();
-            self.context.spawn(async move { drop(repair.shed(&view, &[segment]).await) });
+            let surplus = self.surplus.clone();
+            self.context.spawn(async move { drop(surplus.shed(&view, &[segment]).await) });
         }
         Ok(Staged { segment, copies })
     }
 
-    /// Makes sure that every copy is still there, since a node may have died since it took one.
-    pub async fn secure(&self, staged: &[Staged]) -> Result<()> {
-        let view = self.catalog.view();
-        let mut expected = BTreeMap::<NodeId, Vec<Segment>>::new();
-        for Staged { segment, copies } in staged {
-            for node in copies.iter().filter(|node| view.map.members.get(node).is_some_and(|member| member.is_up())) {
-                expected.entry(*node).or_default().push(*segment);
-            }
-        }
-        let mut found = self.peers.who_holds(&view, expected, None, PingTimeout::Ordinary.duration()).await;
-        let mut copying = Vec::new();
-        for Staged { segment, .. } in staged {
-            let copies = found.remove(segment).unwrap_or_default();
-            if copies.len() < view.map.copies() {
-                let sources = copies.iter().map(|&node| view.map.address(node).into()).collect();
-                copying.push(self.replicate(*segment, copies, sources, None, PingTimeout::Long));
-            }
-        }
-        let mut copying = futures::stream::iter(copying).buffer_unordered(COPYING_MAX);
+    /// Makes sure that each segment has its copies, since a node may have died since it took one. Tells whether all had.
+    pub async fn secure(&self, segments: &[Segment]) -> Result<bool> {
+        let view = self.catalog.view().without_names();
+        let short = self.find_short(&view, segments, None).await;
+        let were_secure = short.is_empty();
+        let map = &view.map;
+        let copying = short.into_iter().map(|(segment, mut copies)| {
+            // This node is a source too, should it be off the map.
+            let sources = copies.iter().map(|&node| map.address(node)).chain([&*self.context.settings.address]);
+            let sources = sources.map(str::to_owned).collect();
+            copies.retain(|node| map.members[node].keeps_copies());
+            self.replicate(segment, copies, sources, None, PingTimeout::Long)
+        });
+        let mut copying = futures::stream::iter(Vec::from_iter(copying)).buffer_unordered(COPYING_MAX);
         while let Some(copied) = copying.next().await {
             copied?;
         }
-        Ok(())
+        Ok(were_secure)
+    }
+
+    /// Returns only after a look that found every copy in place, since making some takes time in which others can go.
+    pub async fn secure_at_once(&self, segments: &[Segment]) -> Result<()> {
+        for _ in 0..LOOKS_MAX {
+            if self.secure(segments).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Unreachable("the nodes that hold its copies keep failing".into()))
+    }
+
+    /// Those of the segments that lack copies on nodes which are up and keep copies, each with all who have it.
+    /// With `by_map`, a node counts only while it has that map (see `surplus`).
+    pub async fn find_short(
+        &self,
+        view: &View,
+        segments: &[Segment],
+        by_map: Option<Revision>,
+    ) -> BTreeMap<Segment, Vec<NodeId>> {
+        let map = &view.map;
+        let mut short: BTreeMap<_, _> = segments.iter().map(|&segment| (segment, Vec::new())).collect();
+        let holders = |segment: &Segment| map.holders_of(segment).to_vec();
+        let others = |segment: &Segment| {
+            let mut places = map.likely_places(segment);
+            places.retain(|&node| self.peers.suspicion(map, node) == 0);
+            places
+        };
+        for places in [&holders as &(dyn Fn(&Segment) -> Vec<NodeId> + Sync), &others] {
+            let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
+            for (segment, copies) in &short {
+                let unasked =
+                    places(segment).into_iter().filter(|node| map.members[node].is_up() && !copies.contains(node));
+                unasked.for_each(|node| asked.entry(node).or_default().push(*segment));
+            }
+            for (segment, found) in self.peers.who_holds(view, asked, by_map, PingTimeout::Ordinary.duration()).await {
+                short.entry(segment).or_default().extend(found);
+            }
+            short.retain(|_, copies| {
+                copies.iter().filter(|node| map.members[node].keeps_copies()).count() < map.copies()
+            });
+        }
+        short
     }
 
     /// Adds to `copies` until there are enough, on the holders if they answer and on substitutes if not.
@@ -120,6 +166,7 @@ impl Replicator {
         ping_timeout: PingTimeout,
     ) -> Result<Vec<NodeId>> {
         let request = Request::Keep { segment, sources, content };
+        let overdue_after = OVERDUE_AFTER + Duration::from_secs_f64(segment.bytes() as f64 / OVERDUE_BYTES_A_SECOND);
         let mut deadline = None;
         loop {
             let map = self.catalog.view().map;
@@ -131,8 +178,14 @@ impl Replicator {
             let mut keeping = FuturesUnordered::new();
             let mut refusal = None;
             while copies.len() < map.copies() {
-                keeping.extend(copy_targets.by_ref().take(map.copies() - copies.len() - keeping.len()).map(&keep));
-                match keeping.next().await {
+                let lacking = (map.copies() - copies.len()).saturating_sub(keeping.len());
+                keeping.extend(copy_targets.by_ref().take(lacking).map(&keep));
+                let Ok(kept) = timeout(overdue_after, keeping.next()).await else {
+                    let is_within_bounds = copies.len() + keeping.len() < 2 * map.copies() - 1;
+                    keeping.extend(copy_targets.by_ref().take(is_within_bounds.into()).map(&keep));
+                    continue;
+                };
+                match kept {
                     Some((node, Ok(Reply::Done))) => copies.push(node),
                     Some((_, Ok(Reply::Failed(error @ (Error::DiskFull(_) | Error::Io(_)))))) => refusal = Some(error),
                     // The target has waited for a source already, and the next would do the same.
@@ -155,14 +208,24 @@ impl Replicator {
         }
     }
 
-    pub async fn keep(&self, segment: Segment, sources: Vec<String>, content: Option<Bytes>) -> Result<()> {
+    /// A node that retires declines. It looks again once it has the copy, so whatever it has accepted was on its disk
+    /// before it knew, and is handed over.
+    pub async fn keep(&self, segment: Segment, sources: Vec<String>, content: Option<Bytes>) -> Result<Reply> {
+        if !self.stays() {
+            return Ok(Reply::Declined);
+        }
         match content {
             _ if self.disk.holds(segment).await? => {}
             Some(content) => self.store(segment, content).await?,
             None => self.fetcher.fetch(segment, sources, self.context.unreachable_timeout()).await?,
         }
         self.scratch.note(&segment);
-        Ok(())
+        Ok(if self.stays() { Reply::Done } else { Reply::Declined })
+    }
+
+    fn stays(&self) -> bool {
+        let view = self.catalog.view();
+        view.me.is_some_and(|me| !view.map.members[&me].retiring)
     }
 
     async fn store(&self, segment: Segment, content: Bytes) -> Result<()> {

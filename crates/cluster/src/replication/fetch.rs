@@ -85,11 +85,14 @@ impl Fetcher {
     /// A verified copy of a segment.
     pub async fn read(&self, segment: Segment) -> Result<Bytes> {
         for _ in 0..FETCHES_A_READ_MAX {
-            if let Some(content) = self.disk.read(segment).await? {
-                return Ok(content);
+            match self.context.pulse.watch(segment, self.disk.read(segment)).await {
+                Ok(Some(content)) => return Ok(content),
+                Ok(None) => {}
+                Err(error) if self.catalog.view().map.members.len() == 1 => return Err(error),
+                Err(_) => break,
             }
             match Box::pin(self.bring(segment)).await {
-                Err(Error::DiskFull(_)) => break,
+                Err(Error::DiskFull(_) | Error::Io(_)) => break,
                 brought => brought?,
             }
         }
@@ -98,7 +101,7 @@ impl Fetcher {
     }
 
     pub async fn read_chunk(&self, segment: Segment, offset: u64) -> Result<Reply> {
-        let chunk = self.disk.read_range(segment, offset, CHUNK_BYTES).await?;
+        let chunk = self.context.pulse.watch(segment, self.disk.read_range(segment, offset, CHUNK_BYTES)).await?;
         Ok(chunk.map_or(Reply::Declined, Reply::Chunk))
     }
 
@@ -130,7 +133,7 @@ impl Fetcher {
     pub async fn fetch(&self, segment: Segment, hints: Vec<String>, wait: Duration) -> Result<()> {
         let deadline = Instant::now() + wait;
         let _fetching = self.lock(segment).await;
-        if self.disk.holds(segment).await? {
+        if self.disk.holds(segment).await == Ok(true) {
             return Ok(());
         }
         let receiver = Some(self.disk.receive().await?);

@@ -1,5 +1,5 @@
 //! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`, `names`), giving new ones their three
-//! `copies`, and the `repair` that restores lost copies and collects garbage. `scratch` segments have a collector of their own.
+//! `copies`, and the `repair` that restores lost copies and collects garbage and `surplus`. `scratch` segments have a collector of their own.
 
 pub(crate) mod copies;
 pub(crate) mod fetch;
@@ -7,3 +7,4 @@ pub(crate) mod manifests;
 pub(crate) mod names;
 pub(crate) mod repair;
 pub(crate) mod scratch;
+pub(crate) mod surplus;

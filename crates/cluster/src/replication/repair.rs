@@ -6,33 +6,31 @@
 //! write still runs, and once it does not, no manifest can ever take up a segment of it that none lists
 //! now (`change`). So what one view finds to be garbage is garbage for ever, however stale the view.
 //!
-//! Shedding cannot race with itself. A node sheds a copy only if all the holders confirm theirs under the
-//! very map by which it is no holder, and it neither sheds nor confirms by a map that it has left behind.
+//! No copy waits for its holder. One that has no room, or whose disk has failed, has substitutes keep its copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::copies::Replicator;
 use super::fetch::Fetcher;
 use super::manifests::{LiveSet, Manifests};
-use super::scratch::ScratchWrites;
+use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::record::Revision;
 use crate::catalog::snapshot::Manifest;
 use crate::catalog::view::View;
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::disk::Disk;
 use crate::encoding::decode;
-use crate::transport::latency::PingTimeout;
-use crate::transport::peers::Peers;
-use crate::{NodeId, Place, Result, Segment, Shard, WriteId};
+use crate::{Error, Place, Result, Segment, Shard, WriteId};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
 const PASS_EVERY: Duration = Duration::from_secs(30);
@@ -43,19 +41,47 @@ const REPAIR_BYTES_A_SECOND: f64 = 48e6;
 const SCRUB_BYTES_A_SECOND: f64 = 8e6;
 const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 const FETCHES_MAX: usize = 4;
+/// A pass verifies for so long, and copies for so long, and leaves the rest to the next. Garbage must not wait for it.
+const SLICE: Duration = Duration::from_secs(5);
+
+/// What a pass leaves to the next.
+#[derive(Clone, Copy, PartialEq)]
+enum Left {
+    Nothing,
+    /// What must wait for other nodes, or for room.
+    Waiting,
+    /// What it had no time for.
+    Work,
+}
+
+impl Left {
+    fn waiting_if(is_waiting: bool) -> Left {
+        if is_waiting { Left::Waiting } else { Left::Nothing }
+    }
+}
+
+/// How far fetching has got.
+#[derive(Default)]
+struct Restoration {
+    missing: Vec<Segment>,
+    is_out_of_time: bool,
+    /// Whether it is this node's own disk that cannot take them.
+    is_disk_at_fault: bool,
+}
 
 /// Keeps this node's disk as the catalog says it should be.
 pub(crate) struct Repair {
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
-    peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
     manifests: Arc<Manifests>,
-    scratch: Arc<ScratchWrites>,
+    surplus: Arc<Surplus>,
+    replicator: Arc<Replicator>,
     wanted: Notify,
     /// The shards of which this node held every segment at the last pass.
     whole_shards: Mutex<BTreeSet<Shard>>,
-    shedding: RwLock<()>,
+    /// Moves on with each fetch that fails, so that every missing segment comes first in some pass.
+    first_fetched: AtomicUsize,
     /// Set once the node knows which shards it has.
     pub begun: CancellationToken,
     /// Set once this node is retiring, and nothing depends on it any more.
@@ -66,21 +92,21 @@ impl Repair {
     pub fn new(
         disk: &Arc<dyn Disk>,
         catalog: &Arc<CatalogClient>,
-        peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
         manifests: &Arc<Manifests>,
-        scratch: &Arc<ScratchWrites>,
+        surplus: &Arc<Surplus>,
+        replicator: &Arc<Replicator>,
     ) -> Arc<Repair> {
         Arc::new(Repair {
             disk: disk.clone(),
             catalog: catalog.clone(),
-            peers: peers.clone(),
             fetcher: fetcher.clone(),
             manifests: manifests.clone(),
-            scratch: scratch.clone(),
+            surplus: surplus.clone(),
+            replicator: replicator.clone(),
             wanted: Notify::new(),
             whole_shards: Mutex::default(),
-            shedding: RwLock::default(),
+            first_fetched: AtomicUsize::default(),
             begun: CancellationToken::new(),
             drained: CancellationToken::new(),
         })
@@ -97,67 +123,121 @@ impl Repair {
 
     pub async fn keep_copies(self: Arc<Self>) {
         loop {
-            let finished = self.pass(&self.catalog.view()).await;
-            let finished = finished.inspect_err(|error| tracing::warn!(%error, "repair failed")).unwrap_or(false);
+            let left = self.pass(self.catalog.view()).await;
+            let pause = match left.inspect_err(|error| tracing::warn!(%error, "repair failed")) {
+                Ok(Left::Work) => continue,
+                Ok(Left::Nothing) => PASS_EVERY,
+                Ok(Left::Waiting) | Err(_) => UNFINISHED_PASS_GAP,
+            };
             sleep(PASS_GAP).await;
             tokio::select! {
                 biased;
                 () = self.catalog.reloaded.notified() => {}
                 () = self.wanted.notified() => {}
-                () = sleep(if finished { PASS_EVERY } else { UNFINISHED_PASS_GAP }) => {}
+                () = sleep(pause) => {}
             }
         }
     }
 
-    /// Tells whether nothing is left to do.
-    async fn pass(&self, view: &View) -> Result<bool> {
-        let Some(me) = view.me else {
-            // It was retired while it was away.
-            self.drained.cancel();
-            return Ok(true);
-        };
+    async fn pass(&self, view: View) -> Result<Left> {
         let live = self.manifests.live(view.state.pins()).await;
-        let here = self.disk.list().await?;
-        let unread = live.unread;
-        let live = concerning(view, me, &live, &here);
-        let owed = live.iter().filter(|segment| view.map.holders_of(segment).contains(&me));
-        let owed: Vec<_> = owed.copied().collect();
+        let mut here = self.disk.list().await?;
+        let quarantined = self.disk.list_quarantined().await?;
+        let has_read_all = live.unread == 0;
+        let live = concerning(&view, live, here.iter().chain(&quarantined));
+        let is_owed = |segment: &Segment| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
+        let owed: Vec<_> = live.iter().copied().filter(is_owed).collect();
         let absent: Vec<_> = owed.iter().filter(|segment| here.binary_search(segment).is_err()).copied().collect();
-        self.note_whole_shards(view, me, &absent);
+        self.note_whole_shards(&view, &absent);
+
+        // Collecting comes first, as it may free the room that fetching needs.
         let open = view.state.open_writes()?;
         let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
-        // Collecting comes first, as it may free the room that fetching needs.
-        let collected = unread == 0
-            && self.collect(view, &live, here.iter().copied().filter(|it| !is_open(it.write())).collect()).await?;
-        let missing = self.restore(view, &owed).await?;
-        self.note_whole_shards(view, me, &missing);
+        let ended = here.iter().chain(&quarantined).copied().filter(|segment| !is_open(segment.write()));
+        let garbage = if has_read_all { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
+        for segment in garbage.iter().flatten() {
+            self.disk.remove(*segment).await?;
+        }
+        here.retain(|segment| garbage.as_ref().is_none_or(|garbage| !garbage.contains(segment)));
+        let view = view.without_names();
 
-        let retiring = view.map.members[&me].retiring;
-        // What is superseded or not yet committed is not moved, but waited for. Later writes put copies here only
-        // from a node that has yet to see the map, and those too are counted on.
-        let is_awaited = |write: WriteId| write.0 <= view.map_stamp || is_open(write);
-        let is_read = here.iter().any(|segment| is_awaited(segment.write()) && !live.contains(segment));
-        let surplus = here.into_iter().filter(|segment| live.contains(segment) && owed.binary_search(segment).is_err());
-        let surplus: Vec<_> = surplus.filter(|segment| retiring || segment.place() != Place::Replicated).collect();
-        let shed = self.shed(view, &surplus).await?;
-        let finished = collected && missing.is_empty() && shed;
-        let is_writing = !self.catalog.running_writes.lock().is_empty() || !self.scratch.running().is_empty();
-        let has_duties = self.catalog.votes_here() || is_writing;
-        if retiring && finished && !is_read && !has_duties && !view.map.holds_shards(me) {
+        let restoration = self.restore(&view, &owed, absent).await;
+        self.note_whole_shards(&view, &restoration.missing);
+        let has_substitutes = restoration.is_disk_at_fault && self.secure(&view, &restoration.missing).await;
+        let is_whole =
+            has_read_all && !restoration.is_out_of_time && (restoration.missing.is_empty() || has_substitutes);
+        self.catalog.context.standing.lock().whole_by_map = if is_whole { view.map_stamp } else { 0 };
+
+        // No name lists a running write's segments, so their new holders cannot know that they owe them.
+        let has_outlasted_map = |write: WriteId| write.0 < view.map_stamp && open.contains(&write);
+        let unnamed: Vec<_> = here.iter().copied().filter(|it| has_outlasted_map(it.write())).collect();
+        let are_unnamed_secure = self.secure(&view, &unnamed).await;
+
+        let is_surplus = |segment: &Segment| {
+            live.contains(segment) && owed.binary_search(segment).is_err() && segment.place() != Place::Replicated
+        };
+        let surplus: Vec<_> = here.iter().copied().filter(is_surplus).collect();
+        let is_shed = view.me.is_none() || self.surplus.shed(&view, &surplus).await?;
+        let is_leaving = view.me.is_none_or(|me| view.map.members[&me].retiring);
+        if is_leaving && self.hand_over(&view, &live).await? {
             self.drained.cancel();
         }
-        Ok(finished && !retiring)
+        let is_done = garbage.is_some() && restoration.missing.is_empty() && are_unnamed_secure && is_shed;
+        Ok(if restoration.is_out_of_time { Left::Work } else { Left::waiting_if(!is_done || is_leaving) })
     }
 
-    fn note_whole_shards(&self, view: &View, me: NodeId, missing: &[Segment]) {
-        let held = (0..view.map.shard_count()).filter(|&shard| view.map.holders(shard).contains(&me));
+    /// Tells whether nothing depends on this node any more. It has declined all copies since it got this view.
+    async fn hand_over(&self, view: &View, live: &BTreeSet<Segment>) -> Result<bool> {
+        if view.me.is_some_and(|me| view.map.holds_shards(me)) {
+            return Ok(false);
+        }
+        let by_map = view.me.map(|_| view.map_stamp);
+        let mut short = Vec::new();
+        for segment in self.replicator.find_short(view, &self.disk.list().await?, by_map).await.into_keys() {
+            // What is named, its holders fetch at their own pace, as long as this node is on the map for them to find.
+            let will_be_fetched = view.me.is_some() && live.contains(&segment);
+            if self.disk.holds(segment).await? {
+                short.push((segment, will_be_fetched));
+            }
+        }
+        let unwanted = short.iter().filter(|(_, will_be_fetched)| !will_be_fetched).map(|(segment, _)| *segment);
+        self.secure(view, &Vec::from_iter(unwanted)).await;
+        Ok(short.is_empty() && (view.me.is_none() || !self.catalog.votes_here()))
+    }
+
+    /// Has other nodes make the copies that these segments lack, for a while. Tells whether none was lacking.
+    async fn secure(&self, view: &View, segments: &[Segment]) -> bool {
+        let mut short = self.replicator.find_short(view, segments, None).await;
+        let are_secure = short.is_empty();
+        // One that nobody has must not hold up the others. A node that is off the map has not asked itself.
+        short.retain(|_, copies| !copies.is_empty() || view.me.is_none());
+        let short = Vec::from_iter(short.into_keys());
+        let began = Instant::now();
+        for batch in short.chunks(FETCHES_MAX).take_while(|_| began.elapsed() < SLICE) {
+            let paced = sleep(time_to_copy(batch.iter().map(Segment::bytes).sum()));
+            if let Err(error) = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.replicator.secure(batch)).await {
+                tracing::warn!(%error, "no other node could take a copy yet");
+                return false;
+            }
+            paced.await;
+        }
+        are_secure
+    }
+
+    fn note_whole_shards(&self, view: &View, missing: &[Segment]) {
+        let held = (0..view.map.shard_count()).filter(|&shard| holds(view, shard));
         let whole = held.filter(|&shard| missing.iter().all(|segment| segment.place() != Place::Shard(shard)));
         *self.whole_shards.lock() = whole.collect();
         self.begun.cancel();
     }
 
-    /// Removes those of the segments of ended writes that nothing names, unless a manifest cannot be read.
-    async fn collect(&self, view: &View, live: &BTreeSet<Segment>, mut garbage: BTreeSet<Segment>) -> Result<bool> {
+    /// Those of the segments of ended writes that nothing names, unless a manifest cannot be read.
+    async fn find_garbage(
+        &self,
+        view: &View,
+        live: &BTreeSet<Segment>,
+        mut garbage: BTreeSet<Segment>,
+    ) -> Result<Option<BTreeSet<Segment>>> {
         garbage.retain(|segment| !live.contains(segment));
         let superseded = view.state.superseded.iter().map(|(.., it)| (it.manifest, it.carried));
         let proposed = view.state.proposed_manifests()?.into_iter().map(|manifest| (manifest, false));
@@ -166,7 +246,7 @@ impl Repair {
             if !is_listed_elsewhere && !garbage.is_empty() {
                 // It may have been released and collected since this view, so it is not waited for.
                 let Ok(manifest) = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.fetcher.read(manifest)).await else {
-                    return Ok(false);
+                    return Ok(None);
                 };
                 let manifest: Manifest = decode(&manifest)?;
                 for segment in &manifest.segments {
@@ -174,83 +254,72 @@ impl Repair {
                 }
             }
         }
-        for segment in garbage {
-            self.disk.remove(segment).await?;
-        }
-        Ok(true)
+        Ok(Some(garbage))
     }
 
-    /// Fetches what is missing or damaged of these segments, and returns what still is.
-    async fn restore(&self, view: &View, owed: &[Segment]) -> Result<Vec<Segment>> {
-        let mut missing = Vec::new();
+    /// Fetches what is absent or damaged of the segments that this node owes.
+    async fn restore(&self, view: &View, owed: &[Segment], absent: Vec<Segment>) -> Restoration {
+        let mut restoration = Restoration::default();
+        let mut missing = BTreeSet::from_iter(absent);
+        let began = Instant::now();
         for &segment in owed {
             // There may be thousands, and scenarios share this thread.
             consume_budget().await;
-            if !self.disk.holds(segment).await? {
-                missing.push(segment);
+            if !missing.contains(&segment) && self.disk.holds(segment).await != Ok(true) {
+                missing.insert(segment);
+            }
+            // What has been verified costs the next pass next to nothing.
+            if began.elapsed() > SLICE {
+                restoration.is_out_of_time = true;
+                break;
             }
         }
-        let (mut left, mut stuck) = (Vec::new(), BTreeSet::new());
-        for batch in missing.chunks(FETCHES_MAX) {
+        let mut queue = VecDeque::from_iter(missing);
+        queue.rotate_left(self.first_fetched.load(Ordering::Relaxed) % queue.len().max(1));
+        let home = |segment: &Segment| segment.home(view.map.shard_count());
+        let mut searched = BTreeSet::new();
+        let mut copied_for = Duration::ZERO;
+        while !queue.is_empty() && !restoration.is_disk_at_fault && self.catalog.view().map_stamp == view.map_stamp {
+            if copied_for > SLICE {
+                restoration.is_out_of_time = true;
+                break;
+            }
             let began = Instant::now();
-            // Searching for a segment that no one has is dear, so one failure stands for its whole shard.
-            let home = |segment: &Segment| segment.home(view.map.shard_count());
-            let hopeless =
-                |segment: &Segment| stuck.contains(&home(segment)) || self.catalog.view().map_stamp != view.map_stamp;
-            let (skipped, batch): (Vec<_>, Vec<_>) = batch.iter().copied().partition(hopeless);
-            left.extend(skipped);
+            let batch = Vec::from_iter(queue.drain(..FETCHES_MAX.min(queue.len())));
             let fetches =
                 join_all(batch.iter().map(|&segment| self.fetcher.fetch(segment, Vec::new(), Duration::ZERO))).await;
-            let mut bytes = 0;
+            let mut bytes = None;
             for (segment, fetched) in batch.into_iter().zip(fetches) {
-                if let Err(error) = fetched {
-                    tracing::warn!(%error, "a copy could not be made yet");
-                    stuck.insert(home(&segment));
-                    left.push(segment);
-                } else {
+                let Err(error) = fetched else {
                     metrics::counter!("whatif_repaired_bytes_total").increment(segment.bytes());
-                    bytes += segment.bytes();
+                    *bytes.get_or_insert(0) += segment.bytes();
+                    continue;
+                };
+                tracing::warn!(%error, "a copy could not be made yet");
+                self.first_fetched.fetch_add(1, Ordering::Relaxed);
+                restoration.missing.push(segment);
+                restoration.is_disk_at_fault |= matches!(error, Error::DiskFull(_) | Error::Io(_));
+                // Searching for a segment that no one has is dear, so the rest of its shard is asked for all at once.
+                if !restoration.is_disk_at_fault && searched.insert(home(&segment)) {
+                    let rest = Vec::from_iter(queue.iter().copied().filter(|other| home(other) == home(&segment)));
+                    let unfound = self.find_nowhere(view, rest).await;
+                    queue.retain(|segment| !unfound.contains(segment));
+                    restoration.missing.extend(unfound);
                 }
             }
-            sleep(Duration::from_secs_f64(bytes as f64 / REPAIR_BYTES_A_SECOND).saturating_sub(began.elapsed())).await;
-        }
-        Ok(left)
-    }
-
-    /// Removes those of the segments that all their holders have, and tells whether that is so for all.
-    pub async fn shed(&self, view: &View, segments: &[Segment]) -> Result<bool> {
-        let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
-        for segment in segments {
-            let holders = view.map.holders_of(segment).iter().filter(|&&node| Some(node) != view.me);
-            holders.for_each(|&holder| asked.entry(holder).or_default().push(*segment));
-        }
-        asked.retain(|node, _| view.map.members[node].is_up());
-        let found = self.peers.who_holds(view, asked, Some(view.map_stamp), PingTimeout::Ordinary.duration()).await;
-        let safe = found.iter().filter(|(segment, nodes)| nodes.len() == view.map.holders_of(segment).len());
-        let safe: Vec<_> = safe.map(|(segment, _)| *segment).collect();
-        for segment in &safe {
-            let _shedding = self.shedding.write().await;
-            if self.catalog.view().map_stamp != view.map_stamp {
-                return Ok(false);
-            }
-            if segment.place() != Place::Replicated {
-                self.disk.remove(*segment).await?;
+            if let Some(bytes) = bytes {
+                sleep(time_to_copy(bytes).saturating_sub(began.elapsed())).await;
+                copied_for += began.elapsed();
             }
         }
-        Ok(safe.len() == segments.len())
+        restoration.missing.extend(queue);
+        restoration
     }
 
-    pub async fn confirm(&self, segments: &[Segment], map: Option<Revision>) -> Result<Vec<bool>> {
-        // Waits out a removal that an older map allowed. None can begin after this.
-        let agrees = {
-            let _not_shedding = self.shedding.read().await;
-            map.is_none_or(|stamp| stamp == self.catalog.view().map_stamp)
-        };
-        let mut held = Vec::with_capacity(segments.len());
-        for &segment in segments {
-            held.push(agrees && self.disk.holds(segment).await?);
-        }
-        Ok(held)
+    /// Those of the segments that none of their likely places has.
+    async fn find_nowhere(&self, view: &View, segments: Vec<Segment>) -> BTreeSet<Segment> {
+        let short = self.replicator.find_short(view, &segments, None).await;
+        short.into_iter().filter(|(_, copies)| copies.is_empty()).map(|(segment, _)| segment).collect()
     }
 
     /// Reads every segment again, slowly, to find damage where nobody reads.
@@ -274,10 +343,18 @@ impl Repair {
     }
 }
 
+fn time_to_copy(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / REPAIR_BYTES_A_SECOND)
+}
+
+fn holds(view: &View, shard: Shard) -> bool {
+    view.me.is_some_and(|me| view.map.holders(shard).contains(&me))
+}
+
 /// The named segments of the shards that a node holds or has anything of.
-fn concerning(view: &View, me: NodeId, live: &LiveSet, here: &[Segment]) -> BTreeSet<Segment> {
+fn concerning<'a>(view: &View, live: LiveSet, here: impl Iterator<Item = &'a Segment>) -> BTreeSet<Segment> {
     let shard_count = view.map.shard_count();
-    let mut concerns: Vec<_> = (0..shard_count).map(|shard| view.map.holders(shard).contains(&me)).collect();
+    let mut concerns: Vec<_> = (0..shard_count).map(|shard| holds(view, shard)).collect();
     for segment in here {
         if let Place::Shard(shard) = segment.place()
             && shard < shard_count

@@ -116,7 +116,7 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
     let node = world.serving(index)?;
     let harm = || {
         let machine = &world.machines.lock()[index];
-        (machine.faults, machine.is_paused || machine.is_full)
+        (machine.faults, machine.is_paused || machine.is_full || machine.is_stalled || machine.is_crashing)
     };
     let (began, (faults, was_harmed)) = (Instant::now(), harm());
     let mut held = Duration::ZERO;

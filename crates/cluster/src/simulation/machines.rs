@@ -7,13 +7,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use store::SegmentId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::world::{Machine, World};
+use super::world::{Machine, World, machine_at};
 use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
 use crate::disk::folder::Folder;
 use crate::disk::{Disk, Receiver};
-use crate::transport::message::{Network, Reply, Request, Responder};
+use crate::transport::message::{Addressee, Network, Reply, Request, Responder};
 use crate::{Error, Result, Segment};
 
 /// After this long without a packet, a connection is given up.
@@ -34,8 +34,9 @@ impl Port {
 
     async fn on_disk<T>(&self, work: impl FnOnce(&mut Machine) -> T) -> Result<T> {
         let world = self.world();
-        world.wait_while(|machines| machines[self.node].is_paused).await;
-        Ok(work(&mut world.machines.lock()[self.node]))
+        world.wait_while(|machines| machines[self.node].is_paused || machines[self.node].is_stalled).await;
+        let machine = &mut world.machines.lock()[self.node];
+        if machine.has_failed_disk { Err(Error::Io("the disk has failed".into())) } else { Ok(work(machine)) }
     }
 }
 
@@ -72,16 +73,17 @@ fn reset() -> Error {
 
 #[async_trait]
 impl Network for Port {
-    async fn call(&self, address: &str, request: Request) -> Result<Reply> {
-        let (world, to): (_, usize) = (self.world(), address.parse().unwrap());
+    async fn call(&self, addressee: &Addressee, request: Request) -> Result<Reply> {
+        let world = self.world();
+        let to = machine_at(&addressee.address);
         world.carry(self.node, to).await?;
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {
-            Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(request)).await,
+            Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(Some(addressee), request)).await.flatten(),
             None => None,
         };
         // A dead process refuses connections, but a dead machine says nothing.
-        if reply.is_none() && to % 2 == 0 {
+        if reply.is_none() && to.is_multiple_of(2) {
             let _ = timeout(CONNECTION_TIMEOUT, world.wait_while(|machines| machines[to].node.is_none())).await;
         }
         world.carry(to, self.node).await?;
@@ -161,6 +163,18 @@ impl Disk for Port {
         self.on_disk(|machine| machine.disk.keys().copied().collect()).await
     }
 
+    async fn list_quarantined(&self) -> Result<Vec<Segment>> {
+        Ok(Vec::new())
+    }
+
+    async fn probe(&self) -> Result<()> {
+        self.on_disk(|_| ()).await
+    }
+
+    fn progress(&self) -> u64 {
+        0
+    }
+
     async fn remove(&self, segment: Segment) -> Result<()> {
         self.world().pass_time(0..2).await;
         self.on_disk(|machine| drop(machine.disk.remove(&segment))).await
@@ -196,6 +210,8 @@ impl Receiver for (Port, Vec<u8>) {
         let (port, content) = *self;
         assert_eq!(SegmentId::of(segment.0.owner, segment.0.tag, &content), segment.0);
         port.world().pass_time(0..10).await;
+        let began = Instant::now();
+        port.world().wait_while(|machines| began.elapsed() < machines[port.node].writes_take).await;
         let stored = port.on_disk(|machine| (!machine.is_full).then(|| machine.disk.insert(segment, content.into())));
         stored.await?.map(drop).ok_or_else(|| Error::DiskFull("the disk is full".into()))
     }

@@ -4,7 +4,8 @@
 //! Clients append, replace, drop and read throughout, and `history` holds what they saw to the promises.
 //! In a *mild* run two nodes at a time are killed, paused or lose their disks, and no read may be refused
 //! or slow. In a *wild* run the network and the catalog fail too, and reads must only not be wrong. After
-//! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults.
+//! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults,
+//! and `keeping` has the faults that last: failed disks, crash loops and retirements.
 //!
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
@@ -12,6 +13,7 @@ mod client;
 mod forgetting;
 mod gathering;
 mod history;
+mod keeping;
 mod machines;
 mod stepping_aside;
 mod transactions;
@@ -26,6 +28,7 @@ use tokio::time::{sleep, timeout};
 use self::world::World;
 use crate::Place;
 use crate::catalog::record::WriteState;
+use crate::placement::COPIES;
 
 const SEEDS_BY_DEFAULT: &str = "0..100";
 const ROUNDS: usize = 2;
@@ -72,7 +75,29 @@ async fn rounds(world: &Arc<World>) {
         round(world).await;
         let healed = timeout(HEALS_WITHIN, healthy(world)).await;
         assert!(healed.is_ok(), "the cluster did not heal: {}", describe(world).await);
+        await_copies(world).await;
     }
+}
+
+/// Counts every named segment's copies on the disks themselves, whatever the nodes say.
+async fn await_copies(world: &World) {
+    let counted = timeout(HEALS_WITHIN, async {
+        while fewest_copies(world).await.is_none_or(|copies| copies < COPIES) {
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+    assert!(counted.await.is_ok(), "copies stay missing: {}", describe(world).await);
+}
+
+/// `None` if no node can tell what is named.
+async fn fewest_copies(world: &World) -> Option<usize> {
+    let is_spared = |node: &usize| {
+        let machine = &world.machines.lock()[*node];
+        !(machine.is_paused || machine.is_stalled || machine.is_crashing)
+    };
+    let node = world.nodes().into_iter().filter(is_spared).find_map(|node| world.serving(node))?;
+    let live = node.manifests.live(node.catalog.refresh().await.ok()?.state.pins()).await;
+    (live.unread == 0).then(|| live.segments().map(|segment| world.copies_of(&segment)).min().unwrap_or(COPIES))
 }
 
 async fn await_tidy(world: &World) {

@@ -19,6 +19,7 @@ use super::machines::Port;
 use crate::Segment;
 use crate::catalog::Stored;
 use crate::context::Settings;
+use crate::control::retirement::{retire, retired};
 use crate::node::Node;
 
 pub struct World {
@@ -42,6 +43,14 @@ pub struct Machine {
     pub folder: SmallFiles,
     pub is_paused: bool,
     pub is_full: bool,
+    pub is_stalled: bool,
+    pub has_failed_disk: bool,
+    /// How long its disk takes for each segment, beyond the usual.
+    pub writes_take: Duration,
+    /// Whether its process dies a moment after each start, and is started again.
+    pub is_crashing: bool,
+    /// Whether its process calls itself by another spelling of its address.
+    pub is_respelt: bool,
     pub is_cut_from_catalog: bool,
     /// Counts the faults done to it, so that a client can tell whether its own node was spared.
     pub faults: u64,
@@ -62,6 +71,11 @@ pub struct SmallFiles {
 
 pub fn address(node: usize) -> String {
     node.to_string()
+}
+
+/// An address may be spelt in several ways, such as `7` and `07`.
+pub fn machine_at(address: &str) -> usize {
+    address.parse().unwrap()
 }
 
 impl World {
@@ -97,6 +111,10 @@ impl World {
         let (random, digest) = &mut *self.random.lock();
         (range.end, self.began.elapsed()).hash(digest);
         random.random_range(range)
+    }
+
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
     }
 
     pub fn digest(&self) -> u64 {
@@ -150,17 +168,18 @@ impl World {
 
     pub async fn retire_one(&self) {
         if let Some(node) = self.serving(self.any_node()).filter(|node| node.catalog.view().map.node_count() > 5) {
-            drop(node.monitor.retire(&address(self.any_node())).await);
+            drop(retire(&node.catalog, &address(self.any_node())).await);
         }
     }
 
-    fn start(self: &Arc<Self>, index: usize) {
+    pub fn start(self: &Arc<Self>, index: usize) {
         // Some nodes are much busier than others, so that shards are handed over in the midst of faults.
         let (started, slowness) = (Instant::now(), 1 + index as u32 % 3);
         let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
         let claim = self.machines.lock()[index].folder.claim;
+        let is_respelt = self.machines.lock()[index].is_respelt;
         let settings = Settings {
-            address: address(index),
+            address: if is_respelt { format!("0{index}") } else { address(index) },
             label: String::new(),
             incarnation: self.draw(0..u64::MAX),
             folder: port.clone(),
@@ -174,11 +193,16 @@ impl World {
         self.machines.lock()[index].node = Some(node.clone());
         let world = self.clone();
         node.context.clone().spawn(async move {
-            node.join(|_| Ok(())).await.unwrap();
-            world.machines.lock()[index].folder.claim = node.context.cluster();
-            node.gatherer.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
-            world.machines.lock()[index].is_serving = true;
-            node.repair.drained.cancelled().await;
+            match node.join(|_| Ok(())).await {
+                Ok(()) if world.machines.lock()[index].is_crashing => return world.kill(index),
+                Ok(()) => {
+                    world.machines.lock()[index].folder.claim = node.context.cluster();
+                    node.gatherer.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
+                    world.machines.lock()[index].is_serving = true;
+                    node.retired().await;
+                }
+                Err(error) => assert_eq!(error, retired()),
+            }
             // A retired node's disk is thrown away, which must lose nothing.
             world.kill(index);
             let machine = &mut world.machines.lock()[index];
@@ -186,7 +210,7 @@ impl World {
         });
     }
 
-    fn harm(&self, node: usize, harm: impl FnOnce(&mut Machine)) {
+    pub fn harm(&self, node: usize, harm: impl FnOnce(&mut Machine)) {
         let machine = &mut self.machines.lock()[node];
         machine.faults += 1;
         harm(machine);
@@ -231,6 +255,42 @@ impl World {
         self.harm(node, |machine| machine.is_full = true);
     }
 
+    /// Its files are gone and it gives only errors, while the process lives on.
+    pub fn fail_disk(&self, node: usize) {
+        self.lose(node, |machine| (machine.disk, machine.has_failed_disk) = (BTreeMap::new(), true));
+    }
+
+    pub fn stall_disk(&self, node: usize) {
+        self.harm(node, |machine| machine.is_stalled = true);
+    }
+
+    /// Its disk is emptied, and from then on each process dies as soon as it has joined, if not before.
+    pub fn crash_again_and_again(self: &Arc<Self>, node: usize) {
+        self.harm(node, |machine| machine.is_crashing = true);
+        self.wipe(node);
+        let world = self.clone();
+        let is_due = move |world: &World| {
+            let machine = &world.machines.lock()[node];
+            machine.is_crashing && !machine.has_left
+        };
+        tokio::spawn(async move {
+            while is_due(&world) {
+                world.kill(node);
+                world.pass_time(500..1500).await;
+                if is_due(&world) {
+                    world.start(node);
+                    world.pass_time(100..3000).await;
+                }
+            }
+        });
+    }
+
+    /// On how many disks the segment is that a node could read it from.
+    pub fn copies_of(&self, segment: &Segment) -> usize {
+        let works = |machine: &&Machine| machine.node.is_some() && !machine.is_stalled && !machine.is_paused;
+        self.machines.lock().iter().filter(works).filter(|machine| machine.disk.contains_key(segment)).count()
+    }
+
     /// Splits the nodes in two, in one direction or both.
     pub fn partition(&self) {
         let (left, right): (Vec<_>, Vec<_>) = self.nodes().into_iter().partition(|_| self.draw(0..3) == 0);
@@ -252,6 +312,8 @@ impl World {
             let is_dead = {
                 let machine = &mut self.machines.lock()[node];
                 (machine.is_paused, machine.is_full, machine.is_cut_from_catalog) = (false, false, false);
+                (machine.is_stalled, machine.has_failed_disk, machine.is_crashing) = (false, false, false);
+                machine.writes_take = Duration::ZERO;
                 machine.old_disk = machine.disk.clone();
                 machine.old_folder = machine.folder.clone();
                 machine.node.is_none()

@@ -14,6 +14,7 @@ use rcgen::{
 };
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
+use super::grpc::CONNECT_TIMEOUT;
 use crate::disk::folder::sync_folder;
 use crate::{Error, Result};
 
@@ -76,8 +77,10 @@ impl Tls {
         Ok(Some(Tls { authority: authority?, certificate: certificate?, key: key? }))
     }
 
+    /// The handshake is bounded, since every later call to that peer queues behind it.
     pub fn client(&self) -> ClientTlsConfig {
-        ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.authority)).identity(self.identity())
+        let client = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.authority));
+        client.identity(self.identity()).timeout(CONNECT_TIMEOUT)
     }
 
     pub fn server(&self) -> ServerTlsConfig {

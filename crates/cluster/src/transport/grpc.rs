@@ -9,12 +9,14 @@ use async_trait::async_trait;
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, post};
 use bytes::{Buf, BufMut};
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Endpoint, Server};
@@ -22,10 +24,13 @@ use tower::ServiceExt;
 
 use super::address::Address;
 use super::credentials::Tls;
-use super::message::{Network, Reply, Request, Responder};
+use super::lobby::Lobby;
+use super::message::{Addressee, Network, Reply, Request, Responder};
 use crate::{Error, Result};
 
 const NODE_METHOD: &str = "/whatif.Peer/Node";
+/// The header with a request's [`Addressee`], which older nodes can ignore.
+const ADDRESSEE: &str = "whatif-to-bin";
 /// The status of a message that could not be decoded, in every version.
 const NOT_UNDERSTOOD: tonic::Code = tonic::Code::InvalidArgument;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
@@ -90,6 +95,7 @@ impl Connections {
         let mut endpoint = Endpoint::from_shared(self.url(address))
             .map_err(invalid)?
             .connect_timeout(CONNECT_TIMEOUT)
+            .tcp_keepalive(Some(CALLER_KEEPALIVE))
             .http2_keep_alive_interval(KEEPALIVE)
             .keep_alive_timeout(KEEPALIVE)
             .keep_alive_while_idle(self.is_watched_while_idle)
@@ -102,11 +108,25 @@ impl Connections {
     }
 
     pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {
+        self.send(address, method, tonic::Request::new(question)).await
+    }
+
+    /// Calls whichever node listens there.
+    pub async fn call_anyone(&self, address: &str, request: Request) -> Result<Reply> {
+        self.invoke(address, NODE_METHOD, request).await
+    }
+
+    async fn send<Q: Message, A: Message>(
+        &self,
+        address: &str,
+        method: &'static str,
+        question: tonic::Request<Q>,
+    ) -> Result<A> {
         let failed = |cause: &str| Error::Unreachable(format!("node {address} is unreachable: {cause}"));
         let mut client = tonic::client::Grpc::new(self.channel(address)?).max_decoding_message_size(MESSAGE_BYTES_MAX);
         client.ready().await.map_err(|error| failed(&error.to_string()))?;
         let method = http::uri::PathAndQuery::from_static(method);
-        match client.unary(tonic::Request::new(question), method, Records(PhantomData)).await {
+        match client.unary(question, method, Records(PhantomData)).await {
             Ok(answer) => Ok(answer.into_inner()),
             Err(status) if status.code() == tonic::Code::OutOfRange => {
                 Err(Error::Io(format!("a message between nodes is over {MESSAGE_BYTES_MAX} bytes")))
@@ -121,8 +141,10 @@ impl Connections {
 
 #[async_trait]
 impl Network for Connections {
-    async fn call(&self, address: &str, request: Request) -> Result<Reply> {
-        self.invoke(address, NODE_METHOD, request).await
+    async fn call(&self, to: &Addressee, request: Request) -> Result<Reply> {
+        let mut request = tonic::Request::new(request);
+        request.metadata_mut().insert_bin(ADDRESSEE, MetadataValue::from_bytes(&format::encode(to)));
+        self.send(&to.address, NODE_METHOD, request).await
     }
 }
 
@@ -136,15 +158,21 @@ pub(crate) async fn serve(
     mounted: Arc<OnceLock<Routes>>,
     stop: CancellationToken,
 ) -> Result<()> {
-    let for_node = move |request| {
+    let for_node = move |request: tonic::Request<Request>| {
         let node = node.upgrade();
-        async move { Some(node?.answer(request).await) }
+        async move {
+            let to = match request.metadata().get_bin(ADDRESSEE) {
+                Some(header) => Some(format::decode(&header.to_bytes().ok()?).ok()?),
+                None => None,
+            };
+            node?.answer(to.as_ref(), request.into_inner()).await
+        }
     };
     let others = async move |request: axum::extract::Request| match mounted.get() {
         Some(routes) => routes.clone().oneshot(request).await.into_response(),
         None => Status::unavailable("the node is starting").into_http::<axum::body::Body>(),
     };
-    let router = router.route(NODE_METHOD, method(for_node));
+    let router = router.route(NODE_METHOD, method_with_headers(for_node));
 
     let mut server = Server::builder()
         .http2_keepalive_interval(Some(CALLER_KEEPALIVE))
@@ -158,10 +186,11 @@ pub(crate) async fn serve(
             server.tls_config(tls.server().timeout(CONNECT_TIMEOUT)).map_err(|error| invalid(error.to_string()))?;
     }
     let listener = super::address::listen(&[address.socket()]).await.map_err(|error| invalid(error.to_string()))?;
-    let incoming = TcpIncoming::from(listener);
+    let lobby = Lobby::default();
+    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let incoming = incoming.map_ok(move |stream| lobby.enter(stream));
     let routes = Routes::from(router.fallback(others));
-    let serving =
-        server.serve_with_incoming_shutdown(routes, incoming.with_nodelay(Some(true)), stop.cancelled_owned());
+    let serving = server.serve_with_incoming_shutdown(routes, incoming, stop.cancelled_owned());
     tokio::spawn(async { serving.await.expect("errors of single connections do not end the server") });
     Ok(())
 }
@@ -170,9 +199,15 @@ pub(crate) async fn serve(
 pub(crate) fn method<Q: Message, A: Message, F: Future<Output = Option<A>> + Send + 'static>(
     answer: impl Fn(Q) -> F + Clone + Send + Sync + 'static,
 ) -> MethodRouter {
+    method_with_headers(move |question: tonic::Request<Q>| answer(question.into_inner()))
+}
+
+fn method_with_headers<Q: Message, A: Message, F: Future<Output = Option<A>> + Send + 'static>(
+    answer: impl Fn(tonic::Request<Q>) -> F + Clone + Send + Sync + 'static,
+) -> MethodRouter {
     post(move |request: axum::extract::Request| async move {
         let service = tower::service_fn(move |question: tonic::Request<Q>| {
-            let answer = answer(question.into_inner());
+            let answer = answer(question);
             async { answer.await.map(tonic::Response::new).ok_or_else(|| Status::unavailable("it is not running")) }
         });
         let mut server = tonic::server::Grpc::new(Records(PhantomData)).max_decoding_message_size(MESSAGE_BYTES_MAX);
@@ -218,5 +253,51 @@ impl<Out, In: Message> Decoder for Records<Out, In> {
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
         format::decode(&bytes).map(Some).map_err(|error| Status::new(NOT_UNDERSTOOD, error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PEER_PORTS, make_credentials};
+
+    fn listener() -> std::net::TcpListener {
+        let mut listeners = std::iter::repeat_with(|| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        listeners.find(|listener| listener.local_addr().unwrap().port() < u16::MAX - PEER_PORTS).unwrap()
+    }
+
+    struct Echo;
+
+    #[async_trait]
+    impl Responder for Echo {
+        async fn answer(&self, to: Option<&Addressee>, _: Request) -> Option<Reply> {
+            Some(Reply::Answer(format::encode(to?)))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_arrives_with_its_addressee() {
+        let address = listener().local_addr().unwrap().to_string();
+        let echo: Arc<dyn Responder> = Arc::new(Echo);
+        let router = axum::Router::new();
+        serve(&address.parse().unwrap(), None, Arc::downgrade(&echo), router, Arc::default(), CancellationToken::new())
+            .await
+            .unwrap();
+        let to = Addressee { cluster: Some(7), address };
+        let connections = Connections::new(None);
+        let reply = connections.call(&to, Request::Ping).await;
+        assert!(matches!(&reply, Ok(Reply::Answer(echo)) if *echo == format::encode(&to)), "{reply:?}");
+        assert!(matches!(connections.call_anyone(&to.address, Request::Ping).await, Err(Error::Unreachable(_))));
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_never_shakes_hands_is_given_up() {
+        let folder = tempfile::tempdir().unwrap();
+        make_credentials(folder.path(), &[]).unwrap();
+        let connections = Connections::new(Some(Tls::for_host(folder.path(), "localhost").unwrap()));
+        let frozen = listener();
+        let address = frozen.local_addr().unwrap().to_string();
+        let call = tokio::time::timeout(CONNECT_TIMEOUT * 20, connections.call_anyone(&address, Request::Ping));
+        assert!(matches!(call.await, Ok(Err(Error::Unreachable(_)))));
     }
 }

@@ -17,13 +17,23 @@ use crate::{Error, NodeId, Result, Segment, Shard, WriteId};
 pub(crate) trait Network: Send + Sync {
     /// An error is the network's; the peer's own come as [`Reply::Failed`]. The call may wait for ever on
     /// a peer that has stopped. Dropping it cancels the peer's work.
-    async fn call(&self, address: &str, request: Request) -> Result<Reply>;
+    async fn call(&self, to: &Addressee, request: Request) -> Result<Reply>;
 }
 
 /// The other end of a [`Network`].
 #[async_trait]
 pub(crate) trait Responder: Send + Sync {
-    async fn answer(&self, request: Request) -> Reply;
+    /// `None` is silence: to the caller it is as if nobody listened there. A node of version 0.2 names no addressee.
+    async fn answer(&self, to: Option<&Addressee>, request: Request) -> Option<Reply>;
+}
+
+/// Whom a request is meant for. Several names may lead to one process, and it must not be counted once for each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Addressee {
+    /// The sender's, if it knows that yet.
+    pub cluster: Option<u64>,
+    /// As the map spells it, where it stands for one member.
+    pub address: String,
 }
 
 /// Each may be repeated without harm.
@@ -64,6 +74,8 @@ pub(crate) enum Request {
     },
     FreeBytes,
     Health,
+    /// The same, but an answer from a few seconds ago will do.
+    SharedHealth,
     /// Begin to retire the node at this address.
     Retire(String),
     /// Put a question to the layers above, and answer with their `Answer` or with `Declined`.

@@ -6,6 +6,7 @@ mod broadcast;
 pub(crate) mod credentials;
 pub(crate) mod grpc;
 pub(crate) mod latency;
+mod lobby;
 pub(crate) mod message;
 pub(crate) mod peers;
 pub(crate) mod tree;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::latency::PingTimeout;
-use super::message::{Network, Reply, Request, Responder};
+use super::message::{Addressee, Network, Reply, Request, Responder};
 use crate::catalog::lease::CatalogClient;
 use crate::context::Context;
 use crate::placement::Map;
@@ -76,13 +76,18 @@ impl Peers {
         nodes
     }
 
+    fn addressee(&self, address: &str) -> Addressee {
+        Addressee { cluster: self.context.cluster(), address: address.into() }
+    }
+
     /// Waits for as long as it takes.
     pub async fn call(self: &Arc<Self>, address: &str, request: Request) -> Result<Reply> {
         if address == self.context.settings.address {
             let local = self.local.upgrade().ok_or_else(|| Error::Unreachable("the node is shutting down".into()))?;
-            return Ok(local.answer(request).await);
+            let stalled = || Error::Unreachable(format!("the disk of node {address} does not answer"));
+            return local.answer(None, request).await.ok_or_else(stalled);
         }
-        let reply = self.network.call(address, request).await;
+        let reply = self.network.call(&self.addressee(address), request).await;
         let peer = self.get(address);
         if reply.is_ok() {
             peer.replies.fetch_add(1, Relaxed);
@@ -133,7 +138,8 @@ impl Peers {
             // Once the map has it as down, the map also tells when it is back.
             let is_up = |map: &Map| map.find(&address).is_some_and(|id| map.members[&id].is_up());
             while peer.suspect.load(Relaxed) && is_up(&peers.catalog.view().map) {
-                let ping = timeout(PingTimeout::Long.duration(), peers.network.call(&address, Request::Ping));
+                let to = peers.addressee(&address);
+                let ping = timeout(PingTimeout::Long.duration(), peers.network.call(&to, Request::Ping));
                 if matches!(ping.await, Ok(Ok(_))) {
                     break;
                 }

@@ -40,7 +40,8 @@ impl Metrics {
 
 /// `GET /metrics`.
 pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle)): Extension<Metrics>) -> String {
-    let health = tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().health()).await.ok().and_then(Result::ok);
+    let health =
+        tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().recent_health()).await.ok().and_then(Result::ok);
     metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
     if let Some(health) = health {
         metrics::gauge!("whatif_nodes").set(health.nodes as f64);

@@ -495,6 +495,36 @@ fn a_node_that_has_retired_can_join_again_the_moment_that_it_exits() -> Result<(
 }
 
 #[test]
+fn a_node_retires_beside_temporary_tables_and_stays_away_at_its_next_start() -> Result<()> {
+    let mut service = start(WHATIF, 4)?;
+    service.restart(3)?;
+    let mut sessions = [service.connect(0)?, service.connect(3)?];
+    for session in &mut sessions {
+        session.execute("CREATE TEMP TABLE list AS SELECT id FROM numbers")?;
+    }
+    retire(&service, &[&peer_address(&service, 3)?])?;
+    assert!(service.wait_for_exit(3)?.success());
+    assert_eq!(sessions[0].execute("SELECT count(*) FROM list")?.scalar(), Some(&*ROWS.to_string()));
+
+    service.restart(3)?;
+    assert!(service.wait_for_exit(3)?.success());
+    await_answer(&service, 0, "SELECT count(*) FROM whatif.nodes", "3")
+}
+
+#[test]
+fn a_start_clears_only_the_spills_from_the_scratch_folder() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    let scratch = service.data(0).join("scratch");
+    let spills = Vec::from_iter(fs::read_dir(&scratch)?.flatten().map(|entry| entry.path()));
+    fs::write(scratch.join("notes.txt"), "mine")?;
+    service.restart(0)?;
+    service.connect(0)?;
+    assert!(scratch.join("notes.txt").exists());
+    assert!(!spills.is_empty() && spills.iter().all(|spill| !spill.exists()));
+    Ok(())
+}
+
+#[test]
 fn a_voter_retires_and_joins_again_and_a_stranger_is_turned_away() -> Result<()> {
     let mut service = start(WHATIF, 6)?;
     let peer = service.connect(5)?.execute("SELECT min(address) FROM whatif.nodes")?.scalar().unwrap().to_owned();

@@ -1,0 +1,99 @@
+//! A node counts as well only if its process lasts and its disk works, not because it answers pings.
+//!
+//! The watchdog probes the disk. Until it has worked for a while without a break, which it has not in a new process,
+//! the node's heartbeats call it *unsteady*. A node that stays so loses its shards, as a silent one does. A disk that
+//! does not answer at all would also hold up whoever asks the node for anything, so the node then falls silent.
+//!
+//! A machine that is merely overloaded or paused must not be taken for one with a failed disk. So a stall is counted
+//! in ticks that this process was given, and begins anew whenever the disk gets any write done.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::Result;
+use crate::catalog::lease::CatalogClient;
+use crate::catalog::record::Fitness;
+use crate::disk::Disk;
+use crate::replication::repair::Repair;
+
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+const STEADY_AFTER: Duration = Duration::from_secs(8);
+const TICK: Duration = Duration::from_millis(500);
+const STALLED_AFTER_TICKS: u32 = 30;
+
+pub(crate) struct Watchdog {
+    disk: Arc<dyn Disk>,
+    catalog: Arc<CatalogClient>,
+    repair: Arc<Repair>,
+    /// Replaced when the disk answers again.
+    stalled: Mutex<CancellationToken>,
+}
+
+impl Watchdog {
+    pub fn new(disk: &Arc<dyn Disk>, catalog: &Arc<CatalogClient>, repair: &Arc<Repair>) -> Arc<Watchdog> {
+        Arc::new(Watchdog {
+            disk: disk.clone(),
+            catalog: catalog.clone(),
+            repair: repair.clone(),
+            stalled: Mutex::default(),
+        })
+    }
+
+    /// Gives up the work if the disk is stalled, or as soon as it is.
+    pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let stalled = self.stalled.lock().clone();
+        stalled.run_until_cancelled(work).await
+    }
+
+    pub async fn keep_watching(self: Arc<Self>) {
+        let mut works_since = Instant::now();
+        loop {
+            sleep(PROBE_EVERY).await;
+            // Nobody could take a lone node's place.
+            if self.catalog.view().map.members.len() > 1
+                && let Err(error) = self.probe().await
+            {
+                tracing::error!(%error, "this node's disk has failed, so other nodes will take its shards");
+                works_since = Instant::now();
+                self.fail();
+            }
+            self.catalog.context.standing.lock().is_unsteady = works_since.elapsed() < STEADY_AFTER;
+        }
+    }
+
+    async fn probe(&self) -> Result<()> {
+        let mut probe = pin!(self.disk.probe());
+        let mut progress = self.disk.progress();
+        let mut idle_ticks = 0;
+        while idle_ticks < STALLED_AFTER_TICKS {
+            if let Ok(outcome) = timeout(TICK, &mut probe).await {
+                return outcome;
+            }
+            let before = std::mem::replace(&mut progress, self.disk.progress());
+            idle_ticks = if progress == before { idle_ticks + 1 } else { 0 };
+        }
+        tracing::error!("this node's disk does not answer, so the node takes no requests until it does");
+        self.stalled.lock().cancel();
+        while timeout(TICK, &mut probe).await.is_err() {
+            self.fail();
+        }
+        *self.stalled.lock() = CancellationToken::new();
+        Err(crate::Error::Io("it has been stalled".into()))
+    }
+
+    fn fail(&self) {
+        self.catalog.context.standing.lock().is_unsteady = true;
+        // A retiring node that cannot look at its disk leaves as a dead one does, when the others lack nothing.
+        let view = self.catalog.view();
+        match view.me.map(|me| &view.map.members[&me]) {
+            Some(me) if me.retiring && me.is_ailing => self.catalog.set_fitness(Fitness::Leaving),
+            Some(_) => {}
+            None => self.repair.drained.cancel(),
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Three copies of everything, while disks fail, processes keep dying and nodes retire.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use rand::SeedableRng;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::client::{self, all_shards, listing};
+use super::world::{World, address, machine_at};
+use super::{
+    CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
+};
+use super::{healthy, paused_runtime};
+use crate::control::retirement::retire;
+use crate::node::Node;
+use crate::placement::COPIES;
+use crate::transport::message::Reply;
+use crate::{Change, Decision, Names, Place, Segment, Staged, Write};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Unlike in the other runs, the copies must be made while the faults last.
+fn simulate(seed: u64) -> u64 {
+    println!("seed {seed}");
+    paused_runtime().block_on(async {
+        let world =
+            World::found_with(SeedableRng::seed_from_u64(seed), 7 + seed as usize % 4, seed.is_multiple_of(3)).await;
+        let clients = client::start(&world);
+        for _ in 0..ROUNDS {
+            sleep(CALM_BETWEEN_ROUNDS).await;
+            round(&world).await;
+            await_copies(&world).await;
+            world.mend();
+            let healed = timeout(HEALS_WITHIN, healthy(&world)).await;
+            assert!(healed.is_ok(), "the cluster did not heal: {}", describe(&world).await);
+            await_copies(&world).await;
+        }
+        clients.stop().await;
+        await_tidy(&world).await;
+        client::read_everywhere(&world).await;
+        world.history.lock().check();
+        world.digest()
+    })
+}
+
+async fn round(world: &Arc<World>) {
+    for _ in 0..world.draw(0..4) {
+        let Some(node) = world.serving(world.any_node()) else { continue };
+        let Ok(view) = node.catalog.refresh().await else { continue };
+        if view.map.members.len() - view.state.retiring.len() > 5 {
+            let retiring = view.map.holders(0)[world.draw(0..3) as usize];
+            println!("{:?}: node {} retires", world.age(), view.map.address(retiring));
+            node.context.stop.run_until_cancelled(retire(&node.catalog, view.map.address(retiring))).await;
+        }
+    }
+    let mut victims = world.victims();
+    victims.dedup();
+    for victim in victims {
+        world.pass_time(0..3000).await;
+        if !world.nodes().contains(&victim) {
+            continue;
+        }
+        let fault = world.draw(0..7);
+        println!("{:?}: fault {fault} on node {victim}", world.age());
+        match fault {
+            0 => world.pause(victim),
+            1 => world.kill(victim),
+            2 => world.wipe(victim),
+            3 => world.fail_disk(victim),
+            4 => world.stall_disk(victim),
+            5 => world.crash_again_and_again(victim),
+            _ => world.fill_disk(victim),
+        }
+    }
+    world.pass_time(0..30_000).await;
+}
+
+#[test]
+fn copies_are_kept_under_faults_that_last() {
+    for_each_seed(simulate);
+    assert_eq!(simulate(0), simulate(0));
+}
+
+/// A cluster in which `table` has a segment in each shard.
+async fn loaded(nodes: usize) -> Arc<World> {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
+    load(&node(&world, 0), "table").await;
+    sleep(MINUTE).await;
+    world
+}
+
+fn node(world: &World, index: usize) -> Arc<Node> {
+    world.serving(index).expect("the node serves")
+}
+
+async fn stage(node: &Node, name: &str) -> (Write, Vec<Staged>) {
+    let write = node.committer.begin(name, Bytes::new()).await.unwrap();
+    let staging = all_shards(node)
+        .into_iter()
+        .map(|shard| node.replicator.stage_bytes(write.id(), Place::Shard(shard), "rows".into()));
+    let staged = join_all(staging).await.into_iter().map(Result::unwrap).collect();
+    (write, staged)
+}
+
+async fn load(node: &Node, name: &str) -> Vec<Segment> {
+    let (write, staged) = stage(node, name).await;
+    write.commit(staged.clone(), async |_| Ok(Decision::of(name, listing(None, &staged)))).await.unwrap();
+    staged.iter().map(Staged::segment).collect()
+}
+
+/// The holders of the first shard, and a node that is none of them.
+fn rack(world: &World) -> (Vec<usize>, Arc<Node>) {
+    let map = node(world, 0).catalog.view().map;
+    let rack = Vec::from_iter(map.holders(0).iter().map(|&holder| machine_at(map.address(holder))));
+    let other = world.nodes().into_iter().find(|node| !rack.contains(node)).unwrap();
+    (rack, node(world, other))
+}
+
+async fn await_members(node: &Node, count: usize) {
+    let began = Instant::now();
+    while node.catalog.refresh().await.unwrap().map.members.len() != count {
+        assert!(began.elapsed() < HEALS_WITHIN, "the map has {:?}", node.catalog.view().map.members);
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_counts_once_however_its_address_is_spelt() {
+    let world = loaded(5).await;
+    let segments = join_all((0..8).map(async |table| load(&node(&world, 0), &table.to_string()).await)).await.concat();
+    for index in world.nodes() {
+        world.kill(index);
+        world.harm(index, |machine| machine.is_respelt = true);
+    }
+    world.mend();
+    for _ in 0..120 {
+        sleep(Duration::from_secs(1)).await;
+        assert!(segments.iter().all(|segment| world.copies_of(segment) >= COPIES));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_nodes_are_not_struck_off_while_a_copy_is_missing() {
+    let world = loaded(8).await;
+    let (rack, other) = rack(&world);
+    rack.iter().for_each(|&index| world.pause(index));
+    for &index in &rack {
+        retire(&other.catalog, &address(index)).await.unwrap();
+    }
+    sleep(MINUTE).await;
+    await_members(&other, 8).await;
+    world.mend();
+    await_members(&other, 5).await;
+    await_copies(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_retired_while_it_was_away_hands_over_and_does_not_join_again() {
+    let world = loaded(8).await;
+    let (rack, other) = rack(&world);
+    world.kill(rack[0]);
+    retire(&other.catalog, &address(rack[0])).await.unwrap();
+    await_members(&other, 7).await;
+    // Its disk now has the last copies of some segments.
+    let last = world.segments_on(rack[0]);
+    for index in world.nodes().into_iter().filter(|&index| index != rack[0]) {
+        world.harm(index, |machine| machine.disk.retain(|it, _| it.place() == Place::Replicated || !last.contains(it)));
+    }
+    world.mend();
+    sleep(MINUTE).await;
+    assert!(!world.nodes().contains(&rack[0]));
+    await_members(&other, 7).await;
+    await_copies(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_node_takes_no_copy() {
+    let world = loaded(6).await;
+    let (_write, staged) = stage(&node(&world, 0), "later").await;
+    let retiring = node(&world, 5);
+    // So that it cannot leave yet.
+    (0..5).for_each(|index| world.fill_disk(index));
+    retire(&retiring.catalog, "5").await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let kept = retiring.replicator.keep(staged[0].segment, Vec::new(), Some("rows".into())).await;
+    assert!(matches!(kept, Ok(Reply::Declined)), "{kept:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_stays_open_is_moved_and_repaired() {
+    let world = loaded(8).await;
+    let (rack, other) = rack(&world);
+    let (_write, staged) = stage(&other, "temporary").await;
+    for &index in &rack {
+        retire(&other.catalog, &address(index)).await.unwrap();
+    }
+    await_members(&other, 5).await;
+    world.wipe(world.nodes().into_iter().rfind(|&index| address(index) != other.context.settings.address).unwrap());
+    sleep(MINUTE).await;
+    assert!(staged.iter().all(|staged| world.copies_of(&staged.segment) >= COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retirements_at_once_leave_three_nodes() {
+    let world = loaded(5).await;
+    let retiring = (1..5).map(async |index| retire(&node(&world, index).catalog, &address(index)).await);
+    assert_eq!(join_all(retiring).await.iter().flatten().count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_retirement_spares_the_next_node_at_that_address() {
+    for seed in 0..40 {
+        // In a wild run, a transaction now and then comes a second time, many seconds later.
+        let world = World::found_with(SeedableRng::seed_from_u64(seed), 6, true).await;
+        let first = node(&world, 0);
+        world.wipe(5);
+        sleep(MINUTE).await;
+        join_all((0..20).map(|_| retire(&first.catalog, "5"))).await;
+        await_members(&first, 5).await;
+        world.mend();
+        sleep(MINUTE).await;
+        assert!(world.serving(5).is_some(), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_nodes_are_struck_off_together() {
+    let world = loaded(45).await;
+    let first = node(&world, 0);
+    join_all((5..45).map(async |index| retire(&first.catalog, &address(index)).await.unwrap())).await;
+    let began = Instant::now();
+    await_members(&first, 5).await;
+    assert!(began.elapsed() < MINUTE / 2, "{:?}", began.elapsed());
+    await_copies(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_commit_pins_has_its_copies() {
+    let world = loaded(7).await;
+    let (rack, other) = rack(&world);
+    world.wipe(rack[0]);
+    let pin = async |names: Names| Ok(Decision::of("pin", Change::Alias(names.get("table").await?.unwrap())));
+    other.committer.begin("pin", Bytes::new()).await.unwrap().commit(Vec::new(), pin).await.unwrap();
+    assert!(fewest_copies(&world).await >= Some(COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_lost_during_a_commit_is_made_again_before_it_is_acknowledged() {
+    let world = loaded(7).await;
+    let (rack, other) = rack(&world);
+    let (write, staged) = stage(&other, "table").await;
+    let decide = async |_| {
+        world.wipe(rack[0]);
+        Ok(Decision::of("table", listing(None, &staged)))
+    };
+    write.commit(staged.clone(), decide).await.unwrap();
+    assert!(fewest_copies(&world).await >= Some(COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_but_cannot_keep_its_copies_is_relieved_of_them() {
+    let faults: [fn(&Arc<World>, usize); 4] = [
+        |world, node| world.fail_disk(node),
+        |world, node| world.stall_disk(node),
+        |world, node| world.crash_again_and_again(node),
+        |world, node| world.harm(node, |machine| (machine.disk, machine.is_full) = (Default::default(), true)),
+    ];
+    // One of them is the controller.
+    for (fault, victim) in faults.into_iter().flat_map(|fault| (0..5).map(move |victim| (fault, victim))) {
+        let world = loaded(5).await;
+        fault(&world, victim);
+        await_copies(&world).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_has_failed_can_retire() {
+    let world = loaded(6).await;
+    world.fail_disk(5);
+    retire(&node(&world, 0).catalog, "5").await.unwrap();
+    await_members(&node(&world, 0), 5).await;
+    sleep(MINUTE).await;
+    assert!(!world.nodes().contains(&5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_hangs_on_a_stalled_disk() {
+    let world = loaded(5).await;
+    let (rack, other) = rack(&world);
+    world.stall_disk(rack[0]);
+    assert!(timeout(MINUTE / 2, load(&other, "later")).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_has_failed_does_not_call_the_cluster_whole() {
+    let world = loaded(7).await;
+    world.fail_disk(6);
+    for _ in 0..5 {
+        load(&node(&world, 0), "table").await;
+        let statuses = node(&world, 6).monitor.node_statuses().await.unwrap();
+        assert!(statuses.iter().all(|it| it.address != "6" || it.missing_copies >= it.shards));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_are_gone_for_good_do_not_hold_up_the_repair_of_others() {
+    let world = loaded(5).await;
+    let (rack, other) = rack(&world);
+    let gone = join_all((0..40).map(async |table| load(&other, &table.to_string()).await[0])).await;
+    for index in world.nodes() {
+        world.harm(index, |machine| machine.disk.retain(|segment, _| !gone.contains(segment)));
+    }
+    let later = load(&other, "later").await[0];
+    world.wipe(rack[0]);
+    world.mend();
+    sleep(Duration::from_secs(15)).await;
+    assert!(world.segments_on(rack[0]).contains(&later));
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_does_not_wait_for_a_long_repair() {
+    let world = loaded(5).await;
+    let (rack, other) = rack(&world);
+    join_all((0..100).map(async |table| load(&other, &table.to_string()).await)).await;
+    let dropped = load(&other, "dropped").await;
+    world.wipe(rack[0]);
+    world.mend();
+    world.harm(rack[0], |machine| machine.writes_take = Duration::from_secs(3));
+    sleep(MINUTE / 2).await;
+    let write = other.committer.begin("dropped", Bytes::new()).await.unwrap();
+    write.commit(Vec::new(), async |_| Ok(Decision::of("dropped", Change::Remove))).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    assert!(fewest_copies(&world).await < Some(COPIES), "the repair is over already");
+    assert!(dropped.iter().all(|segment| world.copies_of(segment) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_nodes_share_one_recent_look_at_the_cluster() {
+    let world = loaded(5).await;
+    assert_eq!(node(&world, 0).monitor.recent_health().await.unwrap().missing_copies, 0);
+    world.harm(4, |machine| (machine.disk, machine.is_full) = (Default::default(), true));
+    (0..4).for_each(|index| world.fill_disk(index));
+    for index in 0..5 {
+        assert_eq!(node(&world, index).monitor.recent_health().await.unwrap().missing_copies, 0);
+    }
+    sleep(Duration::from_secs(6)).await;
+    assert!(node(&world, 0).monitor.recent_health().await.unwrap().missing_copies > 0);
+}
