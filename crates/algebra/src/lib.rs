@@ -2,11 +2,13 @@
 //!
 //! One [`Plan`] type serves from the binder to both executors. It knows nothing of SQL text, files or machines.
 
+mod check;
 mod defer;
 mod display;
 mod distinct;
 mod estimate;
 mod existence;
+mod gate;
 mod join_keys;
 mod optimize;
 mod plan;

@@ -182,6 +182,15 @@ impl Plan {
         columns
     }
 
+    /// The keys that its rows are sorted by, if they are. They need not be among its columns.
+    pub fn order(&self) -> &[SortKey] {
+        match self {
+            Plan::Sort { keys, .. } => keys,
+            Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Limit { input, .. } => input.order(),
+            _ => &[],
+        }
+    }
+
     /// The columns that this operator itself brings into being.
     pub fn defines(&self) -> Vec<Column> {
         match self {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
 use exact::Result;
-use language::{Declaration, Field, Name, Scenario};
+use language::{Declaration, Declared, Field, Name, Scenario};
 use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -19,6 +19,9 @@ pub(crate) struct Capture {
     /// The query, bound but not optimised, for reruns.
     pub plan: Plan,
     pub fields: Vec<Field>,
+    /// The limit that each field is declared with. Empty in a capture of whatif 0.2.
+    #[serde(default)]
+    pub declared: Vec<Option<Declared>>,
     pub declaration: Declaration,
     pub polynomials: Artefact<Polynomials>,
     pub variables: Artefact<Variables>,

@@ -45,6 +45,15 @@ impl Aggregate {
         Aggregate { fold: Fold::Count, argument: true.into(), distinct: false, ty: Type::Int8 }
     }
 
+    /// Whether the order of its values can show: in a sum of floats, or in which of two equal values is kept.
+    pub fn depends_on_order(&self) -> bool {
+        match self.fold {
+            Fold::Count => false,
+            Fold::Sum => self.ty.is_float(),
+            Fold::Min | Fold::Max => self.ty.has_synonyms(),
+        }
+    }
+
     /// Its result for each run of its argument's values. `ends` has the row after each run's last. Not for `DISTINCT`.
     pub fn of_runs(&self, values: &Vector, ends: &[u32]) -> Result<Vector> {
         match self.fold {

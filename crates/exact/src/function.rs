@@ -143,6 +143,8 @@ pub enum Function {
     RegexReplace,
     /// The argument's [`crate::Value::stable_hash`] less 2⁶³, as a `bigint`. NULL has one too.
     Hash,
+    /// A text that sorts as the argument does, and equal values by their spelling, with which it ends after a `|`.
+    Spelled,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -274,6 +276,7 @@ impl Function {
             Function::NotNull(_) => "not_null",
             Function::Presumed(_) => "presumed",
             Function::Hash => "hash",
+            Function::Spelled => "spelled",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
             Function::Root => "root",

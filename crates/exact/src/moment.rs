@@ -101,6 +101,10 @@ impl<'a> Scanner<'a> {
 
     fn moment(mut self) -> Option<Written> {
         let ((year, year_digits), month, day) = self.date()?;
+        // A time that a hyphen joins to its date would pass for an offset.
+        if self.0.starts_with('-') {
+            return None;
+        }
         let (mut clock, mut fraction) = ([0; 3], 0);
         if self.eat_word("t") || self.0.starts_with(|c: char| c.is_ascii_digit()) {
             clock[0] = self.number()?.0;
@@ -141,7 +145,9 @@ impl<'a> Scanner<'a> {
         };
         for unit in [MINUTE, SECOND] {
             if self.eat(":") {
-                offset += self.number()?.0 * unit;
+                // Past 59 it is out of range, as a day is.
+                let count = self.number()?.0;
+                offset += if count < 60 { count * unit } else { DAY };
             }
         }
         Some(if west { -offset } else { offset })

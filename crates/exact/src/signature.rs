@@ -112,6 +112,11 @@ impl Expr {
         }
     }
 
+    /// The value of type `ty` that [`Function::Spelled`] has made this text of.
+    pub fn unspelled(self, ty: Type) -> Result<Expr> {
+        Expr::call(Function::SplitPart, vec![self, Expr::quoted("|", Type::Text)?, Expr::integer(2)])?.cast(ty)
+    }
+
     /// The cast that storing into `column` makes, or error 42804.
     pub fn assign(self, ty: Type, column: &str) -> Result<Expr> {
         if self.ty().coercion(ty).is_some_and(|coercion| coercion <= Coercion::Assignment) {
@@ -204,6 +209,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             (vec![ty; types.len()], ty)
         }
         (Canonical | NotNull(_) | Presumed(_), [ty]) | (OnlyRow, [_, ty]) | (Negate, [ty @ Interval]) => unchanged(*ty),
+        (Spelled, [ty]) if ty.has_synonyms() => (vec![*ty], Type::Text),
         (Hash, [ty]) => (vec![*ty], Type::Int8),
         (Negate | Abs, [ty]) if ty.is_number() => unchanged(*ty),
         (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {

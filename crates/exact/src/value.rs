@@ -239,6 +239,19 @@ impl Value {
         }
     }
 
+    /// See [`crate::Function::Spelled`].
+    pub(crate) fn spelled(&self, ty: Type) -> Value {
+        let rank = match self.canonical() {
+            Value::Numeric(number) => crate::vector::sortable_bytes(&number),
+            Value::Interval(interval) => (interval.span() as u128 ^ 1 << 127).to_be_bytes().to_vec(),
+            Value::Float(bits) if f64::from_bits(bits).is_nan() => u64::MAX.to_be_bytes().to_vec(),
+            Value::Float(bits) => (if bits >> 63 == 1 { !bits } else { bits | 1 << 63 }).to_be_bytes().to_vec(),
+            _ => return Value::Null,
+        };
+        let rank: String = rank.iter().map(|byte| format!("{byte:02x}")).collect();
+        Value::Text(format!("{rank}|{}", self.to_text(ty).unwrap_or_default()).into())
+    }
+
     /// The one value of its type that stands for all equal ones.
     pub fn canonical(&self) -> Value {
         match self {
@@ -314,16 +327,52 @@ fn cast_float(number: f64, from: Type, to: Type) -> Result<Value> {
     }
 }
 
-/// The shortest text that reads back as the same float.
+/// The shortest text that is nearer to this float than to any other.
 fn float_text(number: f64, ty: Type) -> String {
-    let (plain, scientific) = match ty {
+    let (plain, shortest) = match ty {
         Type::Float4 => (format!("{}", number as f32), format!("{:e}", number as f32)),
         _ => (format!("{number}"), format!("{number:e}")),
     };
-    match scientific.split_once('e').and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?))) {
-        Some((_, exponent)) if (-4..float_digits(ty) as i32).contains(&exponent) => plain,
-        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
-        None => plain.replace("inf", "Infinity"),
+    let Some((digits, _)) = scientific_parts(&shortest) else { return plain.replace("inf", "Infinity") };
+    // Rust's shortest digits may be the odd one of two that are as near, or lie halfway to the next float.
+    let rounded = (digits.len() - 1..float_digits(ty) + 3).map(|places| format!("{number:.places$e}"));
+    let mut candidates = rounded.clone().take(1).chain([shortest.clone()]).chain(rounded.skip(1));
+    let best = candidates.find(|text| is_nearest_to(text, number, ty)).unwrap_or(shortest);
+    let (digits, exponent) = scientific_parts(&best).expect("it is finite");
+    let sign = if number.is_sign_negative() { "-" } else { "" };
+    let with_point = |whole: usize| match digits.len() > whole {
+        true => format!("{}.{}", &digits[..whole], &digits[whole..]),
+        false => format!("{digits:0<whole$}"),
+    };
+    match exponent {
+        -4..0 => format!("{sign}0.{}{digits}", "0".repeat((-1 - exponent) as usize)),
+        0.. if (exponent as usize) < float_digits(ty) => format!("{sign}{}", with_point(exponent as usize + 1)),
+        _ => format!("{sign}{}e{exponent:+03}", with_point(1)),
+    }
+}
+
+/// The digits and the exponent of a text such as `-1.25e3`.
+fn scientific_parts(text: &str) -> Option<(String, i32)> {
+    let (mantissa, exponent) = text.split_once('e')?;
+    Some((mantissa.chars().filter(char::is_ascii_digit).collect(), exponent.parse().ok()?))
+}
+
+/// Whether a number in scientific notation is nearer to this float than to any other, and not just as near.
+fn is_nearest_to(text: &str, number: f64, ty: Type) -> bool {
+    let reads_back = |text: &str| match ty {
+        Type::Float4 => text.parse::<f32>().is_ok_and(|read| f64::from(read.abs()) == number.abs()),
+        _ => text.parse::<f64>().is_ok_and(|read| read.abs() == number.abs()),
+    };
+    let Some((digits, exponent)) = scientific_parts(text) else { return false };
+    // Only where floats are two or more apart is the point halfway between them short, and it is then a whole number.
+    let bits = if ty == Type::Float4 { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
+    let zeros = usize::try_from(exponent + 1 - digits.len() as i32);
+    match (zeros, digits.parse::<u64>()) {
+        (Ok(zeros), Ok(digits)) if number.abs() >= (1u64 << bits) as f64 => {
+            reads_back(&format!("{digits}{}.5", "0".repeat(zeros)))
+                && reads_back(&format!("{}{}.5", digits - 1, "9".repeat(zeros)))
+        }
+        _ => reads_back(text),
     }
 }
 

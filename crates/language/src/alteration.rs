@@ -1,15 +1,12 @@
 //! `CREATE TABLE … AS` and `ALTER TABLE`, whose meaning depends on columns that the statement does not spell out.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use algebra::{Plan, Source};
-use exact::{Code, Column, Error, Expr, Result, Type, Value};
+use exact::{Code, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
-use crate::syntax::Form;
 use crate::table::repeated_column;
-use crate::{CreateTable, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
+use crate::{Binder, CreateTable, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
 
 /// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
 #[derive(Clone, Debug)]
@@ -112,93 +109,24 @@ impl Storage {
 }
 
 impl CreateTableAs {
-    /// The table to create for its query. `tables` finds those that the query reads, and no capture.
-    pub fn table_for<'a>(&self, query: &Query, tables: &dyn Fn(&str) -> Option<&'a Table>) -> Result<CreateTable> {
+    /// Its query, and the table to create for that.
+    pub fn bind(&self, binder: &mut Binder) -> Result<(Query, CreateTable)> {
+        let query = binder.query(&self.select)?;
         let mut table = Table::of_renamed_fields(&self.name.text, &query.fields, &self.columns)?;
-        // The binder leaves no trace of a cast that only lifts a limit, so the plan cannot tell of those.
-        let widened = columns_cast_to_plain_numeric(&self.select);
-        let declared_by = |name: &str, position: usize| {
-            tables(name).map(|table| &table.columns[position]).filter(|column| !widened.contains(&column.name))
-        };
-        for (place, (column, output)) in table.columns.iter_mut().zip(query.plan.columns()).enumerate() {
-            if let Some(ty) = outermost_cast(&self.select, place) {
-                *column = bind::stored_column(column.name.clone(), ty)?;
-                continue;
-            }
-            let source = source_column(&query.plan, output, &declared_by);
-            column.max_chars = source.and_then(|source| source.max_chars);
-            match column.ty {
+        for (column, output) in table.columns.iter_mut().zip(query.plan.columns()) {
+            (column.ty, column.max_chars) = match (binder.declared(output), column.ty) {
+                (Some(Declared { ty, max_chars }), _) => (ty, max_chars),
                 // That all its values have one scale is true of this query, and need not be of rows that come later.
-                Type::Decimal { .. } if source.is_none() => column.ty = Type::Numeric,
-                Type::Interval | Type::Json => {
+                (None, Type::Decimal { .. }) => (Type::Numeric, None),
+                (None, Type::Interval | Type::Json) => {
                     return Err(Error::unsupported(format_args!("a column of type {}", column.ty))
                         .with_hint(format!("Cast {} to text.", crate::quote(&column.name))));
                 }
-                _ => {}
-            }
+                (None, ty) => (ty, None),
+            };
         }
-        self.storage.of(table, self.if_not_exists)
+        Ok((query, self.storage.of(table, self.if_not_exists)?))
     }
-}
-
-/// The table's column that a plan's column comes straight from. Of a union, that of the first branch, if all are alike.
-fn source_column<'a>(
-    plan: &Plan,
-    wanted: Column,
-    declared_by: &dyn Fn(&str, usize) -> Option<&'a TableColumn>,
-) -> Option<&'a TableColumn> {
-    match plan {
-        Plan::Scan { source: Source::Named(name), columns } => {
-            declared_by(name, columns.iter().find(|(_, column)| *column == wanted)?.0)
-        }
-        Plan::Extend { input, column, value: Expr::Column(other) } if *column == wanted => {
-            source_column(input, *other, declared_by)
-        }
-        Plan::Union { inputs, columns } => {
-            let place = columns.iter().position(|column| *column == wanted)?;
-            let mut sources = inputs.iter().map(|input| source_column(input, input.columns()[place], declared_by));
-            sources
-                .next()?
-                .filter(|first| sources.all(|other| other.is_some_and(|other| other.max_chars == first.max_chars)))
-        }
-        _ => source_column(
-            plan.inputs().into_iter().find(|input| input.columns().contains(&wanted))?,
-            wanted,
-            declared_by,
-        ),
-    }
-}
-
-/// The type that the item at this place of a select list is cast to, if no `*` before it hides its place.
-fn outermost_cast(select: &Select, place: usize) -> Option<&ast::DataType> {
-    let Form::Tree(query) = &select.0 else { return None };
-    let ast::SetExpr::Select(select) = &*query.body else { return None };
-    let items = select.projection.get(..=place)?.iter().map(|item| match item {
-        ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    });
-    match items.collect::<Option<Vec<_>>>()?.pop()? {
-        ast::Expr::Cast { data_type, .. } => Some(data_type),
-        _ => None,
-    }
-}
-
-fn columns_cast_to_plain_numeric(select: &Select) -> Vec<String> {
-    let Form::Tree(query) = &select.0 else { return vec![] };
-    let mut names = vec![];
-    _ = ast::visit_expressions(query.as_ref(), |cast| {
-        if let ast::Expr::Cast { expr, data_type, .. } = cast
-            && bind::stored_column(String::new(), data_type).is_ok_and(|column| column.ty == Type::Numeric)
-        {
-            match &**expr {
-                ast::Expr::Identifier(name) => names.push(name.value.clone()),
-                ast::Expr::CompoundIdentifier(path) => names.extend(path.last().map(|name| name.value.clone())),
-                _ => {}
-            }
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    names
 }
 
 impl Table {

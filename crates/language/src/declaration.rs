@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use exact::{Expr, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Query, Relaxable, Table};
+use crate::{Declared, Query, Relaxable, Table};
 
 /// `CREATE CAPTURE`, checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Definition {
     pub query: Query,
+    /// The limit that each of its columns is declared with.
+    pub declared: Vec<Option<Declared>>,
     pub declaration: Declaration,
     /// If `WHY NOT` is declared.
     pub why_not: Option<Relaxable>,

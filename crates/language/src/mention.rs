@@ -25,6 +25,8 @@ pub struct Mention {
     /// Whether it was written without a schema.
     pub is_bare: bool,
     pub role: Role,
+    /// Whether the statement tells it from others by its schema: before a column, or beside a table of the same name.
+    pub(crate) needs_schema: bool,
     /// Positions, which count characters from 1.
     span: Range<u32>,
 }
@@ -43,12 +45,30 @@ pub enum Role {
 /// Gives the name to write in the place of a mention, if that is another.
 pub type Qualifier<'a> = &'a (dyn Fn(&Mention) -> Result<Option<String>> + Sync);
 
+/// Starts an alias that stands for a whole name. No ordinary alias can have a schema.
+const IN_PLACE_OF: &str = "in place of ";
+
+/// The whole name that an alias made by [`Mention::alias`] stands for.
+pub(crate) fn name_behind_alias(alias: &str) -> Option<&str> {
+    alias.strip_prefix(IN_PLACE_OF)
+}
+
 impl Mention {
     pub(crate) fn of(name: &ast::ObjectName, role: Role) -> Mention {
         let Name { text, position } = Name::of_relation(name);
         let last = name.0.last().and_then(ast::ObjectNamePart::as_ident);
         let end = last.map_or(position, |ident| ident.span.end.column as u32);
-        Mention { name: text, is_bare: name.0.len() == 1, role, span: position..end }
+        Mention { name: text, is_bare: name.0.len() == 1, role, needs_schema: false, span: position..end }
+    }
+
+    /// Its name without the schema.
+    pub(crate) fn bare_name(&self) -> &str {
+        self.name.rsplit('.').next().unwrap_or_default()
+    }
+
+    /// The alias under which whatever is written in its place still answers to its name.
+    pub fn alias(&self) -> String {
+        if self.needs_schema { format!("{IN_PLACE_OF}{}", self.name) } else { self.bare_name().to_owned() }
     }
 
     /// Where it starts.

@@ -185,7 +185,12 @@ impl Name {
 
     /// A relation's name, without the database and the schema `public`.
     pub(crate) fn of_relation(name: &ast::ObjectName) -> Name {
-        let idents: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).collect();
+        Name::of_path(name.0.iter().filter_map(ast::ObjectNamePart::as_ident))
+    }
+
+    /// As [`Name::of_relation`].
+    pub(crate) fn of_path<'i>(path: impl IntoIterator<Item = &'i ast::Ident>) -> Name {
+        let idents: Vec<_> = path.into_iter().collect();
         let parts: Vec<_> = idents.iter().map(|ident| ident.value.as_str()).collect();
         let text = match parts[..] {
             [schema, name] | ["whatif", schema, name] => in_schema(schema, name),

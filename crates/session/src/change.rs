@@ -45,10 +45,7 @@ pub(crate) async fn create_table_as(
     what_if: &WhatIf,
     create: &CreateTableAs,
 ) -> Result<Outcome> {
-    let query = call.binder(scope).query(&create.select)?;
-    let tables =
-        |name: &str| scope.stored.get(name).filter(|_| !scope.is_capture(name)).map(|found| &found.entry.table);
-    let definition = create.table_for(&query, &tables)?;
+    let (query, definition) = create.bind(&mut call.binder(scope))?;
     let created = definition::create_table(call, &definition).await?;
     let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
     let cast = |(field, id): (&language::Field, u32)| {

@@ -188,6 +188,7 @@ impl Lookup<'_> {
                 Some(view) => _ = self.scope.views.insert(name.to_owned(), view),
                 None => self.scope.add(self.transaction, [name.to_owned()]).await?,
             }
+            self.scope.results.extend(ask::result_shape(&self.scope, name).map(|shape| (name.to_owned(), shape)));
         }
         Ok(self.scope.stored.contains_key(name) || self.scope.views.contains_key(name))
     }
@@ -221,6 +222,8 @@ impl Lookup<'_> {
         *what_if = scenarios::written_out(self.transaction, what_if.clone()).await.map_err(without_position)?;
         self.note_questions_in(what_if)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
+        let shape = self.scope.results.get(&capture.text).filter(|_| traced.is_none()).cloned();
+        self.scope.results.extend(shape.map(|shape| (name.clone(), shape)));
         self.scope.answers.insert(name, (table, answer));
         Ok(further)
     }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::Source;
+use algebra::{SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
-use language::{Answer, Declaration, Name, Table};
+use language::{Answer, Declaration, Declared, Name, Table};
 use tables::{Found, Kind, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
@@ -20,6 +20,17 @@ pub struct Scope {
     pub answers: BTreeMap<String, (Table, Answer)>,
     /// The captures of which a table or a column has been renamed since they were made.
     pub renamed: BTreeMap<String, Renamed>,
+    /// Of the captures, and of the answers that have a capture's rows.
+    pub results: BTreeMap<String, ResultShape>,
+}
+
+/// What a view's query would tell the binder beside its columns' types, and a capture's has to as well.
+#[derive(Clone, Default)]
+pub struct ResultShape {
+    /// The keys of its `ORDER BY`.
+    pub order: Vec<SortKey>,
+    /// By position.
+    pub declared: Vec<Option<Declared>>,
 }
 
 /// How statements have to name a capture's tables now.
@@ -83,5 +94,18 @@ impl language::Relations for Scope {
     fn relation(&self, name: &str) -> Option<&Table> {
         let stored = self.stored.get(name).map(|found| &found.entry.table);
         stored.or_else(|| Some(&self.views.get(name)?.0)).or_else(|| Some(&self.answers.get(name)?.0))
+    }
+
+    fn order(&self, name: &str) -> &[SortKey] {
+        self.results.get(name).map_or(&[], |shape| &shape.order)
+    }
+
+    fn declared(&self, name: &str, position: usize) -> Option<Declared> {
+        match self.results.get(name) {
+            Some(shape) => *shape.declared.get(position)?,
+            // The types of rows that are at hand tell only what these rows are like.
+            None if self.views.contains_key(name) => None,
+            None => Declared::of(&self.relation(name)?.columns[position]),
+        }
     }
 }

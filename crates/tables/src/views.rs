@@ -49,7 +49,7 @@ impl Transaction {
                 let item = self.item_of_from(&entry, input, depth).await;
                 let mut item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
                 if !has_alias {
-                    item = format!("{item} AS {}", quote(mention.name.rsplit('.').next().unwrap_or_default()));
+                    item = format!("{item} AS {}", quote(&mention.alias()));
                 }
                 added_bytes += item.len();
                 if added_bytes > MAX_WRITTEN_OUT_BYTES {

@@ -27,6 +27,7 @@ pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
     let mut fresh = Fresh::after([&plan]);
     let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
     let plan = prune(plan).rewrite(&mut simplify)?;
+    plan.check()?;
     let plan = Optimizer { sources, careful }.filtered(plan, vec![])?;
     let plan = prune(plan.keep(columns.clone())).rewrite(&mut |plan| Ok(share::share(plan, &mut fresh)))?;
     Ok(plan.keep(columns))

@@ -81,6 +81,7 @@ pub fn stage(
     }
     let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
     if !plan.contains(&sharded) {
+        plan.check()?;
         return Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Replicated });
     }
     let columns = plan.columns();
@@ -100,11 +101,17 @@ pub fn stage(
     let distribution = part.distribution(&columns);
     let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
     planner.stages.push(Stage { plan: part.plan.keep(columns), runs });
+    planner.stages.iter().try_for_each(|stage| stage.plan.check())?;
     Ok(Staged { stages: planner.stages, distribution })
 }
 
 fn reads_a_stage(plan: &Plan) -> bool {
     plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Stage(_), .. }))
+}
+
+/// Whether the operator may give other digits when its rows arrive in another order.
+fn depends_on_order(plan: &Plan) -> bool {
+    matches!(plan, Plan::Aggregate { aggregates, .. } if aggregates.iter().any(|(_, fold)| fold.depends_on_order()))
 }
 
 fn merge_topmost(plan: &mut Plan) {
@@ -180,6 +187,12 @@ impl Planner<'_> {
                 let input = self.part(input, &with_reads(), None)?;
                 self.gather_first(input, &with_reads(), first_rows, sort).map(sort)
             }
+            // `OFFSET 0` is there only to stop the optimiser.
+            Plan::Limit { input, offset, count }
+                if skipped(offset) == Some(0) && count.literal() == Some(&Value::Null) =>
+            {
+                self.part(input, wanted, first_rows)?
+            }
             Plan::Limit { input, offset, count } => {
                 let first_rows = row_count(count).and_then(|count| count.checked_add(skipped(offset)?));
                 let input = self.part(input, wanted, first_rows)?;
@@ -250,11 +263,11 @@ impl Planner<'_> {
         Plan::Scan { source: Source::Stage(self.stages.len() as u32), columns }
     }
 
-    /// A replicated part that every shard may compute for itself. A limit might choose other rows each time, and what
-    /// merges gathered rows should do so once, before they are sent out again.
+    /// A replicated part that every shard may compute for itself. A limit might choose other rows each time and a sum
+    /// of floats other digits, and what merges gathered rows should do so once, before they are sent out again.
     fn repeatable(&mut self, part: Part, wanted: &Wanted) -> Part {
         let once_only = |plan: &Plan| match plan {
-            Plan::Aggregate { additive, .. } => *additive || reads_a_stage(plan),
+            Plan::Aggregate { additive, .. } => *additive || reads_a_stage(plan) || depends_on_order(plan),
             Plan::Window { .. } => reads_a_stage(plan),
             _ => matches!(plan, Plan::Limit { .. }),
         };

@@ -6,8 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use algebra::{ColumnStatistics, Distribution, Goal, Source, Sources, Statistics, Thresholds, optimize, stage};
-use exact::{Result, Value};
+use algebra::{
+    ColumnStatistics, Distribution, Fresh, Goal, JoinKind, Plan, Source, Sources, Statistics, Thresholds, optimize,
+    stage,
+};
+use exact::{Code, Result, Type, Value};
 use language::{Binder, Command, parse};
 
 const GATHER_ROWS_MAX: u64 = 4_000_000;
@@ -81,4 +84,16 @@ fn plans_are_as_recorded() {
         }
     }
     assert!(changed.is_empty(), "{}", changed.join("\n"));
+}
+
+#[test]
+fn a_plan_that_reads_a_missing_column_fails_before_it_runs() {
+    let column = Fresh::default().column(Type::Bool);
+    let right = Plan::unit().extend(column, true.into());
+    let joined = |kind| Plan::unit().join(kind, right.clone(), vec![]).filter(vec![column.into()]);
+    assert!(joined(JoinKind::Inner).check().is_ok());
+
+    let (broken, sources) = (joined(JoinKind::Semi), Sources::new());
+    assert_eq!(optimize(broken.clone(), &sources).unwrap_err().code, Code::INTERNAL);
+    assert_eq!(stage(broken, &sources, Goal::Answer, 0, Thresholds::FULL).unwrap_err().code, Code::INTERNAL);
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Statistics};
 use dataflow::{Inputs, statistics};
-use exact::Result;
+use exact::{Column, Error, Expr, Result};
 
 use super::push_down::push_down;
 
@@ -39,14 +39,16 @@ pub(super) fn compose(select: &Plan, tables: &Inputs, mut parts: Vec<CapturePlan
     let mut fresh = Fresh::after([&plan]);
     for part in parts {
         let source = part.source;
-        splice(&mut plan, source, &part.with_sources_among(&mut inputs), &mut fresh);
+        splice(&mut plan, source, &part.with_sources_among(&mut inputs), &mut fresh)?;
     }
     Ok((algebra::prune(if is_filtered { push_down(plan) } else { plan }), inputs))
 }
 
-/// Whether the plan only picks and computes columns, so that there is nothing to optimise.
+/// Whether the plan only picks and computes columns and sorts, so that there is nothing to optimise.
 fn is_projection(plan: &Plan) -> bool {
-    !plan.contains(&|operator| !matches!(operator, Plan::Scan { .. } | Plan::Keep { .. } | Plan::Extend { .. }))
+    !plan.contains(&|operator| {
+        !matches!(operator, Plan::Scan { .. } | Plan::Keep { .. } | Plan::Extend { .. } | Plan::Sort { .. })
+    })
 }
 
 impl CapturePlan<'_> {
@@ -79,16 +81,50 @@ impl CapturePlan<'_> {
     }
 }
 
-/// Puts a copy of `rows` in the place of each scan of `capture`.
-pub(crate) fn splice(plan: &mut Plan, capture: &Source, rows: &Plan, fresh: &mut Fresh) {
-    plan.walk_mut(&mut |operator| {
-        let Plan::Scan { source, columns } = operator else { return };
-        if source == capture {
-            let copy = rows.renumbered(fresh);
-            let own = copy.columns();
-            let copy =
-                columns.iter().fold(copy, |copy, (position, column)| copy.extend(*column, own[*position].into()));
-            *operator = copy.keep(columns.iter().map(|(_, column)| *column).collect());
+/// Puts a copy of `rows` in the place of each scan of `capture`. The positions after its columns are its sort keys.
+pub(crate) fn splice(plan: &mut Plan, capture: &Source, rows: &Plan, fresh: &mut Fresh) -> Result<()> {
+    *plan = plan.take().rewrite(&mut |operator| {
+        let Plan::Scan { source, columns } = &operator else { return Ok(operator) };
+        if source != capture {
+            return Ok(operator);
         }
-    });
+        let mut copy = rows.renumbered(fresh);
+        let mut own = copy.columns();
+        if columns.iter().any(|(position, _)| *position >= own.len()) {
+            own.extend(expose_sort_keys(&mut copy, false));
+        }
+        for (position, column) in columns {
+            let value = match own.get(*position) {
+                Some(value) => Expr::from(*value).cast(column.ty)?,
+                // The optimiser leaves out the sort of rows that it knows to be none.
+                None if rows.order().is_empty() => Expr::null(column.ty),
+                None => return Err(Error::internal("a capture's plan has lost a sort key")),
+            };
+            copy = copy.extend(*column, value);
+        }
+        Ok(copy.keep(operator.columns()))
+    })?;
+    Ok(())
+}
+
+/// Makes a sorted plan hand on its keys. Whoever reads them sorts, so its own sort stays only if it `is_limited`.
+fn expose_sort_keys(plan: &mut Plan, is_limited: bool) -> Vec<Column> {
+    match plan {
+        Plan::Sort { input, keys } => {
+            let keys = keys.iter().map(|key| key.column).collect();
+            if !is_limited {
+                *plan = input.take();
+            }
+            keys
+        }
+        Plan::Keep { input, columns } => {
+            let keys = expose_sort_keys(input, is_limited);
+            let hidden: Vec<_> = keys.iter().filter(|key| !columns.contains(key)).collect();
+            columns.extend(hidden);
+            keys
+        }
+        Plan::Extend { input, .. } => expose_sort_keys(input, is_limited),
+        Plan::Limit { input, .. } => expose_sort_keys(input, true),
+        _ => vec![],
+    }
 }

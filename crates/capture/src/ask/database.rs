@@ -8,12 +8,12 @@
 
 use std::collections::BTreeSet;
 
-use algebra::{Plan, Source};
+use algebra::{Plan, SortKey, Source};
 use dataflow::{Executor, Input, Inputs};
 use edits::Edits;
 use exact::{Code, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
-use language::{BoundChange, Change, Declaration, Edit, Relations, Scenario, Step, Table, WhatIf};
+use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Step, Table, WhatIf};
 use statement::{Call, Renamed, Scope};
 use tables::{Found, Kind};
 
@@ -188,6 +188,17 @@ impl<'a> Database<'a> {
 impl Relations for Database<'_> {
     fn relation(&self, name: &str) -> Option<&Table> {
         self.declaration().and_then(|declaration| declaration.tables.get(name)).or_else(|| self.scope.relation(name))
+    }
+
+    fn order(&self, name: &str) -> &[SortKey] {
+        if self.is_captured(name) { &[] } else { self.scope.order(name) }
+    }
+
+    fn declared(&self, name: &str, position: usize) -> Option<Declared> {
+        match self.is_captured(name) {
+            true => Declared::of(&self.relation(name)?.columns[position]),
+            false => self.scope.declared(name, position),
+        }
     }
 }
 

@@ -31,7 +31,7 @@ use exact::{Code, Error, Result};
 use futures::FutureExt;
 use itertools::Itertools;
 use language::{Answer, Binder, Declaration, Name, Scenario, Select, Table, WhatIf};
-use statement::{Call, Rows, Scope};
+use statement::{Call, ResultShape, Rows, Scope};
 
 pub(crate) use self::compose::splice;
 pub use self::database::values;
@@ -140,6 +140,12 @@ pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Resul
         Error::new(Code::UNKNOWN_RELATION, format!("the capture reads no table \"{}\"", table.text))
             .with_hint(format!("It reads {}.", tables.keys().join(", ")))
     })
+}
+
+/// The order and the declared types of the capture of this name. Whoever asks one that cannot be read is told why.
+pub fn result_shape(scope: &Scope, name: &str) -> Option<ResultShape> {
+    let capture = Capture::of(&scope.stored.get(name)?.entry).ok()??;
+    Some(ResultShape { order: capture.plan.order().to_vec(), declared: capture.declared.clone() })
 }
 
 /// The same table as the capture knows it.

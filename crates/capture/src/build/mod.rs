@@ -93,10 +93,18 @@ async fn make(
         call.notice(format!("{terms} terms for {}", live.text(&definition.declaration)));
     }
     why_not.iter().for_each(|why_not| why_not.announce(call));
-    let Definition { query, declaration, .. } = definition;
+    let Definition { query, declared, declaration, .. } = definition;
     let query_text = create.query_text.clone();
-    let capture =
-        Capture { query_text, plan: query.plan, fields: query.fields, declaration, polynomials, variables, why_not };
+    let capture = Capture {
+        query_text,
+        plan: query.plan,
+        fields: query.fields,
+        declared,
+        declaration,
+        polynomials,
+        variables,
+        why_not,
+    };
     let (relations, staged): (Vec<_>, Vec<_>) =
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);

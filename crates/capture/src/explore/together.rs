@@ -95,15 +95,14 @@ impl Together<'_> {
         let route = capture.polynomials.content.direct_route(admission.presumed())?;
         let over = |rows: &Plan| {
             let mut plan = query.plan.clone();
-            ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan]));
-            plan
+            ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan])).map(|()| plan)
         };
         // The residual has none of the scenario's statements, whose errors the trials have shown.
-        if can_fail_midway(&algebra::prune(over(capture.polynomials.content.residual(route.level)))) {
+        if can_fail_midway(&algebra::prune(over(capture.polynomials.content.residual(route.level))?)) {
             return Ok(None);
         }
 
-        let plan = roll_up(over(&route.plan));
+        let plan = roll_up(over(&route.plan)?);
         let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
         let specialised = capture.polynomials.content.specialise(plan, &self.declaration(), &open, false)?;
         let Some(terms) = self.gather(specialised.terms).await? else { return Ok(None) };

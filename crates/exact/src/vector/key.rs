@@ -71,7 +71,7 @@ pub(super) fn read_short(view: u128) -> Option<(i128, u16)> {
     Some((if negative { -magnitude } else { magnitude }, scale.into()))
 }
 
-pub(super) fn write(number: &Numeric) -> Vec<u8> {
+pub(crate) fn write(number: &Numeric) -> Vec<u8> {
     let written = number.digits.magnitude().to_string();
     let exponent = written.len() as i32 - i32::from(number.scale);
     let mantissa = written.trim_end_matches('0').as_bytes();

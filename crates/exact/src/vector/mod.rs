@@ -11,6 +11,7 @@ use arrow::array::StringViewArray;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 
 pub use self::builder::Builder;
+pub(crate) use self::key::write as sortable_bytes;
 use crate::kernel::text::MAX_INLINE;
 use crate::kernel::{Digits, Number, lanes};
 use crate::numeric::{TENS, write_decimal};

@@ -79,7 +79,8 @@ impl Binder<'_> {
         self.check_aggregate_allowed()?;
         let mentioned = self.scopes.mentions.len();
         let bound = self.in_clause(AGGREGATE_ARGUMENT, bind)?;
-        let columns: Vec<_> = self.scopes.mentions.drain(mentioned..).map(|(column, _)| column).collect();
+        self.scopes.mark_before_grouping(mentioned);
+        let columns: Vec<_> = self.scopes.mentions[mentioned..].iter().map(|mention| mention.column).collect();
         let (own, outer) = self.scopes.levels.split_last().expect("aggregates are allowed in this level");
         if columns.iter().all(|column| own.scope.name_of(*column).is_none())
             && columns.iter().any(|column| outer.iter().any(|level| level.scope.name_of(*column).is_some()))

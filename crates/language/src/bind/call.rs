@@ -1,13 +1,16 @@
 //! Calls of functions, by name and in SQL's worded forms.
 
 use exact::{Code, Coercion, Error, Expr, Function, Result, Type, Value};
+use itertools::Itertools;
 use sqlparser::ast::{
     self, CeilFloorKind, DateTimeField, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     TrimWhereField,
 };
 
 use super::Binder;
+use super::aggregate::no_such_function;
 use super::series::GENERATE_SERIES;
+use super::typing::Operand;
 use super::window::window_function_named;
 use crate::Name;
 
@@ -33,6 +36,10 @@ impl Binder<'_> {
             });
         } else if name == GENERATE_SERIES {
             return self.series_in_select_list(call);
+        } else if name == "substr" {
+            let operands = plain_arguments(name, call)?.into_iter().map(|argument| self.operand(argument));
+            let operands = operands.collect::<Result<_>>()?;
+            return self.substr(operands);
         } else if name == "make_interval" {
             return self.make_interval(call);
         } else if let Some(ty) = type_of_present(call) {
@@ -78,14 +85,17 @@ impl Binder<'_> {
             Ast::Ceil { expr, field } if *field == WHOLE => self.call(Function::Ceil, [&**expr]),
             Ast::Floor { expr, field } if *field == WHOLE => self.call(Function::Floor, [&**expr]),
             Ast::Position { expr, r#in } => self.call(Function::Position, [&**r#in, &**expr]),
-            Ast::Substring { expr, substring_from, substring_for, .. } => {
+            Ast::Substring { expr, substring_from, substring_for, shorthand, .. } => {
+                if substring_from.is_none() && substring_for.is_none() {
+                    return Err(no_such_function(if *shorthand { "substr" } else { "substring" }, "text"));
+                }
                 let mut operands = vec![self.operand(expr)?];
                 operands.push(match substring_from {
                     Some(from) => self.operand(from)?,
                     None => Expr::integer(1).into(),
                 });
                 operands.extend(substring_for.as_ref().map(|count| self.operand(count)).transpose()?);
-                self.typing.apply(Function::Substring, operands)
+                if *shorthand { self.substr(operands) } else { self.typing.apply(Function::Substring, operands) }
             }
             Ast::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let function = match trim_where {
@@ -103,6 +113,18 @@ impl Binder<'_> {
             Ast::Overlay { .. } => Err(Error::unsupported("function overlay")),
             _ => Err(Error::unsupported("this kind of expression")),
         }
+    }
+
+    /// Unlike `substring`, it has no form with a pattern.
+    fn substr(&mut self, operands: Vec<Operand>) -> Result<Expr> {
+        let types = std::iter::once(Type::Text).chain(std::iter::repeat(Type::Int4));
+        let typed = operands.into_iter().zip(types).map(|(operand, ty)| self.typing.typed(operand, ty));
+        let arguments = typed.collect::<Result<Vec<_>>>()?;
+        if arguments.iter().skip(1).any(|position| position.ty() == Type::Text) {
+            let types = arguments.iter().map(|argument| argument.ty().name()).join(", ");
+            return Err(no_such_function("substr", &types).with_hint("For a pattern, call substring."));
+        }
+        Expr::call(Function::Substring, arguments)
     }
 
     /// The sum of so many of each unit. Its arguments are given by place or by name.

@@ -23,6 +23,7 @@ impl Binder<'_> {
         self.typing.parameters = Some(declaration.parameters.clone());
         let query = self.query(&create.select)?;
         check_capturable(&query)?;
+        let declared = query.plan.columns().into_iter().map(|column| self.declared(column)).collect();
         let why_not = create.allow.why_not.as_ref().map(|pins| self.relaxable(&create.query_text, pins)).transpose()?;
         self.typing.parameters = None;
 
@@ -34,7 +35,7 @@ impl Binder<'_> {
                 self.relations.relation(&name).ok_or_else(|| Error::internal(format!("{name} was not bound")))?;
             declaration.tables.insert(name, table.clone());
         }
-        Ok(Definition { query, declaration, why_not })
+        Ok(Definition { query, declared, declaration, why_not })
     }
 
     fn parameter(&mut self, line: &ParameterLine, so_far: &Declaration) -> Result<Parameter> {

@@ -83,6 +83,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         let parameter = &of.parameters[place];
+        self.typing.start_statement();
         let value = match value {
             Some(value) => self
                 .cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)
@@ -95,11 +96,12 @@ impl Binder<'_> {
     fn plain_change(&mut self, step: &Step, table: &Table) -> Result<Change> {
         let scope = match step.verb {
             Verb::Insert(_) => Scope::default(),
-            _ => Scope::of_table(&step.alias.as_ref().unwrap_or(&step.target).text, table),
+            _ => Scope::of_target(step, Scope::row_of(table)),
         };
         self.scopes.mentions.clear();
+        self.typing.start_statement();
         let edit = self.within(scope, Clause::Scenario, |binder| binder.edit(&step.verb, table))?;
-        let mut reads: Vec<_> = self.scopes.mentions.iter().map(|(column, _)| column.id as usize).collect();
+        let mut reads: Vec<_> = self.scopes.mentions.iter().map(|mention| mention.column.id as usize).collect();
         reads.sort_unstable();
         reads.dedup();
         Ok(Change { table: step.target.text.clone(), edit, reads, position: step.position })
@@ -108,9 +110,14 @@ impl Binder<'_> {
     fn edit(&mut self, verb: &Verb, table: &Table) -> Result<Edit> {
         Ok(match verb {
             Verb::Update { set, condition, .. } => {
-                Edit::Update { set: self.assignments(set, table)?, condition: self.edit_condition(condition.as_ref())? }
+                // As in PostgreSQL, a placeholder gets its type from `WHERE` first, and constants fail in `SET` first.
+                let condition = self.bound_condition(condition.as_ref())?;
+                Edit::Update { set: self.assignments(set, table)?, condition: self.edit_condition(condition)? }
             }
-            Verb::Delete { condition, .. } => Edit::Delete { condition: self.edit_condition(condition.as_ref())? },
+            Verb::Delete { condition, .. } => {
+                let condition = self.bound_condition(condition.as_ref())?;
+                Edit::Delete { condition: self.edit_condition(condition)? }
+            }
             Verb::Insert(insert) => Edit::Insert { rows: self.inserted_rows(insert, table)? },
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         })
@@ -136,9 +143,11 @@ impl Binder<'_> {
         Ok(set)
     }
 
-    fn edit_condition(&mut self, condition: Option<&ast::Expr>) -> Result<Expr> {
-        let Some(condition) = condition else { return Ok(true.into()) };
-        let condition = self.predicate(condition, "WHERE")?;
+    fn bound_condition(&mut self, condition: Option<&ast::Expr>) -> Result<Expr> {
+        condition.map_or(Ok(true.into()), |condition| self.predicate(condition, "WHERE"))
+    }
+
+    fn edit_condition(&self, condition: Expr) -> Result<Expr> {
         self.typing.simplified(condition).map(in_order_of_cost)
     }
 

@@ -1,4 +1,7 @@
 //! The queries that `WITH` names. Each is bound once, and every use of it is a copy.
+//!
+//! PostgreSQL computes one that it *materialises* once and by itself. So its copies must all give the same rows
+//! ([`crate::build::repeatable`]), and no condition from outside may fail on a row that it drops ([`crate::build::fence`]).
 
 use exact::{Code, Column, Error, Result};
 use sqlparser::ast;
@@ -7,6 +10,7 @@ use super::Binder;
 use super::order::Consumer;
 use super::query::{BoundQuery, rename};
 use crate::build::PlanBuilder;
+use crate::build::repeatable::unsteady_columns;
 use crate::syntax::start;
 
 /// The `WITH` queries in sight, the outermost first.
@@ -18,8 +22,16 @@ struct Cte {
     rows: BoundQuery,
     /// What it says about `MATERIALIZED`, if anything.
     materialized: Option<bool>,
-    /// The columns of each copy so far.
-    uses: Vec<Vec<Column>>,
+    uses: Vec<Use>,
+}
+
+/// One copy.
+struct Use {
+    outputs: Vec<Column>,
+    /// Marks its top in the plan.
+    mark: Column,
+    /// Those of its columns that another copy might compute otherwise.
+    unsteady: Vec<Column>,
 }
 
 impl Ctes {
@@ -27,26 +39,34 @@ impl Ctes {
         self.0.len()
     }
 
-    /// A copy of the query of this name, if there is one.
-    pub(super) fn copy(&mut self, name: &str, builder: &mut PlanBuilder) -> Result<Option<BoundQuery>> {
-        let Some(cte) = self.0.iter_mut().rfind(|known| known.name == name) else { return Ok(None) };
-        let copy = builder.copy_plan(&cte.rows.plan)?;
-        cte.uses.push(copy.columns());
-        Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))
-    }
-
     /// Puts all but the first `len` out of sight. Only now is it known which of them PostgreSQL would materialise, and
     /// so would not pull up.
     pub(super) fn truncate(&mut self, len: usize, builder: &mut PlanBuilder) {
         for cte in self.0.drain(len..).filter(|cte| cte.materialized.unwrap_or(cte.uses.len() > 1)) {
-            for column in cte.uses.iter().flatten() {
-                builder.pullable.remove(column);
+            for Use { outputs, mark, unsteady } in &cte.uses {
+                outputs.iter().for_each(|column| _ = builder.pullable.remove(column));
+                builder.fences.insert(*mark, cte.materialized.is_some());
+                builder.computed_twice.extend(unsteady.iter().filter(|_| cte.uses.len() > 1));
             }
         }
     }
 }
 
 impl Binder<'_> {
+    /// A copy of the query of this name, if there is one.
+    pub(super) fn cte(&mut self, name: &str) -> Result<Option<BoundQuery>> {
+        let Some(cte) = self.ctes.0.iter_mut().rfind(|known| known.name == name) else { return Ok(None) };
+        let mut copy = self.builder.copy_plan(&cte.rows.plan)?;
+        let (outputs, unsteady) = (copy.columns(), unsteady_columns(&copy));
+        for (column, original) in outputs.iter().zip(&cte.rows.outputs) {
+            self.declarations.set(*column, self.declarations.of(&original.column.into()));
+        }
+        let mark = self.builder.compute(&mut copy, true.into());
+        let copy = copy.keep(outputs.clone());
+        cte.uses.push(Use { outputs, mark, unsteady });
+        Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))
+    }
+
     /// Brings the queries of a `WITH` into sight.
     pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
         if with.recursive {

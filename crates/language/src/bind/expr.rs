@@ -280,7 +280,7 @@ impl Binder<'_> {
 }
 
 /// The opposite of a written number. Signs are part of a literal, so -2147483648 is an integer, and its opposite not.
-fn negated_number(written: &ast::Expr) -> Option<String> {
+pub(super) fn negated_number(written: &ast::Expr) -> Option<String> {
     match unparenthesized(written) {
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => Some(format!("-{digits}")),
         ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {

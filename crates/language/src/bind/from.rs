@@ -1,10 +1,12 @@
 //! `FROM` and `WHERE`.
 
 use algebra::{JoinKind, Plan, Source};
-use exact::{Code, Error, Expr, Function, Result};
+use exact::{Code, Column, Error, Expr, Function, Result, Type};
+use itertools::Itertools;
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
+use super::declared::Declarations;
 use super::naming::{operands_of, source_position};
 use super::order::Consumer;
 use super::query::rename;
@@ -40,13 +42,17 @@ impl MovedConjuncts<'_> {
 }
 
 impl Binder<'_> {
-    /// The rows that pass `WHERE`, and their names.
-    pub(super) fn filtered_sources(&mut self, select: &ast::Select) -> Result<(Plan, Scope)> {
-        let mut conditions = Vec::new();
-        let (items, scope) = self.listed_sources(&select.from, &mut conditions)?;
-        self.scopes.enter(scope, Clause::Row("WHERE"));
-        let mut conjuncts = self.conjuncts(select.selection.as_ref(), "WHERE")?;
-        let scope = self.scopes.leave().scope;
+    /// The product of the `items` of `FROM`, as far as it passes `WHERE` and the `conditions` that have moved there.
+    pub(super) fn filtered_sources(
+        &mut self,
+        select: &ast::Select,
+        items: Vec<Plan>,
+        mut conditions: Vec<Expr>,
+    ) -> Result<Plan> {
+        let first_mention = self.scopes.mentions.len();
+        let mut conjuncts =
+            self.in_clause(Clause::Row("WHERE"), |binder| binder.conjuncts(select.selection.as_ref(), "WHERE"))?;
+        self.scopes.mark_before_grouping(first_mention);
 
         let mut items = items.into_iter();
         let mut plan = items.next().unwrap_or_else(Plan::unit);
@@ -59,7 +65,7 @@ impl Binder<'_> {
             )?;
         }
         conditions.extend(self.switches.droppable(conjuncts, OperatorKind::Where));
-        Ok((self.subqueries.filter(&mut self.builder, plan, conditions)?, scope))
+        self.subqueries.filter(&mut self.builder, plan, conditions)
     }
 
     /// The items that commas part in a `FROM`, and their names. Conjuncts that move to `WHERE` join the `conditions`.
@@ -70,6 +76,7 @@ impl Binder<'_> {
     ) -> Result<(Vec<Plan>, Scope)> {
         let mut items = Vec::new();
         let mut scope = Scope::default();
+        self.scopes.enter(Scope::default(), Clause::Row("FROM"));
         for item in from {
             self.scopes.enter(scope, Clause::Lateral);
             let (plan, names) =
@@ -78,6 +85,7 @@ impl Binder<'_> {
             scope.append(names)?;
             items.push(plan);
         }
+        self.scopes.leave();
         Ok((items, scope))
     }
 
@@ -114,13 +122,17 @@ impl Binder<'_> {
         self.count_relation()?;
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
-                let mut name = Name::of_relation(written);
-                let (plan, columns) = self.relation(&name, written.0.len() == 1)?;
-                name.text.drain(..name.text.rfind('.').map_or(0, |dot| dot + 1));
+                let name = Name::of_relation(written);
+                let named_by_with = self.copy_of_cte(&name, written.0.len() == 1)?;
+                let is_stored = named_by_with.is_none();
+                let (plan, columns) = named_by_with.map_or_else(|| self.scan(&name), Ok)?;
+                if is_stored && alias.is_none() {
+                    return Ok((plan, Scope::of_named(&name, columns)));
+                }
                 (plan, Some(name), columns, alias)
             }
             TableFactor::Table { name: function, alias, .. } if let Some(name) = answer_name(source) => {
-                let (plan, columns) = self.relation(&name?, false)?;
+                let (plan, columns) = self.scan(&name?)?;
                 (plan, function.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
@@ -161,15 +173,30 @@ impl Binder<'_> {
         Ok((plan, Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns)))
     }
 
-    fn relation(&mut self, name: &Name, unqualified: bool) -> Result<(Plan, Columns)> {
-        if unqualified && let Some(rows) = self.ctes.copy(&name.text, &mut self.builder)? {
-            let columns = rows.columns();
-            return Ok((rows.plan, columns));
-        }
+    /// The rows of the query that a `WITH` gives this name, if there is one. It has no schema.
+    fn copy_of_cte(&mut self, name: &Name, is_bare: bool) -> Result<Option<(Plan, Columns)>> {
+        let copy = if is_bare { self.cte(&name.text)? } else { None };
+        Ok(copy.map(|rows| (rows.columns(), rows.plan)).map(|(columns, plan)| (plan, columns)))
+    }
+
+    /// The rows of a table, a capture or a system view.
+    pub(super) fn scan(&mut self, name: &Name) -> Result<(Plan, Columns)> {
+        let (scanned, columns) = self.columns_of(name)?;
+        let order = self.relations.order(&name.text);
+        Ok((self.builder.scan(Source::Named(name.text.clone()), scanned, order), columns))
+    }
+
+    /// A new column for each of a relation's, and their names.
+    pub(super) fn columns_of(&mut self, name: &Name) -> Result<(Vec<Column>, Columns)> {
         let table = self.table(name)?;
-        let scanned: Vec<_> = table.columns.iter().map(|column| self.builder.column(column.ty)).enumerate().collect();
-        let columns = scanned.iter().map(|(at, column)| (table.columns[*at].name.clone(), (*column).into())).collect();
-        Ok((Plan::Scan { source: Source::Named(name.text.clone()), columns: scanned }, columns))
+        let (mut scanned, mut named) = (Vec::new(), Columns::new());
+        for (position, own) in table.columns.iter().enumerate() {
+            let column = self.builder.column(own.ty);
+            self.declarations.set(column, self.relations.declared(&name.text, position));
+            scanned.push(column);
+            named.push((own.name.clone(), column.into()));
+        }
+        Ok((scanned, named))
     }
 
     fn join(
@@ -181,6 +208,7 @@ impl Binder<'_> {
     ) -> Result<(Plan, Scope)> {
         let ((left, mut scope), (right, right_scope)) = (left, right);
         let (kept, constraint) = kind_of(join)?;
+        let mut from_right = Vec::new();
         let (keys, others) = match constraint {
             Some(JoinConstraint::On(condition)) => {
                 scope.append(right_scope)?;
@@ -191,7 +219,8 @@ impl Binder<'_> {
             }
             _ => {
                 let names = merged_names(constraint, &scope, &right_scope);
-                let on = merge(&mut scope, right_scope, &names, kept)?;
+                let on;
+                (on, from_right) = merge(&mut scope, right_scope, &names, kept, &mut self.declarations)?;
                 (KeyEqualities::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
@@ -206,6 +235,11 @@ impl Binder<'_> {
             &mut self.builder,
             InnerJoin { left, right, position: source_position(&join.relation), keys },
         )?;
+        // A relaxed join is a left one, which shows its left side.
+        for ((place, of_left), switch) in from_right.into_iter().cartesian_product(&switch) {
+            let value = &mut scope.columns[place].1;
+            *value = Expr::call(Function::Case, vec![switch.clone(), of_left, value.clone()])?;
+        }
         let mut conditions = self.switches.droppable(others, OperatorKind::Where);
         if let Some(switch) = switch.filter(|_| moved.padded) {
             let in_where: Vec<_>;
@@ -263,9 +297,18 @@ fn merged_names(constraint: Option<&JoinConstraint>, left: &Scope, right: &Scope
     }
 }
 
+/// The merged columns of an inner join that show its right side: each one's place, and its value on the left.
+type FromRight = Vec<(usize, Expr)>;
+
 /// Joins two scopes as `USING (names)` does, and gives its conditions.
-fn merge(left: &mut Scope, mut right: Scope, names: &[Name], kept: Preserved) -> Result<Vec<Expr>> {
-    let (mut merged, mut on) = (Columns::new(), Vec::new());
+fn merge(
+    left: &mut Scope,
+    mut right: Scope,
+    names: &[Name],
+    kept: Preserved,
+    declarations: &mut Declarations,
+) -> Result<(Vec<Expr>, FromRight)> {
+    let (mut merged, mut on, mut from_right) = (Columns::new(), Vec::new(), FromRight::new());
     for name in names {
         let take = |columns: &mut Columns, side: &str| {
             let value = find(columns, &name.text)?.cloned().ok_or_else(|| {
@@ -280,9 +323,19 @@ fn merge(left: &mut Scope, mut right: Scope, names: &[Name], kept: Preserved) ->
             let (left, right): (Expr, Expr) = (take(&mut left.columns, "left")?, take(&mut right.columns, "right")?);
             let ty = common_type([left.ty(), right.ty()].into_iter(), "JOIN/USING")?;
             on.push(Expr::call(Function::Equal, vec![left.clone(), right.clone()])?);
+            // Of 1 and 1.00, PostgreSQL's inner join shows the side that needs no cast, nor a limit lifted.
+            let [is_left_plain, is_right_plain] =
+                [&left, &right].map(|side| side.ty().is_numeric() && declarations.of_bare(side).is_none());
+            if declarations.of_bare(&left) != declarations.of_bare(&right) {
+                declarations.lifted.extend([left.columns(), right.columns()].into_iter().flatten());
+            }
             let value = match kept {
                 Preserved::Both => return Expr::call(Function::Coalesce, vec![left, right]),
                 Preserved::Right => right,
+                Preserved::Neither if ty.is_numeric() && is_right_plain && !is_left_plain => {
+                    from_right.push((on.len() - 1, left));
+                    return right.cast(Type::Numeric);
+                }
                 _ => left,
             };
             let ty = if ty.is_numeric() { value.ty().as_numeric() } else { ty };
@@ -292,5 +345,5 @@ fn merge(left: &mut Scope, mut right: Scope, names: &[Name], kept: Preserved) ->
     }
     left.append(right)?;
     left.columns.splice(..0, merged);
-    Ok(on)
+    Ok((on, from_right))
 }

@@ -27,6 +27,8 @@ struct GroupByBinder<'b, 'a> {
     binder: &'b mut Binder<'a>,
     targets: &'b [Target],
     keys: Vec<Expr>,
+    /// For each key, the place of the output column that it is, if it is one.
+    outputs: Vec<Option<usize>>,
 }
 
 impl GroupByBinder<'_, '_> {
@@ -78,20 +80,25 @@ impl GroupByBinder<'_, '_> {
         // Here, unlike in ORDER BY, a column of the input wins over a target of the same name.
         let is_input = matches!(unparenthesized(item), ast::Expr::Identifier(name)
             if find(&self.binder.scopes.current().scope.columns, &name.value).map_err(blame(item))?.is_some());
-        let key = match if is_input { None } else { Target::find(self.targets, item, "GROUP BY")? } {
+        let named = if is_input { None } else { Target::find(self.targets, item, "GROUP BY")? };
+        let key = match named {
             Some(place) => self.binder.builder.copy_expr(&self.targets[place].value)?,
             None => self.binder.expr(item)?,
         };
+        // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
+        let output = named.or_else(|| self.targets.iter().position(|target| target.value == key));
+        let read = self.binder.subqueries.columns_read(&key);
         let level = self.binder.scopes.current();
-        level.check_computed_before_windows(&key, "GROUP BY").map_err(blame(item))?;
-        if level.aggregates.is_read_by(&key) {
+        level.check_computed_before_windows(&read, "GROUP BY").map_err(blame(item))?;
+        if level.aggregates.has_result_among(&read) {
             return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
-        } else if let Some(place) = self.keys.iter().position(|known| *known == key) {
+        } else if let Some(place) = self.keys.iter().zip(&self.outputs).position(|known| known == (&key, &output)) {
             return Ok(place);
         } else if self.keys.len() == MAX_COLUMNS {
             return Err(too_complex("group keys", MAX_COLUMNS));
         }
         self.keys.push(key);
+        self.outputs.push(output);
         Ok(self.keys.len() - 1)
     }
 }
@@ -107,9 +114,9 @@ pub(super) struct AboveGroups<'e> {
 impl Binder<'_> {
     pub(super) fn grouping_sets(&mut self, items: &[ast::Expr], targets: &[Target]) -> Result<GroupingSets> {
         self.in_clause(GROUP_KEYS, |binder| {
-            let mut group_by = GroupByBinder { binder, targets, keys: Vec::new() };
+            let mut group_by = GroupByBinder { binder, targets, keys: Vec::new(), outputs: Vec::new() };
             let sets = group_by.product(items)?;
-            Ok(GroupingSets { keys: group_by.keys, sets })
+            Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, sets })
         })
     }
 
@@ -129,7 +136,7 @@ impl Binder<'_> {
             return Err(Error::unsupported("a percentile whose fraction reads a column, under grouping sets"));
         }
         let mut above = AboveGroups { others: above.others.into_iter().chain(&mut fractions).collect(), ..above };
-        let written = grouping.keys.clone();
+        let (written, outputs) = (grouping.keys.clone(), grouping.outputs.clone());
         let groups_by_subquery = written.iter().any(|key| self.subqueries.has_subquery(key));
         for key in written.iter().filter(|key| self.subqueries.has_subquery(key)) {
             let arguments = aggregates.groupings.iter_mut().flat_map(|(_, arguments)| arguments);
@@ -146,20 +153,12 @@ impl Binder<'_> {
         let ungrouped = plan.columns();
         let (plan, representatives) = self.builder.group(plan, grouping, aggregates, bit_masks)?;
 
-        // A constant means the same with or without the group, and may have to stay one. Only the output column that
-        // is the key itself is NULL in the sets that lack it.
+        // A constant means the same with or without the group, and may have to stay one.
         let is_constant = |expr: &Expr| matches!(expr, Expr::Literal(..) | Expr::Parameter(..));
-        for (key, representative) in
-            written.iter().zip(&representatives).filter(|(key, _)| has_several_sets && is_constant(key))
-        {
-            let Ok(target) = above.targets.iter_mut().filter(|target| ***target == *key).at_most_one() else {
-                return Err(Error::unsupported("a constant in grouping sets that is two output columns"));
-            };
-            target.into_iter().for_each(|target| **target = (*representative).into());
-        }
+        let key_of = |part: &Expr| written.iter().positions(|key| key == part).min_by_key(|key| outputs[*key]);
         let mut stray = None;
         let mut regroup = |expr: &mut Expr| {
-            expr.replace(&mut |part| match (written.iter().position(|key| key == part), part) {
+            expr.replace(&mut |part| match (key_of(part), part) {
                 _ if is_constant(part) => None,
                 (Some(key), _) => Some(representatives[key].into()),
                 (None, Expr::Column(column)) if ungrouped.contains(column) => {
@@ -169,13 +168,17 @@ impl Binder<'_> {
                 _ => None,
             });
         };
-        for expr in above.targets.into_iter().chain(above.others) {
+        for expr in above.targets.iter_mut().chain(&mut above.others) {
             regroup(expr);
             self.subqueries.visit_subqueries(expr, &mut regroup);
         }
+        // The output column that is a key is NULL in just the sets that lack that key.
+        for (output, representative) in outputs.iter().zip(&representatives).filter(|_| has_several_sets) {
+            output.iter().for_each(|output| *above.targets[*output] = (*representative).into());
+        }
         let Some(stray) = stray else { return Ok(plan) };
-        let position =
-            self.scopes.mentions[above.first_mention..].iter().find(|(column, _)| *column == stray).map(|(_, at)| *at);
+        let mut mentions = self.scopes.mentions[above.first_mention..].iter();
+        let position = mentions.find(|used| used.column == stray && !used.is_before_grouping).map(|used| used.position);
         Err(self.not_grouped(&scope.name_of(stray).unwrap_or_default(), position, groups_by_subquery))
     }
 

@@ -38,7 +38,7 @@ impl Binder<'_> {
             }
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         };
-        let is_mentioned = |position: &usize| self.scopes.mentions.iter().any(|(column, _)| *column == row[*position]);
+        let is_mentioned = |position: &usize| self.scopes.mentions.iter().any(|used| used.column == row[*position]);
         let reads = (0..row.len()).filter(is_mentioned).collect();
         let rows = self.finish_plan(rows)?;
         Ok(JoinedChange { table: table.name.clone(), effect, rows, row, reads, position: step.position })
@@ -70,11 +70,7 @@ impl Binder<'_> {
         condition: Option<&ast::Expr>,
     ) -> Result<(Plan, Scope)> {
         let named = table.columns.iter().zip(row).map(|(own, column)| (own.name.clone(), (*column).into()));
-        let mut alias = step.alias.as_ref().unwrap_or(&step.target).clone();
-        if step.alias.is_none() {
-            alias.text.drain(..alias.text.rfind('.').map_or(0, |dot| dot + 1));
-        }
-        let mut scope = Scope::of(Some(alias), named.collect());
+        let mut scope = Scope::of_target(step, named.collect());
         let mut conditions = Vec::new();
         let (items, others) = self.listed_sources(from, &mut conditions)?;
         scope.append(others)?;

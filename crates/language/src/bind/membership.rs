@@ -20,7 +20,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn typed_row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
-        self.row(expr)?.into_iter().map(|member| self.typing.typed(member, Type::Text)).collect()
+        self.row(expr)?.into_iter().map(|member| self.typing.as_text_for_now(member)).collect()
     }
 
     pub(super) fn compare(&mut self, left: &ast::Expr, comparison: Function, right: &ast::Expr) -> Result<Expr> {

@@ -12,6 +12,7 @@
 //! |---|---|
 //! | [`Scopes`] | what each name refers to |
 //! | [`Typing`] | the types and values of literals and placeholders, and casts |
+//! | [`Declarations`] | the limits that columns are declared with |
 //! | [`Ctes`] | the queries that `WITH` names |
 //! | [`Switches`] | a parameter for each operator that `WHY NOT` may relax |
 //! | [`Subqueries`] | subqueries, until their place in the plan is known |
@@ -22,6 +23,7 @@ mod call;
 mod capture;
 mod change;
 mod cte;
+mod declared;
 mod expr;
 mod from;
 mod group;
@@ -42,14 +44,16 @@ mod window;
 
 use std::collections::BTreeMap;
 
-use algebra::{Plan, Source};
+use algebra::{Plan, SortKey, Source};
 use exact::{Code, Error, Expr, Result, Type, Value};
 
 pub(crate) use self::call::type_of_present;
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
+use self::declared::Declarations;
+pub use self::declared::Declared;
 use self::order::Consumer;
-use self::query::BoundQuery;
+use self::query::{BoundQuery, Output};
 use self::relax::Switches;
 use self::scope::{Clause, Scope, Scopes};
 pub(crate) use self::types::stored_column;
@@ -62,6 +66,16 @@ use crate::{Condition, Coordinate, Field, Name, Query, Select, Table};
 /// Where the binder finds tables, captures and views, by the names that [`crate::Statement::relations`] gives.
 pub trait Relations {
     fn relation(&self, name: &str) -> Option<&Table>;
+
+    /// What the relation's rows are sorted by, if they are. A scan finds these keys after the relation's columns.
+    fn order(&self, _name: &str) -> &[SortKey] {
+        &[]
+    }
+
+    /// The limit that the relation's column at this position is declared with.
+    fn declared(&self, name: &str, position: usize) -> Option<Declared> {
+        Declared::of(&self.relation(name)?.columns[position])
+    }
 }
 
 impl Relations for BTreeMap<String, Table> {
@@ -89,8 +103,9 @@ pub struct Binder<'a> {
     switches: Switches,
     subqueries: Subqueries,
     builder: PlanBuilder,
-    /// What each scalar subquery calls its column, by its position.
-    scalar_names: BTreeMap<u32, String>,
+    declarations: Declarations,
+    /// Each scalar subquery's column, by its position.
+    scalars: BTreeMap<u32, Output>,
     complexity: Complexity,
 }
 
@@ -112,7 +127,8 @@ impl<'a> Binder<'a> {
             switches: Switches::default(),
             subqueries: Subqueries::default(),
             builder: PlanBuilder::default(),
-            scalar_names: BTreeMap::new(),
+            declarations: Declarations::default(),
+            scalars: BTreeMap::new(),
             complexity: Complexity::default(),
         }
     }
@@ -158,16 +174,18 @@ impl<'a> Binder<'a> {
     fn start_plan(&mut self) {
         self.complexity = Complexity::default();
         self.builder.start_query();
+        self.typing.start_statement();
     }
 
-    fn finish_plan(&self, plan: Plan) -> Result<Plan> {
-        if self.typing.describing { Ok(plan) } else { self.builder.simplified(plan) }
+    fn finish_plan(&mut self, plan: Plan) -> Result<Plan> {
+        let is_captured = self.typing.parameters.is_some();
+        if self.typing.describing { Ok(plan) } else { self.builder.finished(plan, is_captured) }
     }
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {
         let table = self.table(name)?;
         let fields = table.columns.iter().map(|column| Field { name: column.name.clone(), ty: column.ty }).collect();
-        let columns = table.columns.iter().map(|column| self.builder.column(column.ty)).enumerate().collect();
+        let columns = self.columns_of(name)?.0.into_iter().enumerate().collect();
         Ok(Query { plan: Plan::Scan { source: Source::Named(name.text.clone()), columns }, fields })
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use exact::Type;
 use sqlparser::ast::{self, DataType, Expr, SetExpr, TrimWhereField};
 
+use super::query::Output;
 use super::types::declared;
 use crate::Name;
 use crate::syntax::start;
@@ -127,13 +128,13 @@ pub(crate) fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) 
     operands
 }
 
-/// `scalars` has the name of each scalar subquery's column, by the subquery's position.
-pub(super) fn column_name(expr: &Expr, scalars: &BTreeMap<u32, String>) -> String {
+/// `scalars` has each scalar subquery's column, by the subquery's position.
+pub(super) fn column_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> String {
     own_name(expr, scalars).unwrap_or_else(|| fallback_name(expr).to_owned())
 }
 
 /// A name that survives a cast, and the `ELSE` of a `CASE`.
-fn own_name(expr: &Expr, scalars: &BTreeMap<u32, String>) -> Option<String> {
+fn own_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> Option<String> {
     let name = match expr {
         Expr::Identifier(name) => &name.value,
         Expr::CompoundIdentifier(path) => &path.last()?.value,
@@ -142,7 +143,7 @@ fn own_name(expr: &Expr, scalars: &BTreeMap<u32, String>) -> Option<String> {
         | Expr::Cast { expr: inner, .. }
         | Expr::Collate { expr: inner, .. }
         | Expr::Case { else_result: Some(inner), .. } => return own_name(inner, scalars),
-        Expr::Subquery(query) => scalars.get(&query_position(query)?)?,
+        Expr::Subquery(query) => &scalars.get(&query_position(query)?)?.name,
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Extract { .. } => "extract",
         Expr::Ceil { .. } => "ceil",

@@ -5,6 +5,7 @@ use exact::{Code, Column, Error, Expr, Result};
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::Binder;
+use super::declared::Declared;
 use super::order::{Consumer, OrderAndLimit};
 use super::scope::{Clause, Columns, Scope};
 use super::typing::{Operand, Untyped};
@@ -109,8 +110,14 @@ impl Binder<'_> {
             SetOperator::Except | SetOperator::Minus => SetOperation::Except,
         };
         let names: Vec<_> = left.outputs.iter().map(|output| output.name.clone()).collect();
+        let declared = |outputs: (&Output, &Output)| {
+            Declared::common(<[_; 2]>::from(outputs).map(|output| self.declared(output.column)))
+        };
+        let declared: Vec<_> = left.outputs.iter().zip(&right.outputs).map(declared).collect();
         let sides = self.align([left, right], &op.to_string())?;
-        Ok(BoundQuery::named(self.builder.set_operation(operation, all, sides)?, names))
+        let plan = self.builder.set_operation(operation, all, sides)?;
+        plan.columns().into_iter().zip(declared).for_each(|(column, declared)| self.declarations.set(column, declared));
+        Ok(BoundQuery::named(plan, names))
     }
 
     /// Both sides, with the same types.
@@ -148,6 +155,8 @@ impl Binder<'_> {
             })?;
             let column = self.typing.unify(operands, "VALUES")?;
             columns.push(self.builder.column(column[0].ty()));
+            let declared = Declared::common(values.rows.iter().map(|row| self.declared_type(&row.content[at])));
+            self.declarations.set(columns[at], declared);
             rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
         }
         Ok(BoundQuery::named(Plan::Values { columns, rows }, (1..).map(|number| format!("column{number}"))))

@@ -9,14 +9,13 @@ use algebra::{JoinKind, Plan};
 use exact::{Code, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
+use super::Binder;
 use super::naming::{position, unparenthesized};
-use super::{Argument, Binder};
 use crate::build::PlanBuilder;
 use crate::build::decorrelate::Decorrelator;
 use crate::build::expr::{boolean_call, is_null, never_null_in, not};
 use crate::build::subqueries::Subqueries;
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
-use crate::relaxable::string_literal;
 use crate::{Name, Operator, OperatorKind, Relaxable, Select, Wording, parse};
 
 /// Gives each operator its switch, while a relaxable query is being bound.
@@ -79,11 +78,7 @@ impl Binder<'_> {
         if !parse::is_shallow(&tree) {
             return Err(too_complex("operators inside one another", MAX_PARSER_DEPTH));
         }
-        let arguments = self.typing.arguments.iter().map(|argument| match argument {
-            Argument::Typed(value, ty) => format!("({})", value.to_sql(*ty)),
-            Argument::Untyped(Some(text)) => string_literal(text),
-            Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
-        });
+        let arguments = self.typing.arguments_as_sql();
         let first_switch = self.typing.parameters.as_ref().map_or(0, Vec::len);
         self.subqueries.first_switch = Some(first_switch);
         self.switches.0 = Some(Relaxing {
@@ -91,12 +86,7 @@ impl Binder<'_> {
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             found: Vec::new(),
             branches: Vec::new(),
-            wording: Wording {
-                text: text.to_owned(),
-                arguments: arguments.collect(),
-                now: self.typing.now,
-                ..Wording::default()
-            },
+            wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, ..Wording::default() },
         });
         // Its positions count from the start of the query, not of the statement.
         let plan = self.query(&Select::of(tree)).map_err(|error| Error { position: None, ..error })?.plan;

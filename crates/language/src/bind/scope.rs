@@ -1,5 +1,7 @@
 //! What names mean at one place in a statement.
 
+use std::collections::BTreeMap;
+
 use exact::{Code, Column, Error, Expr, Result, Series};
 use sqlparser::ast;
 
@@ -8,8 +10,9 @@ use super::series::series_outside_from;
 use super::window::{WindowDefinition, windowing_error};
 use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
+use crate::mention::name_behind_alias;
 use crate::syntax::{is_reserved, start};
-use crate::{Name, Table};
+use crate::{Name, Step, Table};
 
 /// Named values, in the order that `*` lists them. Only a column of `USING` is more than a plain column.
 pub(super) type Columns = Vec<(String, Expr)>;
@@ -18,9 +21,27 @@ pub(super) type Columns = Vec<(String, Expr)>;
 #[derive(Clone, Default)]
 pub(super) struct Scope {
     /// What a qualified name can refer to.
-    pub relations: Vec<(Name, Columns)>,
+    pub relations: Vec<Relation>,
     /// What a bare name can refer to.
     pub columns: Columns,
+}
+
+/// An item of a `FROM` that has a name.
+#[derive(Clone)]
+pub(super) struct Relation {
+    /// Without a schema.
+    pub name: Name,
+    /// The whole name of the table or view, unless an alias hides it. Only then may a schema be written before `name`.
+    whole_name: Option<String>,
+    columns: Columns,
+}
+
+/// One use of a column's name.
+pub(super) struct ColumnUse {
+    pub column: Column,
+    pub position: u32,
+    /// Whether it is read before its query's rows are grouped, as in `WHERE` or inside an aggregate.
+    pub is_before_grouping: bool,
 }
 
 /// One level of a statement, such as a `SELECT`, while its expressions are bound.
@@ -32,7 +53,7 @@ pub(super) struct QueryLevel {
     pub windows: Windows,
     pub series: Option<(Column, Series)>,
     /// What its `WINDOW` clause defines.
-    pub named_windows: Vec<(String, WindowDefinition)>,
+    pub named_windows: BTreeMap<String, WindowDefinition>,
 }
 
 /// The kind of place that an expression stands in, which decides what it may hold.
@@ -55,20 +76,45 @@ pub(super) const GROUP_KEYS: Clause = Clause::Row("GROUP BY");
 pub(super) const JOIN_CONDITIONS: Clause = Clause::Row("JOIN conditions");
 
 impl Scope {
-    pub fn of(name: Option<Name>, columns: Columns) -> Scope {
-        Scope { relations: name.map(|name| (name, columns.clone())).into_iter().collect(), columns }
+    /// The columns of something that has at most an alias for a name.
+    pub fn of(alias: Option<Name>, columns: Columns) -> Scope {
+        if let Some(Name { text, position }) = &alias
+            && let Some(whole_name) = name_behind_alias(text)
+        {
+            return Scope::of_named(&Name { text: whole_name.to_owned(), position: *position }, columns);
+        }
+        let relation = alias.map(|name| Relation { name, whole_name: None, columns: columns.clone() });
+        Scope { relations: relation.into_iter().collect(), columns }
+    }
+
+    /// The columns of a table or a view that goes by its own name.
+    pub fn of_named(whole: &Name, columns: Columns) -> Scope {
+        let name = Name { text: whole.text.rsplit('.').next().unwrap_or_default().to_owned(), ..*whole };
+        let relation = Relation { name, whole_name: Some(whole.text.clone()), columns: columns.clone() };
+        Scope { relations: vec![relation], columns }
     }
 
     /// A single row of a table, as [`Table::column`] numbers it.
     pub fn of_table(name: &str, table: &Table) -> Scope {
-        let columns =
-            table.columns.iter().enumerate().map(|(at, column)| (column.name.clone(), table.column(at).into()));
-        let without_schema = name.rsplit('.').next().unwrap_or(name);
-        Scope::of(Some(Name { text: without_schema.to_owned(), position: 1 }), columns.collect())
+        Scope::of_named(&Name { text: name.to_owned(), position: 1 }, Scope::row_of(table))
+    }
+
+    /// A table's columns, as [`Table::column`] numbers them.
+    pub fn row_of(table: &Table) -> Columns {
+        table.columns.iter().enumerate().map(|(at, column)| (column.name.clone(), table.column(at).into())).collect()
+    }
+
+    /// The row of the table that a statement changes.
+    pub fn of_target(step: &Step, columns: Columns) -> Scope {
+        match &step.alias {
+            Some(alias) => Scope::of(Some(alias.clone()), columns),
+            None => Scope::of_named(&step.target, columns),
+        }
     }
 
     pub fn append(&mut self, other: Scope) -> Result<()> {
-        if let Some((name, _)) = other.relations.iter().find(|(name, _)| self.relation(&name.text).is_some()) {
+        let clashes = |new: &&Relation| self.relations.iter().any(|known| known.clashes_with(new));
+        if let Some(Relation { name, .. }) = other.relations.iter().find(clashes) {
             let message = format!("table name \"{}\" specified more than once", name.text);
             return Err(Error::new(Code::new(b"42712"), message).with_hint("Give it an alias.").at(name.position));
         }
@@ -77,26 +123,31 @@ impl Scope {
         Ok(())
     }
 
-    pub fn relation(&self, name: &str) -> Option<&Columns> {
-        self.relations.iter().find(|(known, _)| known.text == name).map(|(_, columns)| columns)
-    }
-
     /// A column's qualified name, if it is one of these.
     pub fn name_of(&self, column: Column) -> Option<String> {
         let is_it = |(_, value): &&(String, Expr)| *value == Expr::Column(column);
-        let qualified = self.relations.iter().find_map(|(relation, columns)| {
-            columns.iter().find(is_it).map(|(name, _)| format!("{}.{name}", relation.text))
+        let qualified = self.relations.iter().find_map(|relation| {
+            relation.columns.iter().find(is_it).map(|(name, _)| format!("{}.{name}", relation.name.text))
         });
         qualified.or_else(|| self.columns.iter().find(is_it).map(|(name, _)| name.clone()))
     }
 }
 
+impl Relation {
+    /// Two tables of one name may stand in one `FROM` if their schemas tell them apart.
+    fn clashes_with(&self, other: &Relation) -> bool {
+        let differ = matches!((&self.whole_name, &other.whole_name), (Some(one), Some(another)) if one != another);
+        self.name.text == other.name.text && !differ
+    }
+}
+
 impl QueryLevel {
-    /// Refuses the result of a window function or a series in a `place` that is computed before those are.
-    pub fn check_computed_before_windows(&self, expr: &Expr, place: &str) -> Result<()> {
-        if self.windows.is_read_by(expr) {
+    /// Refuses the result of a window function or a series among the columns that are `read` in a `place` that is
+    /// computed before those are.
+    pub fn check_computed_before_windows(&self, read: &[Column], place: &str) -> Result<()> {
+        if self.windows.has_result_among(read) {
             Err(windowing_error(format!("window functions are not allowed in {place}")))
-        } else if self.series.as_ref().is_some_and(|(column, _)| expr.columns().contains(column)) {
+        } else if self.series.as_ref().is_some_and(|(column, _)| read.contains(column)) {
             Err(series_outside_from(place))
         } else {
             Ok(())
@@ -118,8 +169,8 @@ pub(super) fn find<'c>(columns: &'c Columns, name: &str) -> Result<Option<&'c Ex
 pub(super) struct Scopes {
     /// The outermost first.
     pub levels: Vec<QueryLevel>,
-    /// Each use of a column outside an aggregate, and its position.
-    pub mentions: Vec<(Column, u32)>,
+    /// Each use of a column so far, in the order of binding.
+    pub mentions: Vec<ColumnUse>,
 }
 
 impl Scopes {
@@ -134,7 +185,7 @@ impl Scopes {
             aggregates: Aggregates::default(),
             windows: Windows::default(),
             series: None,
-            named_windows: Vec::new(),
+            named_windows: BTreeMap::new(),
         });
     }
 
@@ -142,45 +193,63 @@ impl Scopes {
         self.levels.pop().expect("a level was entered")
     }
 
-    /// The columns of the nearest relation of this name. A schema before it adds nothing.
-    pub(super) fn qualified(&self, name: &ast::Ident) -> Result<&Columns> {
-        self.levels.iter().rev().find_map(|level| level.scope.relation(&name.value)).ok_or_else(|| {
-            let message = format!("missing FROM-clause entry for table \"{}\"", name.value);
-            Error::new(Code::UNKNOWN_RELATION, message).at(start(name.span))
-        })
+    /// The columns of the nearest relation that `relation` or `schema.relation` names.
+    pub(super) fn qualified(&self, path: &[ast::Ident]) -> Result<&Columns> {
+        let (written, last) = (Name::of_path(path), &path[path.len() - 1].value);
+        let is_meant = |relation: &&Relation| match path {
+            [_] => relation.name.text == *last,
+            _ => relation.whole_name.as_ref() == Some(&written.text),
+        };
+        let mut levels = self.levels.iter().rev().map(|level| &level.scope.relations);
+        let nearest = levels.find(|relations| relations.iter().any(|relation| is_meant(&relation)));
+        let mut meant = nearest.into_iter().flatten().filter(is_meant);
+        let error = match (meant.next(), meant.next()) {
+            (Some(relation), None) => return Ok(&relation.columns),
+            (Some(_), Some(_)) => Error::new(Code::new(b"42P09"), format!("table reference \"{last}\" is ambiguous")),
+            (None, _) => Error::new(Code::UNKNOWN_RELATION, format!("missing FROM-clause entry for table \"{last}\"")),
+        };
+        Err(error.at(written.position))
     }
 
     /// The value that `name`, `relation.name` or `schema.relation.name` refers to.
     pub(super) fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
-        let position = start(path[0].span);
+        let value = self.look_up(path)?.clone();
+        self.mention(&value, start(path[0].span));
+        Ok(value)
+    }
+
+    /// As [`Scopes::column`], without counting as a use.
+    pub(super) fn look_up(&self, path: &[ast::Ident]) -> Result<&Expr> {
         let found = match path {
-            [.., relation, name] => find(self.qualified(relation)?, &name.value),
+            [relation @ .., name] if !relation.is_empty() => find(self.qualified(relation)?, &name.value),
             _ => {
                 let mut levels = self.levels.iter().rev();
                 levels.find_map(|level| find(&level.scope.columns, &path[0].value).transpose()).transpose()
             }
         };
-        let Some(value) = found.map_err(|error| error.at(position))?.cloned() else {
-            return Err(self.unknown_column(path).at(position));
-        };
-        self.mention(&value, position);
-        Ok(value)
+        let found = found.and_then(|found| found.ok_or_else(|| self.unknown_column(path)));
+        found.map_err(|error| error.at(start(path[0].span)))
     }
 
     /// The relation that has this value, among those that a join's conditions see.
     pub(super) fn owner_in_join(&self, value: &Expr) -> Option<&Name> {
         let joins = self.levels.iter().filter(|level| level.clause == JOIN_CONDITIONS);
         let mut relations = joins.flat_map(|level| &level.scope.relations);
-        relations.find(|(_, columns)| columns.iter().any(|(_, known)| known == value)).map(|(relation, _)| relation)
+        relations.find(|relation| relation.columns.iter().any(|(_, known)| known == value)).map(|owner| &owner.name)
     }
 
     /// Notes that the columns of a value are used at this position.
     pub(super) fn mention(&mut self, value: &Expr, position: u32) {
         value.walk(&mut |part| {
             if let Expr::Column(column) = part {
-                self.mentions.push((*column, position));
+                self.mentions.push(ColumnUse { column: *column, position, is_before_grouping: false });
             }
         });
+    }
+
+    /// Notes that the uses from this one on are of rows and not of groups.
+    pub(super) fn mark_before_grouping(&mut self, first_mention: usize) {
+        self.mentions[first_mention..].iter_mut().for_each(|mention| mention.is_before_grouping = true);
     }
 
     fn unknown_column(&self, path: &[ast::Ident]) -> Error {
@@ -196,8 +265,7 @@ impl Scopes {
             _ => format!("column \"{}\" does not exist", last.value),
         };
         let relations = self.levels.iter().rev().flat_map(|level| &level.scope.relations);
-        let candidates =
-            relations.flat_map(|(relation, columns)| columns.iter().map(move |(name, _)| (relation, name)));
+        let candidates = relations.flat_map(|relation| relation.columns.iter().map(|(name, _)| (&relation.name, name)));
         let nearest = candidates
             .map(|(relation, name)| (edit_distance(name, &last.value), relation, name))
             .filter(|(distance, ..)| *distance <= MAX_MISSPELLING.min(last.value.len() / 2))
@@ -236,7 +304,8 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    /// Binds something in a `FROM` that cannot see the items to its left.
+    /// Binds something in a `FROM` that cannot see the items to its left there. Those of a `FROM` further out stay in
+    /// sight, since each `FROM` begins with a level that is no `Lateral` one.
     pub(super) fn without_lateral<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let seen = self.scopes.levels.iter().rposition(|level| level.clause != Clause::Lateral).map_or(0, |at| at + 1);
         let hidden = self.scopes.levels.split_off(seen);

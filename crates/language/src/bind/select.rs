@@ -1,11 +1,12 @@
 //! One `SELECT`, clause by clause.
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Expr, Result, Series, Type};
+use exact::{Code, Column, Error, Expr, Result, Series};
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
-use super::expr::blame;
+use super::declared::{Declarations, Declared};
+use super::expr::{blame, negated_number};
 use super::group::AboveGroups;
 use super::naming::{cast_name, column_name, unparenthesized};
 use super::order::OrderAndLimit;
@@ -23,11 +24,12 @@ pub(super) struct Target {
     pub name: String,
     pub value: Expr,
     untyped: Option<Untyped>,
+    declared: Option<Declared>,
 }
 
 impl Target {
     pub fn new(name: String, value: Expr) -> Target {
-        Target { name, value, untyped: None }
+        Target { name, value, untyped: None, declared: None }
     }
 
     /// The target that an item of `clause` names by its number or its name, if it does.
@@ -43,17 +45,26 @@ impl Target {
             }
             ast::Expr::Value(literal) => match &literal.value {
                 ast::Value::Placeholder(_) | ast::Value::Boolean(_) => return Ok(None),
-                ast::Value::Number(digits, _) if let Ok(number) = digits.parse::<usize>() => {
-                    if (1..=targets.len()).contains(&number) {
-                        return Ok(Some(number - 1));
-                    }
-                    Error::new(Code::new(b"42P10"), format!("{clause} position {number} is not in select list"))
-                }
+                ast::Value::Number(digits, _) => return Target::numbered(targets, digits, clause).map_err(blame(item)),
                 _ => Error::new(Code::SYNTAX, format!("non-integer constant in {clause}")),
             },
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } if let Some(number) = negated_number(expr) => {
+                return Target::numbered(targets, &number, clause).map_err(blame(item));
+            }
             _ => return Ok(None),
         };
         Err(blame(item)(error))
+    }
+
+    /// The target at the position that a number, with its sign, gives.
+    fn numbered(targets: &[Target], number: &str, clause: &str) -> Result<Option<usize>> {
+        match number.parse::<i32>() {
+            Ok(position @ 1..) if position as usize <= targets.len() => Ok(Some(position as usize - 1)),
+            Ok(position) if position != i32::MIN => {
+                Err(Error::new(Code::new(b"42P10"), format!("{clause} position {position} is not in select list")))
+            }
+            _ => Err(Error::new(Code::SYNTAX, format!("non-integer constant in {clause}"))),
+        }
     }
 }
 
@@ -61,13 +72,16 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, tail: &OrderAndLimit) -> Result<BoundQuery> {
         let here = |error: Error| error.at(start(select.select_token.0.span));
         let group_by = check_clauses(select).map_err(here)?;
-        let (mut plan, scope) = self.filtered_sources(select)?;
+        let mut moved = Vec::new();
+        let (items, scope) = self.listed_sources(&select.from, &mut moved)?;
 
+        // The clauses are bound in PostgreSQL's order, since a placeholder gets its type from its first use.
         self.scopes.enter(scope, Clause::Result);
         let first_mention = self.scopes.mentions.len();
         self.define_windows(&select.named_window)?;
         let mut targets = self.targets(&select.projection).map_err(here)?;
         let width = targets.len();
+        let mut plan = self.filtered_sources(select, items, moved)?;
         let mut having = self.having(select.having.as_ref())?;
         let places = self.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)?;
         let distinct_on = match &select.distinct {
@@ -75,6 +89,11 @@ impl Binder<'_> {
             _ => Vec::new(),
         };
         let grouping = self.grouping_sets(group_by, &targets[..width])?;
+        for output in grouping.outputs.iter().flatten().filter(|_| grouping.sets.len() > 1) {
+            // It is no longer a literal, since some sets make it NULL.
+            targets[*output].untyped = None;
+        }
+        let declared: Vec<_> = targets[..width].iter().map(|target| target.declared).collect();
         let QueryLevel { scope, aggregates, mut windows, mut series, .. } = self.scopes.leave();
 
         let (mut values, labels): (Vec<_>, Vec<_>) =
@@ -104,6 +123,7 @@ impl Binder<'_> {
             _ => {}
         }
         let plan = self.finish(plan, &columns, width, &places, tail)?;
+        columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
         Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
     }
@@ -111,10 +131,8 @@ impl Binder<'_> {
     fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
         let conjuncts = self.conjuncts(clause, "HAVING")?;
         for conjunct in &conjuncts {
-            self.scopes
-                .current()
-                .check_computed_before_windows(&conjunct.bound, "HAVING")
-                .map_err(blame(conjunct.written))?;
+            let read = self.subqueries.columns_read(&conjunct.bound);
+            self.scopes.current().check_computed_before_windows(&read, "HAVING").map_err(blame(conjunct.written))?;
         }
         Ok(self.switches.droppable(conjuncts, OperatorKind::Having))
     }
@@ -152,9 +170,13 @@ impl Binder<'_> {
                         (ast::Expr::Value(_), Expr::Parameter(_, ty)) if self.typing.parameters.is_some() => {
                             cast_name(*ty).to_owned()
                         }
-                        _ => column_name(expr, &self.scalar_names),
+                        _ => column_name(expr, &self.scalars),
                     };
                     targets.push(Target { name, ..unnamed });
+                }
+                SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
+                    let message = format!("syntax error at or near \"{alias}\"");
+                    return Err(Error::new(Code::SYNTAX, message).at(start(alias.span)));
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     targets.push(Target { name: alias.value.clone(), ..self.target(expr)? });
@@ -171,7 +193,8 @@ impl Binder<'_> {
     fn target(&mut self, expr: &ast::Expr) -> Result<Target> {
         let operand = self.operand(expr)?;
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
-        Ok(Target { name: String::new(), value: self.typing.typed(operand, Type::Text)?, untyped })
+        let value = self.typing.as_text_for_now(operand)?;
+        Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr) })
     }
 
     fn expand(&mut self, star: &SelectItem) -> Result<Vec<Target>> {
@@ -183,15 +206,17 @@ impl Binder<'_> {
                 }
                 (scope.columns.clone(), options)
             }
-            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
-                if let Some(relation) = name.0.last().and_then(ast::ObjectNamePart::as_ident) =>
-            {
-                (self.scopes.qualified(relation)?.clone(), options)
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
+                let path: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned().collect();
+                (self.scopes.qualified(&path)?.clone(), options)
             }
             _ => return Err(Error::unsupported("this kind of select item")),
         };
         columns.iter().for_each(|(_, value)| self.scopes.mention(value, start(options.wildcard_token.0.span)));
-        Ok(columns.into_iter().map(|(name, value)| Target::new(name, value)).collect())
+        let declared = if matches!(star, SelectItem::Wildcard(_)) { Declarations::of_bare } else { Declarations::of };
+        let target =
+            |(name, value)| Target { declared: declared(&self.declarations, &value), ..Target::new(name, value) };
+        Ok(columns.into_iter().map(target).collect())
     }
 }
 

@@ -22,7 +22,7 @@ impl Binder<'_> {
             return Err(Error::new(Code::SYNTAX, "subquery must return only one column"));
         };
         let column = output.column;
-        self.scalar_names.extend(query_position(query).map(|position| (position, output.name.clone())));
+        self.scalars.extend(query_position(query).map(|position| (position, output.clone())));
         let stand_in = self.stand_in(column.ty, rows.plan, SubqueryKind::Scalar(column.into()));
         Ok(self.spelled(stand_in, format_args!("({query})"), operators))
     }

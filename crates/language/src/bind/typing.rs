@@ -6,7 +6,7 @@ use sqlparser::ast;
 use super::Argument;
 use super::scope::Clause;
 use crate::syntax::start;
-use crate::{Coordinate, Parameter};
+use crate::{Coordinate, Parameter, string_literal};
 
 #[derive(Clone)]
 pub(super) enum Operand {
@@ -43,6 +43,8 @@ pub(super) struct Typing<'a> {
     pub arguments: &'a [Argument],
     /// The type that each argument's first use gave it.
     inferred: Vec<Option<Type>>,
+    /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
+    settled: Vec<Option<Type>>,
     /// Whether some argument is pending, so that nothing can be computed yet.
     pub describing: bool,
     /// The inputs of a sweep or a search.
@@ -60,12 +62,31 @@ impl<'a> Typing<'a> {
         Typing {
             arguments,
             inferred: vec![None; arguments.len()],
+            settled: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             point: Vec::new(),
             open_from: None,
             parameters: None,
             now: None,
         }
+    }
+
+    /// Lets the next statement give the arguments their types as if it stood alone.
+    pub(super) fn start_statement(&mut self) {
+        self.settled.fill(None);
+    }
+
+    /// Each argument as SQL that means what it has meant in the statement at hand.
+    pub(super) fn arguments_as_sql(&self) -> Vec<String> {
+        let as_sql = |(argument, settled): (&Argument, &Option<Type>)| {
+            let literal = match argument {
+                Argument::Typed(value, ty) => return format!("({})", value.to_sql(*ty)),
+                Argument::Untyped(Some(text)) => string_literal(text),
+                Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
+            };
+            settled.map_or_else(|| literal.clone(), |ty| format!("CAST({literal} AS {})", ty.name()))
+        };
+        self.arguments.iter().zip(&self.settled).map(as_sql).collect()
     }
 
     /// The type of each argument: as given, or else as it has been used so far, or else text.
@@ -99,6 +120,12 @@ impl<'a> Typing<'a> {
             ast::Value::Boolean(value) => return Ok(Expr::from(*value).into()),
             ast::Value::Placeholder(name) => return self.placeholder(name, position, clause),
             ast::Value::Null => None,
+            // It is of type `character`, whose trailing spaces do not count, and which we lack.
+            ast::Value::NationalStringLiteral(text) if text.ends_with(' ') => {
+                return Err(
+                    Error::unsupported("N'…' with trailing spaces").with_hint("Leave out the N, or the spaces.")
+                );
+            }
             ast::Value::SingleQuotedString(text)
             | ast::Value::EscapedStringLiteral(text)
             | ast::Value::UnicodeStringLiteral(text)
@@ -137,7 +164,7 @@ impl<'a> Typing<'a> {
             return Ok(Expr::Parameter(at, parameters[at].ty).into());
         };
         let argument = number.checked_sub(1);
-        Ok(match argument.and_then(|at| self.arguments.get(at)).ok_or_else(unknown)? {
+        let operand = match argument.and_then(|at| self.arguments.get(at)).ok_or_else(unknown)? {
             Argument::Typed(Value::Numeric(number), _) => {
                 let text = Value::Numeric(number.clone()).to_text(Type::Numeric).expect("it is not NULL");
                 Expr::quoted(&text, Type::Numeric)?.into()
@@ -146,18 +173,36 @@ impl<'a> Typing<'a> {
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
             Argument::Untyped(text) => Operand::Untyped(Untyped { text: text.clone(), argument, position }),
             Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position }),
-        })
+        };
+        match self.settled[number - 1] {
+            Some(ty) => self.typed(operand, ty).map(Operand::Typed),
+            None => Ok(operand),
+        }
+    }
+
+    /// Reads an untyped operand as text, in a place that takes any type and so leaves a placeholder's open.
+    pub(super) fn as_text_for_now(&mut self, operand: Operand) -> Result<Expr> {
+        match operand {
+            Operand::Untyped(untyped) => {
+                self.typed(Operand::Untyped(Untyped { argument: None, ..untyped }), Type::Text)
+            }
+            Operand::Typed(expr) => Ok(expr),
+        }
     }
 
     /// Reads an untyped operand as `ty`, and leaves any other as it is. A number keeps the digits that it is written
-    /// with: `1.00 = '1.004'` is false.
-    pub(super) fn typed(&mut self, operand: Operand, ty: Type) -> Result<Expr> {
+    /// with: `1.00 = '1.004'` is false. A placeholder that has a type by now keeps it.
+    pub(super) fn typed(&mut self, operand: Operand, mut ty: Type) -> Result<Expr> {
         let untyped = match operand {
             Operand::Typed(expr) => return Ok(expr),
             Operand::Untyped(untyped) => untyped,
         };
-        let read_as = if ty.is_numeric() { Type::Numeric } else { ty };
+        let mut read_as = if ty.is_numeric() { Type::Numeric } else { ty };
         if let Some(argument) = untyped.argument {
+            let settled = *self.settled[argument].get_or_insert(read_as);
+            if settled != read_as {
+                (ty, read_as) = (settled, settled);
+            }
             self.inferred[argument].get_or_insert(read_as);
         }
         match &untyped.text {

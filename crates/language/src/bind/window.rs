@@ -52,13 +52,14 @@ impl Binder<'_> {
             let ast::NamedWindowExpr::WindowSpec(spec) = definition else {
                 unreachable!("the dialect wants parentheses")
             };
-            if self.named_window(name).is_ok() {
+            governor::checkpoint();
+            if self.scopes.current().named_windows.contains_key(&name.value) {
                 return Err(
                     windowing_error(format!("window \"{}\" is already defined", name.value)).at(start(name.span))
                 );
             }
             let definition = self.window_definition(spec)?;
-            self.scopes.current().named_windows.push((name.value.clone(), definition));
+            self.scopes.current().named_windows.insert(name.value.clone(), definition);
         }
         Ok(())
     }
@@ -169,14 +170,12 @@ impl Binder<'_> {
     }
 
     fn check_not_nested<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
-        exprs
-            .into_iter()
-            .try_for_each(|expr| self.scopes.current().check_computed_before_windows(expr, "a window function"))
+        let read: Vec<_> = exprs.into_iter().flat_map(|expr| self.subqueries.columns_read(expr)).collect();
+        self.scopes.current().check_computed_before_windows(&read, "a window function")
     }
 
     fn named_window(&mut self, name: &ast::Ident) -> Result<WindowDefinition> {
-        let found = self.scopes.current().named_windows.iter().find(|(known, _)| *known == name.value);
-        found.map(|(_, definition)| definition.clone()).ok_or_else(|| {
+        self.scopes.current().named_windows.get(&name.value).cloned().ok_or_else(|| {
             Error::new(Code::UNKNOWN_OBJECT, format!("window \"{}\" does not exist", name.value)).at(start(name.span))
         })
     }
@@ -194,6 +193,9 @@ impl Binder<'_> {
                     .with_hint("A copy may only add an ORDER BY and a frame, to a window that lacks them."));
             }
             keys = base.keys;
+            for key in keys.partition.iter().chain(keys.order.iter().map(|item| &item.value)) {
+                self.builder.count_copy_of(key)?;
+            }
         }
         for key in &spec.partition_by {
             keys.partition.push(self.expr(key)?);

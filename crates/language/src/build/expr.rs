@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 
 pub fn size(expr: &Expr) -> usize {
     1 + expr.args().iter().map(size).sum::<usize>()
@@ -29,6 +29,11 @@ pub fn bigint(value: i64) -> Expr {
 pub fn canonical(value: Expr) -> Expr {
     let ty = value.ty();
     if ty.has_synonyms() { Expr::Call { function: Function::Canonical, args: vec![value], ty } } else { value }
+}
+
+/// A value that is equal only where the column's is identical. 1.0 and 1.00 are equal, but can be told apart.
+pub fn identity(column: &Column) -> Result<Expr> {
+    Expr::from(*column).cast(if column.ty.has_synonyms() { Type::Text } else { column.ty })
 }
 
 /// Replaces columns in an expression.

@@ -33,8 +33,9 @@ pub struct Aggregates {
 /// The keys of `GROUP BY`, and which of them each set has.
 #[derive(Default)]
 pub struct GroupingSets {
-    /// All different.
     pub keys: Vec<Expr>,
+    /// For each key, the place of the output column that it is, if it is one. Only that tells equal keys apart.
+    pub outputs: Vec<Option<usize>>,
     /// There is at least one.
     pub sets: Vec<BTreeSet<usize>>,
 }
@@ -71,9 +72,8 @@ impl Aggregates {
         column
     }
 
-    /// Whether the expression reads the result of one.
-    pub fn is_read_by(&self, expr: &Expr) -> bool {
-        let read = expr.columns();
+    /// Whether the result of one is among these columns.
+    pub fn has_result_among(&self, read: &[Column]) -> bool {
         let mut own =
             self.folds.iter().map(|(column, _)| column).chain(self.groupings.iter().map(|(column, _)| column));
         own.any(|column| read.contains(column))
@@ -109,7 +109,7 @@ impl PlanBuilder {
         mut aggregates: Aggregates,
         by_set: BySet,
     ) -> Result<(Plan, Vec<Column>)> {
-        let GroupingSets { keys, sets } = grouping;
+        let GroupingSets { keys, sets, .. } = grouping;
         let keys = self.materialize(&mut plan, keys);
         if sets.len() == 1 {
             aggregates.ordered_sets.partition_by(&keys);

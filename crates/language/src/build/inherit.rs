@@ -9,11 +9,36 @@
 //! Our plans are bags, whose rows arrive from many shards. So where the order shows, it is spelled out: the columns
 //! that decide it are carried up to that place, and the rows are sorted there.
 
-use algebra::{JoinKind, Plan, SortKey};
+use algebra::{JoinKind, Plan, SortKey, Source};
 use exact::{Column, Expr, Function, Type};
 
 use super::PlanBuilder;
 use super::expr::{bigint, boolean_call};
+
+impl PlanBuilder {
+    /// A scan of these columns. If the source has an `order`, the scan is a sorted subquery, as a view would be.
+    pub fn scan(&mut self, source: Source, columns: Vec<Column>, order: &[SortKey]) -> Plan {
+        let keys: Vec<_> = order.iter().map(|key| SortKey { column: self.column(key.column.ty), ..*key }).collect();
+        let scanned = columns.iter().copied().chain(keys.iter().map(|key| key.column)).enumerate().collect();
+        if keys.is_empty() {
+            return Plan::Scan { source, columns: scanned };
+        }
+        self.sorted_sources.insert(source.clone());
+        Plan::Sort { input: Box::new(Plan::Scan { source, columns: scanned }), keys }.keep(columns)
+    }
+
+    /// Takes away those sorts of sorted sources that are still there. Whatever inherits an order has moved its sort up.
+    pub(super) fn without_unused_orders(&self, mut plan: Plan) -> Plan {
+        plan.walk_mut(&mut |node| {
+            if let Plan::Sort { input, .. } = node
+                && matches!(&**input, Plan::Scan { source, .. } if self.sorted_sources.contains(source))
+            {
+                *node = input.take();
+            }
+        });
+        plan
+    }
+}
 
 /// The input whose order the operator hands on. A join does as a nested loop would.
 fn ordering_input(plan: &Plan) -> Option<&Plan> {

@@ -7,21 +7,25 @@
 //! | `window` | window functions, with their ties broken |
 //! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
 //! | `inherit` | the order that rows bring with them, spelled out where it shows |
+//! | `fence` | no failing condition inside a query that PostgreSQL would materialise |
+//! | `repeatable` | the same rows from each copy of a part that is computed twice |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
 
 pub mod aggregate;
 pub mod decorrelate;
 pub mod expr;
+pub mod fence;
 pub mod grouping;
 pub mod inherit;
 mod pull_up;
+pub mod repeatable;
 pub mod set;
 pub mod subqueries;
 pub mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{Fresh, Plan};
+use algebra::{Fresh, Plan, Source};
 use exact::{Aggregate, Column, Expr, Result, Type};
 
 use self::expr::{any_value, canonical, size, split_conjuncts};
@@ -33,6 +37,12 @@ pub struct PlanBuilder {
     fresh: Fresh,
     /// The output columns of the subqueries that PostgreSQL would pull up.
     pub pullable: BTreeSet<Column>,
+    /// The marks on the uses of materialised queries, each with whether its `WITH` says `MATERIALIZED`.
+    pub fences: BTreeMap<Column, bool>,
+    /// The columns whose values have to be the same in several copies of a plan.
+    pub computed_twice: BTreeSet<Column>,
+    /// The sources whose rows come sorted.
+    sorted_sources: BTreeSet<Source>,
     /// Counts against [`MAX_COPIED_PARTS`].
     copied_parts: usize,
 }
@@ -80,7 +90,12 @@ impl PlanBuilder {
 
     /// The same expression, counted as a copy.
     pub fn copy_expr(&mut self, expr: &Expr) -> Result<Expr> {
-        self.count_copied(size(expr)).map(|()| expr.clone())
+        self.count_copy_of(expr).map(|()| expr.clone())
+    }
+
+    /// Counts a copy that has been made of the expression.
+    pub fn count_copy_of(&mut self, expr: &Expr) -> Result<()> {
+        self.count_copied(size(expr))
     }
 
     /// The same plan with columns of its own.
@@ -92,6 +107,12 @@ impl PlanBuilder {
         for (original, copied) in defined_in(plan).into_iter().zip(defined_in(&copy)) {
             if self.pullable.contains(&original) {
                 self.pullable.insert(copied);
+            }
+            if self.computed_twice.contains(&original) {
+                self.computed_twice.insert(copied);
+            }
+            if let Some(&is_said) = self.fences.get(&original) {
+                self.fences.insert(copied, is_said);
             }
         }
         Ok(copy)
@@ -111,8 +132,11 @@ impl PlanBuilder {
     }
 
     /// The finished plan, with its constants folded as PostgreSQL's planner would fold them.
-    pub fn simplified(&self, plan: Plan) -> Result<Plan> {
-        pull_up::behind_guards(plan.rewrite(&mut simplify_operator)?, &self.pullable)
+    pub fn finished(&mut self, plan: Plan, is_captured: bool) -> Result<Plan> {
+        let plan = self.without_unused_orders(plan).rewrite(&mut simplify_operator)?;
+        let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
+        fence::put_up(&mut plan, &self.fences, is_captured);
+        self.repeatable(plan)
     }
 }
 

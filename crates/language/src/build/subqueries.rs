@@ -17,7 +17,7 @@ use algebra::Plan;
 use exact::{Column, Expr, Function, Result, Value};
 
 use super::PlanBuilder;
-use super::decorrelate::{Decorrelator, SubqueryKind, depends};
+use super::decorrelate::{Decorrelator, SubqueryKind, depends, find_guards};
 use super::expr::{fails_on_rows, size, substitute};
 
 /// The most conditions of one subquery for which it is planned both ways. Each doubles it.
@@ -134,25 +134,38 @@ impl Subqueries {
     ) -> Result<Plan> {
         for expr in exprs {
             for column in self.stand_ins(expr) {
-                self.attach_one(builder, &mut plan, column, expr)?;
+                self.attach_one(builder, &mut plan, column, expr, &[])?;
             }
         }
         Ok(plan)
     }
 
+    /// `around` has the guards of `expr` itself.
     fn attach_one(
         &mut self,
         builder: &mut PlanBuilder,
         plan: &mut Plan,
         stand_in: Column,
         expr: &mut Expr,
+        around: &[Expr],
     ) -> Result<()> {
         let value = match self.by_stand_in.remove(&stand_in).expect("it is a stand-in") {
             Subquery::Attached(value) => value,
             Subquery::Pending { plan: rows, mut kind } => {
-                *plan = self.attach(builder, plan.take(), kind.expr_mut())?;
+                let mut guards = around.to_vec();
+                find_guards(expr, stand_in, &mut guards);
+                if let Some(asked) = kind.expr_mut() {
+                    for inner in self.stand_ins(asked) {
+                        self.attach_one(builder, plan, inner, asked, &guards)?;
+                    }
+                }
                 let switches = self.correlation_switches(plan, &rows);
-                let mut decorrelator = Decorrelator::guarded_by(builder, plan, &rows, stand_in, expr);
+                let can_fail = kind.expr_mut().is_some_and(|asked| fails_on_rows(asked))
+                    || rows.contains(&|node| node.exprs().into_iter().any(fails_on_rows));
+                let mut decorrelator = match can_fail {
+                    true => Decorrelator::guarded_by(builder, plan, guards, self.first_switch),
+                    false => Decorrelator::new(builder),
+                };
                 decorrelator.answer_for_each_setting(plan, rows, kind, &switches)?
             }
         };
@@ -176,7 +189,7 @@ impl Subqueries {
                 self.visit_subqueries(&column.into(), &mut |expr| read.extend(expr.columns()));
                 let reads = |side: &Plan| side.columns().iter().any(|column| read.contains(column));
                 let side = if reads(kept) && !reads(padded) { &mut *kept } else { &mut *padded };
-                self.attach_one(builder, side, column, condition)?;
+                self.attach_one(builder, side, column, condition, &[])?;
             }
         }
         Ok(())

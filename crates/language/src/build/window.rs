@@ -5,7 +5,7 @@
 //!
 //! SQL leaves open which of two peers `row_number()` counts first. We do not, since a capture is evaluated many times
 //! and in many ways, and has to agree with itself. Peers are put in the order of the columns which the query
-//! goes on to read, so rows that are still tied cannot be told apart. In a window without `ORDER BY`, the order that
+//! goes on to read, the results of its other windows among them, so rows that are still tied cannot be told apart. In a window without `ORDER BY`, the order that
 //! the rows inherit comes before those.
 
 use std::collections::HashMap;
@@ -90,10 +90,10 @@ impl Windows {
         stand_in
     }
 
-    /// Whether the expression reads the result of a call.
-    pub fn is_read_by(&self, expr: &Expr) -> bool {
+    /// Whether the result of a call is among these columns.
+    pub fn has_result_among(&self, read: &[Column]) -> bool {
         let mut calls = self.0.iter().flat_map(|window| &window.calls);
-        calls.any(|pending| expr.contains(&|part| *part == Expr::Column(pending.stand_in)))
+        calls.any(|pending| read.contains(&pending.stand_in))
     }
 
     /// The keys and the arguments.
@@ -136,6 +136,8 @@ impl PlanBuilder {
         let inherited = if inherits { inherited_order(&mut plan, self) } else { Vec::new() };
         let available = plan.columns();
         let mut rows = Computed { builder: self, plan, columns: HashMap::new() };
+        // Once a window has told two rows apart, the next may no longer take either for the other.
+        let mut told_apart = Vec::new();
         // As in PostgreSQL, the first window is sorted for last, so its order is the one that rows inherit.
         for pending in windows.iter().rev() {
             let partition =
@@ -149,10 +151,13 @@ impl PlanBuilder {
                     alike.max_by_key(|keys| keys.order.len()).expect("a window's keys are a prefix of themselves");
                 let arguments = window.calls.iter().flat_map(|(_, call)| &call.arguments).flat_map(Expr::columns);
                 let visible = read_later.iter().copied().filter(|column| available.contains(column)).chain(arguments);
+                let visible = visible.chain(told_apart.iter().copied());
                 let keys = rows.sort_keys(&longest.order).into_iter().chain(inherited.iter().copied());
                 let keys = keys.chain(visible.map(SortKey::ascending)).unique_by(|key| key.column);
                 let used = window.sort_keys();
                 window.tie_breakers = keys.filter(|key| used.iter().all(|used| used.column != key.column)).collect();
+                let telling = window.calls.iter().filter(|(_, call)| call.depends_on_order_of_peers());
+                told_apart.extend(telling.map(|(column, _)| *column));
             }
             rows.plan = rows.plan.take().window(window);
             for (call, result) in pending.calls.iter().zip(results) {
@@ -183,9 +188,10 @@ impl PendingWindow {
 }
 
 impl Computed<'_> {
+    /// An outer query's column is computed like any other value: only in expressions is it found and decorrelated.
     fn column(&mut self, value: &Expr) -> Column {
         match value {
-            Expr::Column(column) => *column,
+            Expr::Column(column) if self.plan.columns().contains(column) => *column,
             _ => *self
                 .columns
                 .entry(value.clone())

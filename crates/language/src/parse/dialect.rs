@@ -3,7 +3,7 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
-use sqlparser::ast::Expr;
+use sqlparser::ast::{self, Expr, UnaryOperator};
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -38,7 +38,6 @@ impl Dialect for Ours {
         is_identifier_start(ch: char) -> bool;
         is_identifier_part(ch: char) -> bool;
         is_reserved_for_identifier(keyword: Keyword) -> bool;
-        get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
         prec_value(precedence: Precedence) -> u8;
         allow_extract_custom() -> bool;
         allow_extract_single_quotes() -> bool;
@@ -54,6 +53,22 @@ impl Dialect for Ours {
         supports_unicode_string_literal() -> bool;
     }
 
+    /// The signs for matching patterns bind like `||`, and not like the word `LIKE`.
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        use Token::*;
+        match parser.peek_token_ref().token {
+            Tilde
+            | TildeAsterisk
+            | ExclamationMarkTilde
+            | ExclamationMarkTildeAsterisk
+            | DoubleTilde
+            | DoubleTildeAsterisk
+            | ExclamationMarkDoubleTilde
+            | ExclamationMarkDoubleTildeAsterisk => Some(Ok(POSTGRES.prec_value(Precedence::PgOther))),
+            _ => POSTGRES.get_next_precedence(parser),
+        }
+    }
+
     /// The general parser first tries to read every operand as a type's name, and composes an error each time.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         governor::checkpoint();
@@ -66,13 +81,18 @@ impl Dialect for Ours {
             [Token::Word(word), Token::LParen] if word.keyword == Keyword::VALUES => {
                 Some(parser.parse_query().map(Expr::Subquery))
             }
+            [Token::Word(word), Token::LParen] if word.keyword == Keyword::TRIM => Some(trim(parser)),
+            [Token::Word(word), Token::Word(next)]
+                if (word.keyword, next.keyword) == (Keyword::NOT, Keyword::EXISTS) =>
+            {
+                Some(prefixed(parser, UnaryOperator::Not, Precedence::UnaryNot).map(with_not_inside_exists))
+            }
+            [Token::Word(word), next] if word.keyword == Keyword::INTERVAL && !is_name(word, next) => interval(parser),
             [Token::Word(word), next] if is_name(word, next) => Some(parser.parse_identifier().map(Expr::Identifier)),
             // A sign binds tighter than any operator but a cast.
-            [Token::Minus, _] => {
-                parser.advance_token();
-                let operand = parser.parse_subexpr(POSTGRES.prec_value(Precedence::AtTz));
-                Some(operand.map(|expr| Expr::UnaryOp { op: sqlparser::ast::UnaryOperator::Minus, expr: expr.into() }))
-            }
+            [Token::Minus, _] => Some(prefixed(parser, UnaryOperator::Minus, Precedence::AtTz)),
+            [Token::Plus, _] => Some(prefixed(parser, UnaryOperator::Plus, Precedence::AtTz)),
+            [Token::AtSign, _] => Some(prefixed(parser, UnaryOperator::PGAbs, Precedence::PgOther)),
             _ => None,
         }
     }
@@ -80,6 +100,11 @@ impl Dialect for Ours {
     /// The general parser lets the right side of `IS DISTINCT FROM` swallow a following `AND` or `OR`.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IS, NOT};
+        // It knows `COLLATE` only after a name or a literal, and not after a cast.
+        if parser.peek_keyword(Keyword::COLLATE) && super::is_shallow(left) && parser.parse_keyword(Keyword::COLLATE) {
+            let collated = |collation| Expr::Collate { expr: Box::new(left.clone()), collation };
+            return Some(parser.parse_object_name(false).map(collated));
+        }
         let make = if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
             Expr::IsDistinctFrom
         } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
@@ -93,6 +118,68 @@ impl Dialect for Ours {
         }
         Some(parser.parse_subexpr(precedence).map(|right| make(Box::new(left.clone()), Box::new(right))))
     }
+}
+
+/// The operator that is the next token, on all that binds tighter than it does.
+fn prefixed(parser: &mut Parser, op: UnaryOperator, precedence: Precedence) -> Result<Expr, ParserError> {
+    parser.advance_token();
+    Ok(Expr::UnaryOp { op, expr: Box::new(parser.parse_subexpr(POSTGRES.prec_value(precedence))?) })
+}
+
+/// `NOT EXISTS (…)` as one node, which is how it is printed and named.
+fn with_not_inside_exists(denial: Expr) -> Expr {
+    match denial {
+        Expr::UnaryOp { expr, op } => match *expr {
+            Expr::Exists { subquery, negated: false } => Expr::Exists { subquery, negated: true },
+            other => Expr::UnaryOp { op, expr: Box::new(other) },
+        },
+        other => other,
+    }
+}
+
+/// `trim([side] [[characters] FROM] text [, characters])`. The general parser forgets the side at a comma.
+fn trim(parser: &mut Parser) -> Result<Expr, ParserError> {
+    (0..2).for_each(|_| parser.advance_token());
+    let has_side = [Keyword::BOTH, Keyword::LEADING, Keyword::TRAILING].iter().any(|side| parser.peek_keyword(*side));
+    let trim_where = has_side.then(|| parser.parse_trim_where()).transpose()?;
+    let began_with_from = parser.parse_keyword(Keyword::FROM);
+    let (mut expr, mut trim_what) = (Box::new(parser.parse_expr()?), None);
+    if !began_with_from && parser.parse_keyword(Keyword::FROM) {
+        trim_what = Some(std::mem::replace(&mut expr, Box::new(parser.parse_expr()?)));
+    }
+    let has_list = parser.consume_token(&Token::Comma);
+    let trim_characters = has_list.then(|| parser.parse_comma_separated(Parser::parse_expr)).transpose()?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters })
+}
+
+/// The literals of intervals that the general parser misreads. It drops what stands before the string, and takes any
+/// unit's name after it for a field, where PostgreSQL has only six and takes `days` for an alias.
+fn interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    use Keyword::{DAY, HOUR, MINUTE, MONTH, SECOND, YEAR};
+    let is_field = |token: &Token| matches!(token, Token::Word(word) if [YEAR, MONTH, DAY, HOUR, MINUTE, SECOND].contains(&word.keyword));
+    let [_, second, third] = parser.peek_tokens_ref().map(|next| &next.token);
+    match second {
+        Token::SingleQuotedString(_) if !is_field(third) => {
+            parser.advance_token();
+            Some(parser.parse_value().map(|value| {
+                Expr::Interval(ast::Interval {
+                    value: Box::new(Expr::Value(value)),
+                    leading_field: None,
+                    leading_precision: None,
+                    last_field: None,
+                    fractional_seconds_precision: None,
+                })
+            }))
+        }
+        Token::LParen if matches!(third, Token::Number(..)) => Some(typed_string(parser)),
+        _ => None,
+    }
+}
+
+fn typed_string(parser: &mut Parser) -> Result<Expr, ParserError> {
+    let data_type = parser.parse_data_type()?;
+    Ok(Expr::TypedString(ast::TypedString { data_type, value: parser.parse_value()?, uses_odbc_syntax: false }))
 }
 
 /// `[NOT] IN ((SELECT …), …)`, which the general parser takes for a subquery and then stumbles over the comma.

@@ -7,6 +7,7 @@ mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
+mod parenthesis;
 pub(crate) mod quoted;
 mod session;
 mod table;
@@ -15,18 +16,19 @@ mod user;
 mod what_if;
 mod written;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use sqlparser::ast::{self, Visit, Visitor};
+use sqlparser::ast::{self, Visit, VisitMut, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written};
-use self::tokens::{is_word, tokenize};
+use self::tokens::{Positions, is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
 use crate::syntax::{Form, Step, mentions_in, start};
@@ -77,6 +79,7 @@ fn mentions_of<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Re
         let mut mentions = reader.mentions.take().unwrap_or_default();
         mentions.sort_by_key(Mention::position);
         mentions.dedup_by_key(|mention| mention.position());
+        reader.note_needed_schemas(&mut mentions);
         Ok(mentions)
     })
 }
@@ -85,12 +88,12 @@ fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Re
     let tokens = tokenize(text)?;
     let dialect = Ours::for_tokens(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
-    read(&mut Reader { text, ascii: text.is_ascii(), parser, mentions: None })
+    read(&mut Reader { text, positions: Positions::of(text), parser, mentions: None })
 }
 
 struct Reader<'a> {
     text: &'a str,
-    ascii: bool,
+    positions: Positions<'a>,
     parser: Parser<'a>,
     /// Those so far, if they are wanted.
     mentions: Option<Vec<Mention>>,
@@ -170,6 +173,25 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Finds the mentions that only their schemas tell apart, or whose schemas are written before a column.
+    fn note_needed_schemas(&self, mentions: &mut [Mention]) {
+        let mut before_columns = BTreeSet::new();
+        for first in 0..self.parser.index() {
+            if let [Token::Word(schema), Token::Period, Token::Word(name), Token::Period] =
+                [0, 1, 2, 3].map(|place| &self.parser.token_at(first + place).token)
+            {
+                before_columns.insert(crate::in_schema(&schema.value, &name.value));
+            }
+        }
+        let mut namesakes = BTreeMap::<String, BTreeSet<String>>::new();
+        for mention in mentions.iter() {
+            namesakes.entry(mention.bare_name().to_owned()).or_default().insert(mention.name.clone());
+        }
+        for mention in mentions {
+            mention.needs_schema = before_columns.contains(&mention.name) || namesakes[mention.bare_name()].len() > 1;
+        }
+    }
+
     fn why_not(&mut self, what_if: Option<WhatIf>) -> Result<Command> {
         let capture = self.relation()?;
         self.expect_word("where")?;
@@ -184,7 +206,7 @@ impl<'a> Reader<'a> {
     }
 
     fn at_query(&self) -> bool {
-        *self.peek() == Token::LParen || ["select", "with", "values", "table"].iter().any(|word| self.at_word(word))
+        *self.peek() == Token::LParen || ["select", "with", "values"].iter().any(|word| self.at_word(word))
     }
 
     fn select(&mut self) -> Result<Select> {
@@ -204,9 +226,6 @@ impl<'a> Reader<'a> {
     }
 
     fn tree(&mut self) -> Result<Box<ast::Query>> {
-        if self.word("table") {
-            return Ok(table::select_from(&self.object_name(Role::Named)?, &[]));
-        }
         self.read(Parser::parse_query)
     }
 
@@ -329,11 +348,7 @@ impl<'a> Reader<'a> {
     }
 
     fn slice(&self, from: u32, to: u32) -> &'a str {
-        let byte = |position: u32| match self.ascii {
-            true => self.text.len().min(position as usize - 1),
-            false => self.text.char_indices().nth(position as usize - 1).map_or(self.text.len(), |(byte, _)| byte),
-        };
-        &self.text[byte(from)..byte(to.max(from))]
+        self.positions.slice(from, to)
     }
 
     /// From `position` to the end of the last token taken.
@@ -358,9 +373,12 @@ impl<'a> Reader<'a> {
     }
 
     /// Lets `sqlparser` read something.
-    fn read<T: Visit>(&mut self, part: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
+    fn read<T: Visit + VisitMut>(&mut self, part: impl FnOnce(&mut Parser<'a>) -> Result<T, ParserError>) -> Result<T> {
         let (first, position) = (self.parser.index(), self.position());
-        let read = part(&mut self.parser);
+        let mut read = part(&mut self.parser);
+        if let Ok(read) = &mut read {
+            parenthesis::merge_clauses(read)?;
+        }
         if let (Ok(read), Some(mentions)) = (&read, &mut self.mentions) {
             mentions.extend(mentions_in(read));
         }
@@ -424,5 +442,5 @@ pub(crate) fn is_shallow(tree: &impl Visit) -> bool {
             ControlFlow::Continue(())
         }
     }
-    tree.visit(&mut Depth(0)).is_continue()
+    Visit::visit(tree, &mut Depth(0)).is_continue()
 }

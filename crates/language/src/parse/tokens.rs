@@ -2,7 +2,7 @@
 
 use exact::{Code, Error, Result};
 use sqlparser::keywords::{Keyword, RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Word};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace, Word};
 
 use super::dialect::Ours;
 use crate::limits::{MAX_CHAIN_TOKENS, MAX_NESTING, MAX_SET_OPERATORS, too_complex};
@@ -23,9 +23,13 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         Error::new(Code::SYNTAX, format!("syntax error: {}", error.message.to_lowercase()))
             .at(flatten(error.location).column as u32)
     })?;
+    for token in &mut tokens {
+        (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
+    }
+    check_ends_of_numbers(&tokens)?;
+    join_continued_strings(&mut tokens)?;
     tokens.retain_mut(|token| {
         governor::checkpoint();
-        (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
         match &mut token.token {
             Token::Whitespace(_) => return false,
             Token::Word(word) if word.quote_style.is_none() => {
@@ -46,6 +50,77 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
+/// A text that is cut at positions, which count characters from 1.
+pub struct Positions<'a> {
+    text: &'a str,
+    /// Where each character starts. None, if each is one byte.
+    starts: Option<Vec<u32>>,
+}
+
+impl<'a> Positions<'a> {
+    pub fn of(text: &'a str) -> Positions<'a> {
+        let starts = (!text.is_ascii()).then(|| text.char_indices().map(|(byte, _)| byte as u32).collect());
+        Positions { text, starts }
+    }
+
+    pub fn slice(&self, from: u32, to: u32) -> &'a str {
+        let byte = |position: u32| match &self.starts {
+            None => self.text.len().min(position as usize - 1),
+            Some(starts) => starts.get(position as usize - 1).map_or(self.text.len(), |byte| *byte as usize),
+        };
+        &self.text[byte(from)..byte(to.max(from))]
+    }
+}
+
+/// Refuses `1_000` and `10k`, which would pass for a number and an alias.
+fn check_ends_of_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
+    let has_junk = |at: &usize| match (&tokens[*at].token, tokens.get(at + 1).map(|next| &next.token)) {
+        (Token::Number(_, true), _) => true,
+        (Token::Number(..), Some(Token::Word(word))) => word.quote_style.is_none(),
+        _ => false,
+    };
+    match (0..tokens.len()).find(has_junk) {
+        None => Ok(()),
+        Some(at) => Err(Error::new(Code::SYNTAX, "trailing junk after numeric literal").at(start(tokens[at].span))),
+    }
+}
+
+/// Makes one string of those that only a line break parts. The later parts become white space.
+fn join_continued_strings(tokens: &mut [TokenWithSpan]) -> Result<()> {
+    // The place of the last string, while only white space has followed it, and whether a line has ended since.
+    let mut open: Option<(usize, bool)> = None;
+    for at in 0..tokens.len() {
+        open = match (&tokens[at].token, open) {
+            (Token::Whitespace(Whitespace::Newline | Whitespace::SingleLineComment { .. }), Some((first, _))) => {
+                Some((first, true))
+            }
+            (Token::Whitespace(Whitespace::Space | Whitespace::Tab), _) => open,
+            (Token::SingleQuotedString(part), Some((first, true))) => {
+                let (part, span) = (part.clone(), tokens[at].span);
+                match &mut tokens[first].token {
+                    Token::SingleQuotedString(text) | Token::NationalStringLiteral(text) => text.push_str(&part),
+                    Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) if !part.contains('\\') => {
+                        text.push_str(&part);
+                    }
+                    _ => return Err(Error::unsupported("an escape in a string's further lines").at(start(span))),
+                }
+                tokens[first].span.end = span.end;
+                tokens[at].token = Token::Whitespace(Whitespace::Space);
+                Some((first, false))
+            }
+            (
+                Token::SingleQuotedString(_)
+                | Token::NationalStringLiteral(_)
+                | Token::EscapedStringLiteral(_)
+                | Token::UnicodeStringLiteral(_),
+                _,
+            ) => Some((at, false)),
+            _ => None,
+        };
+    }
+    Ok(())
+}
+
 pub fn is_word(token: &Token, expected: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value == expected)
 }
@@ -61,17 +136,32 @@ fn is_foreign(word: &Word) -> bool {
 
 /// Turns the spellings that `sqlparser` lacks into those that it has.
 fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    const BEFORE_TABLES: [&str; 5] = ["from", "join", "using", "update", "table"];
+    const BEFORE_KINDS: &str =
+        "alter create drop foreign lock on purge reindex replace temp temporary truncate unlogged";
     let is_odd = |tokens: &[TokenWithSpan], at: usize| {
-        let (Token::Word(word), before) = (&tokens[at].token, &tokens[at - 1].token) else { return false };
+        let Token::Word(word) = &tokens[at].token else { return false };
+        let [before, next] = [at.wrapping_sub(1), at + 1].map(|at| tokens.get(at).map_or(&Token::EOF, |it| &it.token));
         match word.value.as_str() {
             _ if word.quote_style.is_some() => false,
             "isnull" | "symmetric" => !is_word(before, "as"),
-            "from" if *before == Token::LParen => at > 1 && is_word(&tokens[at - 2].token, "trim"),
-            "from" => ["both", "leading", "trailing"].iter().any(|side| is_word(before, side)),
+            // `TABLE name` is a query. A view's name may have given way to a subquery.
+            "table" => {
+                let is_name =
+                    matches!(next, Token::Word(name) if name.quote_style.is_some() || !is_reserved(&name.value));
+                (is_name || is_word(next, "only") || *next == Token::LParen)
+                    && *before != Token::Period
+                    && !BEFORE_KINDS.split(' ').any(|word| is_word(before, word))
+            }
+            // No table has children, so `ONLY` says nothing.
+            "only" => {
+                let starts_table = *before == Token::Comma || BEFORE_TABLES.iter().any(|word| is_word(before, word));
+                starts_table && matches!(next, Token::Word(_))
+            }
             _ => false,
         }
     };
-    let odd: Vec<_> = (1..tokens.len()).filter(|at| is_odd(tokens, *at)).collect();
+    let odd: Vec<_> = (0..tokens.len()).filter(|at| is_odd(tokens, *at)).collect();
     if odd.is_empty() {
         return Ok(());
     }
@@ -80,6 +170,9 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             tokens.push(token);
         } else if is_word(&token.token, "isnull") {
             tokens.extend(["is", "null"].map(|word| TokenWithSpan::new(Token::make_keyword(word), token.span)));
+        } else if is_word(&token.token, "table") {
+            let select_all = [Token::make_keyword("select"), Token::Mul, Token::make_keyword("from")];
+            tokens.extend(select_all.map(|part| TokenWithSpan::new(part, token.span)));
         } else if is_word(&token.token, "symmetric") {
             let error = Error::unsupported("BETWEEN SYMMETRIC").with_hint("Use least and greatest for the two ends.");
             return Err(error.at(start(token.span)));
@@ -90,34 +183,46 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
 
 /// Turns `FROM (WHAT IF … SWEEP …)` and the like, which `sqlparser` cannot read, into `FROM answer('WHAT IF …')`.
 fn quote_questions(tokens: &mut Vec<TokenWithSpan>, text: &str) {
-    let mut open = 1;
-    while open + 2 < tokens.len() {
-        if let Some(close) = question_end(&tokens[open - 1..]).map(|length| open - 1 + length) {
-            let first = tokens[open].span.end.column as usize - 1;
-            let question = text.chars().take(start(tokens[close].span) as usize - 1).skip(first).collect();
-            let span = tokens[open].span;
-            let call = [Token::make_word("answer", None), Token::LParen, Token::SingleQuotedString(question)];
-            tokens.splice(open..close, call.map(|token| TokenWithSpan::new(token, span)));
+    if !(1..tokens.len()).any(|open| starts_question(&tokens[open - 1..])) {
+        return;
+    }
+    let positions = Positions::of(text);
+    let written = std::mem::take(tokens);
+    let mut at = 0;
+    while at < written.len() {
+        if at == 0 || !starts_question(&written[at - 1..]) {
+            tokens.push(written[at].clone());
+            at += 1;
+            continue;
         }
-        open += 1;
+        // A parenthesis that is never closed is a syntax error, whatever follows it.
+        let Some(length) = closing_parenthesis(&written[at..]) else { return tokens.extend_from_slice(&written[at..]) };
+        let span = written[at].span;
+        at += length;
+        let question = positions.slice(span.end.column as u32, start(written[at].span)).to_owned();
+        let call = [Token::make_word("answer", None), Token::LParen, Token::SingleQuotedString(question)];
+        tokens.extend(call.map(|token| TokenWithSpan::new(token, span)));
     }
 }
 
-/// If the tokens begin with `FROM`, `JOIN` or a comma and then one of our questions in parentheses, where those close.
-fn question_end(tokens: &[TokenWithSpan]) -> Option<usize> {
-    let [before, Token::LParen, first, second] = [0, 1, 2, 3].map(|place| &tokens[place].token) else { return None };
+/// Whether the tokens begin with `FROM`, `JOIN` or a comma, and then a parenthesis and one of our questions.
+fn starts_question(tokens: &[TokenWithSpan]) -> bool {
+    let Some(tokens) = tokens.first_chunk::<4>() else { return false };
+    let [before, Token::LParen, first, second] = tokens.each_ref().map(|token| &token.token) else { return false };
     let is_any = |token: &Token, words: &[&str]| words.iter().any(|word| is_word(token, word));
     let is_question = (is_word(first, "what") && is_word(second, "if"))
         || (is_word(first, "why") && is_word(second, "not") && *before != Token::Comma)
         || (is_word(first, "compare") && is_any(second, &["select", "with", "table", "by", "stepwise"]))
         || (is_any(first, &["sweep", "seek"]) && matches!(second, Token::Placeholder(_)));
-    if !is_question || !(*before == Token::Comma || is_any(before, &["from", "join"])) {
-        return None;
-    }
+    is_question && (*before == Token::Comma || is_any(before, &["from", "join"]))
+}
+
+/// The place of the parenthesis that closes the one which the tokens begin with.
+fn closing_parenthesis(tokens: &[TokenWithSpan]) -> Option<usize> {
     let mut depth = 0;
     tokens.iter().position(|token| {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
-        depth == 0 && token.token == Token::RParen
+        depth == 0
     })
 }
 

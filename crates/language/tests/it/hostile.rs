@@ -89,3 +89,13 @@ proptest! {
         drop(check(&text, &[]));
     }
 }
+
+/// Each of these takes many minutes if some step looks at all that came before it, or all that comes after.
+#[test]
+fn long_statements_take_time_in_proportion_to_their_length() {
+    let windows: String = (0..150_000).map(|number| format!(", w{} AS (w{number})", number + 1)).collect();
+    assert!(check(&format!("SELECT 1 FROM a WINDOW w0 AS (){windows}"), &[]).is_ok());
+    assert!(check(&format!("SELECT 1 FROM a{}", ", (what if ".repeat(200_000)), &[]).is_err());
+    assert!(check(&format!("SELECT 'é' FROM a{}", ", (what if é)".repeat(100_000)), &[]).is_err());
+    assert!(language::parse(&"SHOW é;".repeat(200_000)).is_ok());
+}

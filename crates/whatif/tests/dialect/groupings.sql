@@ -42,3 +42,8 @@ SELECT k, string_agg(t, '' ORDER BY t) FROM b GROUP BY ROLLUP (k)
 SELECT string_agg(s, '/') FROM (SELECT s FROM a ORDER BY x DESC, id) sorted
 SELECT string_agg(id, ',') FROM a
 SELECT string_agg(DISTINCT s, ',' ORDER BY id) FROM a
+-- Each output column is a key of its own.
+SELECT k AS p, k AS q, count(*) FROM a GROUP BY GROUPING SETS (p, q)
+SELECT k + 1 AS p, k + 1 AS q, k + 1 AS r, grouping(k + 1), count(*) FROM a GROUP BY ROLLUP (1, 2)
+SELECT 'x' AS p, 'x' AS q, count(*) FROM a GROUP BY CUBE (p, q)
+SELECT 'all' AS source, count(*) FROM a GROUP BY ROLLUP (source) UNION ALL SELECT 'none', 0

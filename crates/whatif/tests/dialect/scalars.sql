@@ -56,3 +56,12 @@ SELECT s ~ 'a{2,1}' FROM a
 SELECT id ~ '1' FROM a
 SELECT INTERVAL '1 day' * (x::float8 * 'NaN') FROM a
 SELECT INTERVAL '0' * (id::float8 * 'Infinity') FROM a
+SELECT substr(s, '2'), substr(s, '1', '2'), "substr"(s, '2') FROM a
+SELECT substr(s, s) FROM a
+SELECT @ id - 10, @ -id, + id * 2 ^ 2, trim(TRAILING FROM s, 'eo'), trim(LEADING s, 'ot'), trim(FROM s), trim(BOTH 'o' FROM s) FROM a
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k) IS NULL
+SELECT id * 1_000 FROM a
+SELECT INTERVAL '3' days, INTERVAL '3' day AS one
+SELECT 33554448::real::text AS r, 2e23::float8::text AS d, 2097152.25::real::text AS tie, 0.00012::float8::text AS small, (-1e15)::float8::text AS large
+SELECT s ~ 'o' || 'n', s ~~ 'o' || '%', s::text COLLATE "C" < 'p' FROM a
+SELECT TIMESTAMPTZ '2026-03-01 10:30 +05:99'

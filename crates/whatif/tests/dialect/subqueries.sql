@@ -33,3 +33,35 @@ SELECT id, n FROM a, LATERAL (SELECT count(*) AS n FROM b WHERE b.k = a.k) q
 SELECT a.id, q.* FROM a LEFT JOIN LATERAL (SELECT id, t FROM b WHERE b.k = a.k ORDER BY 1 DESC, 2 LIMIT 2) q ON true
 SELECT a.id, q.* FROM a CROSS JOIN LATERAL (SELECT x * 2 AS twice, k) q
 SELECT id FROM a WHERE x > (SELECT avg(x) FROM a) AND id = (SELECT id FROM b WHERE id = 2 GROUP BY id)
+-- A lateral subquery sees the tables to its left from inside its own joins and subqueries.
+SELECT a.id, l.n FROM a, LATERAL (SELECT count(*) AS n FROM b JOIN c ON c.k = b.k AND c.k = a.k) l
+SELECT a.id, l.n FROM a JOIN LATERAL (SELECT count(*) AS n FROM (SELECT k FROM b WHERE b.k = a.k) s LEFT JOIN c ON c.k = s.k AND z > a.id) l ON true
+SELECT id, (SELECT sum(n) FROM a i, LATERAL (SELECT count(*) AS n FROM b JOIN c ON c.k = b.k AND c.z > x) l WHERE i.k = a.k) FROM a
+SELECT 1 FROM a, (SELECT count(*) FROM b JOIN c ON c.k = a.k) l
+-- A window is keyed by a column of the outer query.
+SELECT id, (SELECT sum(y) OVER (PARTITION BY a.k) FROM b WHERE b.id = 3), (SELECT lag(a.x, 0) OVER (ORDER BY a.id) FROM b WHERE b.id = 3) FROM a
+SELECT id, (SELECT string_agg(t, a.s ORDER BY a.k, t) FROM b), (SELECT row_number() OVER (ORDER BY a.k)) FROM a
+-- A call is misplaced on the left of IN.
+SELECT sum(x) IN (SELECT y FROM b), count(*) FROM a GROUP BY 1
+SELECT k FROM a GROUP BY k HAVING rank() OVER (ORDER BY k) <= ALL (SELECT k FROM b)
+SELECT rank() OVER (ORDER BY k) IN (SELECT k FROM b) FROM a GROUP BY 1
+SELECT count(*) OVER (PARTITION BY rank() OVER (ORDER BY k) IN (SELECT k FROM b)) FROM a
+SELECT bool_or(rank() OVER (ORDER BY k) IN (SELECT k FROM b)) OVER () FROM a
+-- A guard keeps rows from a subquery.
+SELECT k, CASE WHEN z <> 0 THEN (SELECT max(id) FROM a WHERE a.id = 30 / z) END FROM c
+SELECT k FROM c WHERE z = 0 OR EXISTS (SELECT FROM a WHERE a.id = 30 / z)
+SELECT k, CASE WHEN z <> 0 THEN 30 / z IN (SELECT id FROM a) END, z = 0 OR (k, 30 / z) NOT IN (SELECT k, id FROM a) FROM c
+SELECT k, CASE WHEN z = 0 THEN 0 WHEN 30 / z <> 10 THEN (SELECT sum(id / (z - 3)) FROM a WHERE a.id > c.k) END FROM c
+SELECT k, CASE WHEN z > 99 THEN (SELECT sum(10 / z) FROM c) END, coalesce(k, z, (SELECT 1 / z FROM c WHERE k = 2 AND ok IS NULL)) FROM c
+SELECT k, CASE WHEN z > 99 THEN k IN (SELECT 10 / z FROM c) END, id > 0 OR EXISTS (SELECT FROM c i WHERE 10 / i.z = a.k) FROM a JOIN c USING (k)
+SELECT id, CASE WHEN id > 99 THEN (SELECT max(n) FROM (SELECT 1 / count(*) AS n FROM c WHERE 1 / z > 0) s) END FROM a
+SELECT k, CASE WHEN z = 3 THEN (SELECT sum(10 / z) FROM c) END FROM c
+SELECT k, CASE WHEN z = 3 THEN (SELECT sum(10 / z) FROM c WHERE z > 0) END FROM c
+-- No condition fails on a row that a materialised query has left out.
+WITH w AS MATERIALIZED (SELECT * FROM c WHERE k IN (SELECT k FROM c WHERE ok)) SELECT k FROM w WHERE 10 / z > 0
+WITH w AS (SELECT * FROM c JOIN (VALUES (1), (4)) v(k) USING (k)) SELECT p.k FROM w p, w q WHERE 10 / p.z > 0
+WITH w AS MATERIALIZED (SELECT * FROM c JOIN (VALUES (1), (4)) v(k) USING (k)) SELECT * FROM (SELECT 10 / z AS q FROM w UNION ALL SELECT 1) s WHERE q > 0
+-- What is computed twice is made independent of the order of rows.
+WITH w AS (SELECT k, max(y) AS top, min(y::float8) AS low, max(y * INTERVAL '1 day') AS span FROM b WHERE id > 1 GROUP BY k) SELECT * FROM w WHERE top >= (SELECT min(top) FROM w)
+SELECT y + 0.000, (SELECT count(*) FROM c WHERE z > y) FROM (SELECT DISTINCT -y AS y FROM b ORDER BY 1 LIMIT 3) s
+SELECT k, CASE WHEN z <> 0 THEN (SELECT max(id) FROM a WHERE id = 30 / z) IN (SELECT id FROM b) END FROM c

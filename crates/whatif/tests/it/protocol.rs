@@ -66,6 +66,21 @@ fn parameters_and_results_in_text_and_binary() {
 }
 
 #[test]
+fn a_parameter_keeps_the_type_of_its_first_use() {
+    let ask = |text: &str, values: &[&str]| {
+        let values: Vec<_> = values.iter().map(|value| Some(value.as_bytes())).collect();
+        [parse("", text, &[]), bind("", "", false, &values), execute("", 0), sync()]
+    };
+    assert_as_postgres(&[
+        (&ask("SELECT 3 BETWEEN $1 AND $2 AND $1 <= $2", &["2", "10"]), b'Z'),
+        (&ask("SELECT $1::numeric, 90 / $1", &["60"]), b'Z'),
+        (&ask("SELECT 90 / $1 WHERE 1.5 < $1", &["60"]), b'Z'),
+        (&ask("SELECT $1 UNION SELECT 1", &["01"]), b'Z'),
+        (&ask("SELECT substr('+4420794', $1)", &["3"]), b'Z'),
+    ]);
+}
+
+#[test]
 fn statements_and_portals() {
     let unnamed = |sql| [parse("", sql, &[]), bind("", "", false, &[]), describe('P', ""), execute("", 0), sync()];
     assert_as_postgres(&[

@@ -49,7 +49,7 @@ pub(crate) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         }
         (Function::RegexGroup, [text, pattern]) => {
             let pattern = Pattern::compiled(pattern, false)?;
-            let has_group = pattern.first.captures_len() > 1;
+            let has_group = pattern.translation.has_group;
             let whole = pattern.for_parts(has_group)?.find(text, 0);
             part(text, whole.and_then(|whole| if has_group { pattern.group(text, &whole, 1) } else { Some(whole) }))
         }

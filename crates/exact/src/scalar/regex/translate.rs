@@ -13,6 +13,8 @@ pub(super) struct Translation {
     pub text: String,
     /// Whether it has alternatives, or a group under a quantifier.
     pub has_choices: bool,
+    /// Whether it has a group, be it one that the engine drops, as in `(a){0}`.
+    pub has_group: bool,
     /// Whether some quantifier prefers the shortest match.
     pub is_reluctant: bool,
 }
@@ -41,7 +43,8 @@ impl Translation {
         } else if pattern.starts_with("***") {
             return Err(refusal("the prefix ***"));
         }
-        let mut translation = Translation { text: "(?s)".into(), has_choices: false, is_reluctant: false };
+        let mut translation =
+            Translation { text: "(?s)".into(), has_choices: false, has_group: false, is_reluctant: false };
         let (mut rest, mut last) = (Rest(pattern), Last::Other);
         while let Some(c) = rest.next() {
             let (text, kind) = match c {
@@ -63,6 +66,7 @@ impl Translation {
                 _ => (format!("[{}]", rest.member(c)?.written(ignores_case)), Last::Character),
             };
             translation.has_choices |= c == '|';
+            translation.has_group |= text == "(";
             translation.text += &text;
             last = kind;
         }

@@ -118,6 +118,7 @@ impl Decorrelator<'_> {
 
     fn mark(&mut self, plan: &mut Plan, rows: Plan, condition: Expr) -> Result<Expr> {
         let (mark, mut on) = (self.builder.column(Type::Bool), Vec::new());
+        let rows = self.gated(plan, rows, &[&condition])?;
         split_conjuncts(condition, &mut on);
         *plan = self.dependent_join(plan.take(), JoinKind::Mark(mark), rows, on)?;
         Ok(mark.into())
@@ -143,6 +144,7 @@ impl Decorrelator<'_> {
 
     /// For each row of `plan`, the aggregates of the `rows` that the subquery has for it.
     fn summarize(&mut self, plan: &mut Plan, rows: Plan, aggregates: Vec<Aggregate>) -> Result<Vec<Expr>> {
+        let rows = self.gated(plan, rows, &aggregates.iter().map(|each| &each.argument).collect::<Vec<_>>())?;
         let mut aggregates: Vec<_> = aggregates.into_iter().map(|each| (self.builder.column(each.ty), each)).collect();
         let (rows, keys, on) = self.keyed(plan, rows, &mut aggregates)?;
         let results = aggregates.iter().map(|(column, aggregate)| match keys.is_empty() && on.is_empty() {

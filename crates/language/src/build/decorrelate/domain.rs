@@ -5,11 +5,12 @@
 //! of every aggregate and join. The result is then joined to the outer rows on those columns.
 
 use algebra::{JoinKind, Plan, Window};
-use exact::{Column, Expr, Function, Result, Type, WindowCall, WindowFunction};
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, WindowCall, WindowFunction};
 
 use super::answer::or_of_no_rows;
 use super::{Decorrelator, depends};
-use crate::build::expr::{bigint, boolean_call, is_null, substitute};
+use crate::build::expr::{bigint, boolean_call, identity, is_null, substitute};
+use crate::build::repeatable::unsteady_columns;
 
 pub(super) struct CorrelationDomain {
     outer: Vec<Column>,
@@ -29,11 +30,7 @@ impl CorrelationDomain {
     }
 }
 
-/// 1.0 and 1.00 are equal, but a subquery may tell them apart, and both may be in the domain.
-fn identity(column: &Column) -> Result<Expr> {
-    Expr::from(*column).cast(if column.ty.has_synonyms() { Type::Text } else { column.ty })
-}
-
+/// A subquery may tell 1.0 from 1.00, and both may be in the domain.
 fn identical(left: &[Column], right: &[Column]) -> Result<Vec<Expr>> {
     left.iter()
         .zip(right)
@@ -43,10 +40,30 @@ fn identical(left: &[Column], right: &[Column]) -> Result<Vec<Expr>> {
 
 impl Decorrelator<'_> {
     /// The domain of the columns of `left` that `right` or the expressions `also` read.
-    pub(super) fn domain(&mut self, mut left: &Plan, right: &Plan, also: &[&Expr]) -> CorrelationDomain {
+    pub(super) fn domain(&mut self, left: &Plan, right: &Plan, also: &[&Expr]) -> Result<CorrelationDomain> {
         let mut outer = left.columns();
         outer.retain(|column| depends(right, &[*column]) || also.iter().any(|expr| expr.columns().contains(column)));
-        let read: Vec<_> = outer.iter().copied().chain(self.guards.iter().flat_map(Expr::columns)).collect();
+        let values = if self.guards.iter().any(Expr::can_fail) {
+            let (values, is_asked) = self.asked_for(left, outer.clone())?;
+            values.filter(vec![is_asked.into()]).keep(outer.clone())
+        } else {
+            self.source_of(left, &outer).filter(self.guards.clone()).aggregate(outer.clone(), Vec::new())
+        };
+        self.note_computed_twice(&values);
+        Ok(CorrelationDomain { values, outer })
+    }
+
+    /// The values that these columns have in `left`, each with whether a row that has it passes the guards. As a
+    /// filter, a guard might be moved below a join of `left`, and fail on a row that it was never meant to see.
+    pub(super) fn asked_for(&mut self, left: &Plan, columns: Vec<Column>) -> Result<(Plan, Column)> {
+        let is_asked = self.builder.column(Type::Bool);
+        let any_passes = Aggregate::new(Fold::Max, self.only_if_guarded(true.into()), false)?;
+        Ok((self.source_of(left, &columns).aggregate(columns, vec![(is_asked, any_passes)]), is_asked))
+    }
+
+    /// As little of `left` as has all values of these columns and of the guards.
+    fn source_of(&self, mut left: &Plan, columns: &[Column]) -> Plan {
+        let read: Vec<_> = columns.iter().copied().chain(self.guards.iter().flat_map(Expr::columns)).collect();
         // The joins of earlier subqueries add no values, and copying them would double the plan each time.
         while let Plan::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } | Plan::Extend { input, .. } =
             left
@@ -54,10 +71,12 @@ impl Decorrelator<'_> {
         {
             left = input;
         }
-        CorrelationDomain {
-            values: left.clone().filter(self.guards.clone()).aggregate(outer.clone(), Vec::new()),
-            outer,
-        }
+        left.clone()
+    }
+
+    /// Notes that the outer rows are computed a second time, as far as this plan over them needs.
+    pub(super) fn note_computed_twice(&mut self, values: &Plan) {
+        self.builder.computed_twice.extend(unsteady_columns(&algebra::prune(values.clone())));
     }
 
     /// The plan's rows for every value of the domain, and the columns that tell for which.

@@ -1,35 +1,45 @@
-//! Sparing a correlated subquery the outer rows for which a guard never lets it be read.
+//! Sparing a subquery the outer rows for which a guard never lets it be read.
 //!
 //! ```sql
 //! SELECT CASE WHEN o.quantity <> 0 THEN (SELECT sum(s.fee / o.quantity) FROM s WHERE s.shop = o.shop) END FROM o
 //! ```
 //!
-//! PostgreSQL runs the subquery only in that branch, whereas we join it to all rows first. So if it can fail, its
-//! domain is taken only from the rows that pass the guards, and a join tests the guards first. The other rows get some
-//! answer that nobody reads.
+//! PostgreSQL runs the subquery only in that branch, whereas we join it to all rows first. So whatever in it can fail is
+//! kept from the rows that the guards turn away, which get some answer that nobody reads:
+//!
+//! | If it reads | Then |
+//! |---|---|
+//! | only the outer row | it is put inside the guards |
+//! | both sides | the domain has only rows that pass the guards, and a join tests the guards first |
+//! | only the subquery's rows | a *gate* lets those through only if some outer row passes the guards |
 
 use algebra::Plan;
-use exact::{Column, Expr, Function};
+use exact::{Column, Expr, Function, Result};
 
+use super::{Decorrelator, reads};
 use crate::build::expr::{boolean_call, fails_on_rows, is_null, not};
 
-/// Conditions over `outer` that hold wherever `expr` reads `stand_in`, which stands for the subquery `rows`.
-pub(super) fn guards(outer: &Plan, rows: &Plan, stand_in: Column, expr: &Expr) -> Vec<Expr> {
-    let mut guards = Vec::new();
-    if rows.contains(&|node| node.exprs().into_iter().any(fails_on_rows)) {
-        find_guards(expr, stand_in, &mut guards);
-    }
-    // A guard is tested before its turn, so it must not fail. One without columns, like a switch of WHY NOT, may
-    // differ between the uses of one subquery.
+/// Those of the guards that can be tested on `outer`. Parameters from `first_switch` on are switches of `WHY NOT`.
+pub(super) fn usable(mut guards: Vec<Expr>, outer: &Plan, first_switch: Option<usize>) -> Vec<Expr> {
+    let known = outer.columns();
+    let is_switch =
+        |part: &Expr| matches!(part, Expr::Parameter(at, _) if first_switch.is_some_and(|first| *at >= first));
+    let mut has_gap = false;
     guards.retain(|guard| {
-        let (read, known) = (guard.columns(), outer.columns());
-        !read.is_empty() && read.iter().all(|column| known.contains(column)) && !guard.can_fail()
+        let read = guard.columns();
+        // A switch may differ between the uses of one subquery. Constants are folded, with all that they guard.
+        let is_open = guard.contains(&|part| matches!(part, Expr::Parameter(..))) && !guard.contains(&is_switch);
+        let is_usable = read.iter().all(|column| known.contains(column)) && (is_open || !read.is_empty());
+        // One that can fail needs all those before it.
+        let is_kept = is_usable && !(has_gap && guard.can_fail());
+        has_gap |= !is_kept;
+        is_kept
     });
     guards
 }
 
-/// Finds conditions that are true wherever the expression reads the column.
-fn find_guards(expr: &Expr, column: Column, guards: &mut Vec<Expr>) {
+/// Finds conditions that are true wherever the expression reads the column, in the order in which it tests them.
+pub fn find_guards(expr: &Expr, column: Column, guards: &mut Vec<Expr>) {
     let Expr::Call { function, args, .. } = expr else { return };
     let reads = |at: &usize| args[*at].contains(&|part| *part == Expr::Column(column));
     let [place] = (0..args.len()).filter(reads).collect::<Vec<_>>()[..] else { return };
@@ -47,4 +57,55 @@ fn find_guards(expr: &Expr, column: Column, guards: &mut Vec<Expr>) {
         });
     }
     find_guards(&args[place], column, guards);
+}
+
+impl Decorrelator<'_> {
+    /// The value, but NULL and not computed for an outer row that fails a guard.
+    pub(super) fn only_if_guarded(&self, value: Expr) -> Expr {
+        let ty = value.ty();
+        self.guards.iter().rfold(value, |value, guard| Expr::Call {
+            function: Function::Case,
+            args: vec![guard.clone(), value, Expr::null(ty)],
+            ty,
+        })
+    }
+
+    /// The conditions of a join to the rows with the columns `outer`, made so that they cannot fail on one that the
+    /// guards turn away.
+    pub(super) fn guarded(&self, mut on: Vec<Expr>, outer: &[Column]) -> Vec<Expr> {
+        if self.guards.is_empty() || !on.iter().any(fails_on_rows) {
+            return on;
+        }
+        // A join's keys are computed for every row, before any of its other conditions is tested.
+        let is_outer = |part: &Expr| part.columns().iter().all(|column| outer.contains(column));
+        for condition in &mut on {
+            condition.replace(&mut |part| {
+                (fails_on_rows(part) && is_outer(part)).then(|| self.only_if_guarded(part.clone()))
+            });
+        }
+        on.insert(0, self.only_if_guarded(true.into()));
+        on
+    }
+
+    /// The subquery's rows, with a gate before all that can fail on them: in their plan, or among `computed` over them.
+    pub(super) fn gated(&mut self, left: &Plan, mut rows: Plan, computed: &[&Expr]) -> Result<Plan> {
+        if self.guards.is_empty() {
+            return Ok(rows);
+        }
+        let outer = left.columns();
+        let fails_alone = |expr: &Expr| {
+            expr.contains(&|part| part.call_can_fail() && !part.columns().is_empty() && !reads(part, &outer))
+        };
+        let is_needed_on_top = computed.iter().any(|expr| fails_alone(expr));
+        if !is_needed_on_top && !rows.contains(&|node| node.exprs().into_iter().any(fails_alone)) {
+            return Ok(rows);
+        }
+        let (summary, is_asked) = self.asked_for(left, Vec::new())?;
+        let if_unasked = algebra::prune(summary.filter(vec![is_null(is_asked.into())]).keep(Vec::new()));
+        if if_unasked.may_be_a_gate() {
+            self.note_computed_twice(&if_unasked);
+            rows.put_gates(is_needed_on_top, &fails_alone, &mut || self.builder.copy_plan(&if_unasked))?;
+        }
+        Ok(rows)
+    }
 }

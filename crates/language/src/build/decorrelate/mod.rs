@@ -12,6 +12,7 @@ use algebra::{JoinKind, Plan, join_keys};
 use exact::{Aggregate, Column, Expr, Function, Result};
 
 pub use self::answer::SubqueryKind;
+pub use self::guard::find_guards;
 use super::PlanBuilder;
 use super::expr::{boolean_call, fails_on_rows, split_conjuncts};
 
@@ -45,22 +46,21 @@ impl Decorrelator<'_> {
         Decorrelator { builder, guards: Vec::new() }
     }
 
-    /// For the subquery `rows`, whose value `expr` reads as `stand_in`, perhaps only for some rows of `outer`.
+    /// For a subquery whose value is read only for the rows of `outer` that pass these guards.
     pub fn guarded_by<'b>(
         builder: &'b mut PlanBuilder,
         outer: &Plan,
-        rows: &Plan,
-        stand_in: Column,
-        expr: &Expr,
+        guards: Vec<Expr>,
+        first_switch: Option<usize>,
     ) -> Decorrelator<'b> {
-        Decorrelator { builder, guards: guard::guards(outer, rows, stand_in, expr) }
+        Decorrelator { builder, guards: guard::usable(guards, outer, first_switch) }
     }
 
     /// A join that is no `FULL` one.
     pub fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
         let outer = left.columns();
         if !depends(&right, &outer) {
-            return Ok(left.join(kind, right, self.guarded(on)));
+            return Ok(left.join(kind, right, self.guarded(on, &outer)));
         }
         if let (JoinKind::Inner, Plan::Series { input, column, series }) = (kind, &right)
             && **input == Plan::unit()
@@ -72,18 +72,13 @@ impl Decorrelator<'_> {
         let (right, mut conditions) = match pulled {
             Some(right) => (right, conditions),
             None => {
-                let domain = self.domain(&left, &right, &[]);
+                let domain = self.domain(&left, &right, &[])?;
                 let (right, keys) = self.push(&domain, right)?;
                 (right, domain.matches(&keys)?)
             }
         };
         conditions.extend(on);
-        Ok(left.join(kind, right, self.guarded(conditions)))
-    }
-
-    /// A join's conditions, after the guards of the subquery at hand if they can fail.
-    fn guarded(&self, on: Vec<Expr>) -> Vec<Expr> {
-        if on.iter().any(fails_on_rows) { [self.guards.clone(), on].concat() } else { on }
+        Ok(left.join(kind, right, self.guarded(conditions, &outer)))
     }
 
     /// Prepares `rows` to be aggregated for all rows of `left` at once. Gives the group keys, and the conditions that
@@ -107,9 +102,9 @@ impl Decorrelator<'_> {
             && let Some(rows) = self.pull(rows.clone(), &outer, &mut conditions)
             && let Some(rows) = self.key_by(rows, &outer, &mut conditions, &mut keys)
         {
-            return Ok((rows, keys, conditions));
+            return Ok((rows, keys, self.guarded(conditions, &outer)));
         }
-        let domain = self.domain(left, &rows, &arguments);
+        let domain = self.domain(left, &rows, &arguments)?;
         let (rows, keys) = self.push(&domain, rows)?;
         aggregates.iter_mut().for_each(|(_, aggregate)| domain.localize(&mut aggregate.argument, &keys));
         let on = domain.matches(&keys)?;

@@ -1,0 +1,109 @@
+//! The limits that a column is *declared* with, as in `numeric(8,2)` and `varchar(5)`: PostgreSQL's type modifiers.
+//!
+//! A value's type cannot tell. `net * 2` has two places in every row and so is a `Decimal`, yet a table that is made
+//! from it takes any numeric. A declaration comes from a table's column or a cast, and survives only what hands values
+//! on unchanged: a subquery, and a choice among values that are all declared alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use exact::{Column, Expr, Function, Type};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use sqlparser::ast;
+
+use super::Binder;
+use super::call::plain_arguments;
+use super::naming::{query_position, unparenthesized};
+use super::types::declared;
+use crate::{Name, TableColumn};
+
+/// A type with a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declared {
+    pub ty: Type,
+    /// The `n` of `varchar(n)`.
+    pub max_chars: Option<u32>,
+}
+
+impl Declared {
+    fn if_limited((ty, max_chars): (Type, Option<u32>)) -> Option<Declared> {
+        (matches!(ty, Type::Decimal { .. }) || max_chars.is_some()).then_some(Declared { ty, max_chars })
+    }
+
+    /// That of a stored table's column.
+    pub fn of(column: &TableColumn) -> Option<Declared> {
+        Declared::if_limited((column.ty, column.max_chars))
+    }
+
+    /// That of a choice among values.
+    pub(super) fn common(choices: impl IntoIterator<Item = Option<Declared>>) -> Option<Declared> {
+        choices.into_iter().all_equal_value().ok()?
+    }
+}
+
+/// The declaration of each column that has a name, if it has one.
+#[derive(Default)]
+pub(super) struct Declarations {
+    by_column: BTreeMap<Column, Declared>,
+    /// Those that `USING` has merged with one declared otherwise. They keep their limit only behind their table's name.
+    pub lifted: BTreeSet<Column>,
+}
+
+impl Declarations {
+    /// A query's output may be the very column that it read, whose name is out of sight from then on.
+    pub fn set(&mut self, column: Column, declared: Option<Declared>) {
+        self.lifted.remove(&column);
+        match declared {
+            Some(declared) => self.by_column.insert(column, declared),
+            None => self.by_column.remove(&column),
+        };
+    }
+
+    /// That of what a name without a table stands for.
+    pub fn of_bare(&self, value: &Expr) -> Option<Declared> {
+        self.of(value).filter(|_| !matches!(value, Expr::Column(column) if self.lifted.contains(column)))
+    }
+
+    /// That of what a name stands for.
+    pub fn of(&self, value: &Expr) -> Option<Declared> {
+        match value {
+            Expr::Column(column) => self.by_column.get(column).copied(),
+            Expr::Call { function: Function::Coalesce, args, .. } => {
+                Declared::common(args.iter().map(|arg| self.of(arg)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// The declaration of a column of a query that has been bound.
+    pub fn declared(&self, column: Column) -> Option<Declared> {
+        self.declarations.of(&column.into())
+    }
+
+    /// The declaration of an expression that has just been bound.
+    pub(super) fn declared_type(&self, expr: &ast::Expr) -> Option<Declared> {
+        let common = |choices: Vec<&ast::Expr>| Declared::common(choices.into_iter().map(|it| self.declared_type(it)));
+        match unparenthesized(expr) {
+            ast::Expr::Identifier(name) => {
+                self.declarations.of_bare(self.scopes.look_up(std::slice::from_ref(name)).ok()?)
+            }
+            ast::Expr::CompoundIdentifier(path) => self.declarations.of(self.scopes.look_up(path).ok()?),
+            ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                Declared::if_limited(declared(data_type).ok()?)
+            }
+            ast::Expr::Collate { expr, .. } => self.declared_type(expr),
+            ast::Expr::Subquery(query) => self.declared(self.scalars.get(&query_position(query)?)?.column),
+            ast::Expr::Case { conditions, else_result: Some(otherwise), .. } => {
+                common(conditions.iter().map(|branch| &branch.result).chain([&**otherwise]).collect())
+            }
+            ast::Expr::Function(call) => match &*Name::of_relation(&call.name).text {
+                name @ ("coalesce" | "greatest" | "least") => common(plain_arguments(name, call).ok()?),
+                name @ "nullif" => self.declared_type(plain_arguments(name, call).ok()?.first()?),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}

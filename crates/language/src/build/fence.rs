@@ -1,0 +1,98 @@
+//! Keeping conditions out of a `WITH` query that PostgreSQL would materialise.
+//!
+//! ```sql
+//! WITH clean AS MATERIALIZED (SELECT * FROM t JOIN good USING (id)) SELECT id FROM clean WHERE code::int > 1
+//! ```
+//!
+//! The optimiser would test `code::int` on all of `t`, before the join. A *fence* stops it: `OFFSET 0`, which nothing
+//! moves through. That also stops the conditions that would only have saved work, so a fence is put up only where it
+//! can make a difference to errors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use algebra::Plan;
+use exact::{Column, Expr, Type};
+
+use super::expr::{bigint, fails_on_rows};
+
+/// What the conditions above an operator read of its columns.
+#[derive(Clone, Default)]
+struct Tested {
+    by_any: BTreeSet<Column>,
+    by_failing: BTreeSet<Column>,
+}
+
+/// Puts up the fences that are needed. `marks` has the column that is computed at the top of each use of a materialised
+/// query, and whether `MATERIALIZED` is written. A capture folds no terms through a fence, so it gets none that would
+/// only add errors.
+pub(super) fn put_up(plan: &mut Plan, marks: &BTreeMap<Column, bool>, is_captured: bool) {
+    if !marks.is_empty() {
+        descend(plan, Tested::default(), &|mark| marks.get(&mark).map(|is_said| *is_said && !is_captured));
+    }
+}
+
+/// `fence_at` tells of a mark whether the query below it has to raise all of its own errors.
+fn descend(plan: &mut Plan, mut tested: Tested, fence_at: &dyn Fn(Column) -> Option<bool>) {
+    if let Plan::Extend { input, column, .. } = plan
+        && let Some(keeps_errors) = fence_at(*column)
+    {
+        let is_tested = input.columns().iter().any(|column| tested.by_any.contains(column));
+        let computes_fallibly = input.contains(&|node| node.exprs().into_iter().any(fails_on_rows));
+        if may_pass_a_join(input, &tested.by_failing) || (keeps_errors && is_tested && computes_fallibly) {
+            **input = Plan::Limit { input: Box::new(input.take()), offset: bigint(0), count: Expr::null(Type::Int8) };
+            tested = Tested::default();
+        }
+    }
+    let tested = tested.below(plan);
+    for (input, tested) in plan.inputs_mut().into_iter().zip(tested) {
+        descend(input, tested, fence_at);
+    }
+}
+
+impl Tested {
+    /// The same for each of the operator's inputs.
+    fn below(mut self, plan: &Plan) -> Vec<Tested> {
+        match plan {
+            Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => {
+                self.by_any.extend(conditions.iter().flat_map(Expr::columns));
+                self.by_failing.extend(conditions.iter().filter(|it| fails_on_rows(it)).flat_map(Expr::columns));
+            }
+            Plan::Extend { column, value, .. } if self.by_any.contains(column) => {
+                self.by_any.extend(value.columns());
+                if self.by_failing.contains(column) || fails_on_rows(value) {
+                    self.by_failing.extend(value.columns());
+                }
+            }
+            Plan::Union { inputs, columns } => {
+                let branch = |input: &Plan| Tested {
+                    by_any: in_branch(&self.by_any, columns, input),
+                    by_failing: in_branch(&self.by_failing, columns, input),
+                };
+                return inputs.iter().map(branch).collect();
+            }
+            Plan::Limit { .. } => self = Tested::default(),
+            _ => {}
+        }
+        vec![self; plan.inputs().len()]
+    }
+}
+
+/// What a branch of a union calls those of its `columns` that are `read`.
+fn in_branch(read: &BTreeSet<Column>, columns: &[Column], branch: &Plan) -> BTreeSet<Column> {
+    columns.iter().zip(branch.columns()).filter(|(column, _)| read.contains(column)).map(|(_, own)| own).collect()
+}
+
+/// Whether a condition on these columns could be moved below a join of the plan, and so meet rows that the join drops.
+fn may_pass_a_join(plan: &Plan, read: &BTreeSet<Column>) -> bool {
+    match plan {
+        Plan::Join { .. } => plan.columns().iter().any(|column| read.contains(column)),
+        Plan::Limit { .. } => false,
+        Plan::Extend { input, column, value } if read.contains(column) => {
+            may_pass_a_join(input, &(read | &value.columns()))
+        }
+        Plan::Union { inputs, columns } => {
+            inputs.iter().any(|input| may_pass_a_join(input, &in_branch(read, columns, input)))
+        }
+        _ => plan.inputs().into_iter().any(|input| may_pass_a_join(input, read)),
+    }
+}

@@ -1,0 +1,14 @@
+# ORDER BY and LIMIT after a query in parentheses applied to its result
+
+State: mended
+Class: wrong
+
+**How it showed.** `(SELECT … LIMIT 2) ORDER BY day DESC` limited first.
+
+**Cause.** The two sets of clauses were bound apart.
+
+**Fix.** `parse/parenthesis.rs` merges them, before the binder or `WHY NOT` sees them.
+
+**Test.** `dialect/orders.sql`.
+
+**Cost.** A clause that comes twice is now `42601`, as in PostgreSQL.

@@ -1,0 +1,14 @@
+# Several rare spellings were misread or wrongly refused
+
+State: mended
+Class: wrong
+
+**How it showed.** `INTERVAL '3' days` was 3 days. `N'a  '` kept its spaces. `substring(s FROM '(a){0}')` gave the match. `ORDER BY (-1)` and `ORDER BY 4294967296` were read otherwise than in PostgreSQL. `FROM ONLY t`, `TABLE view` and `COLLATE` after a cast were refused.
+
+**Cause.** The general parser, and a regular expression's engine that drops a group which cannot match.
+
+**Fix.** Each is read as PostgreSQL reads it. `N'…'` with trailing spaces and the repeated group are refused, as `character` and other repeated groups are.
+
+**Test.** `dialect/scalars.sql`, `orders.sql` and `relations.sql`, and `golden/texts_that_are_easily_misread.slt`.
+
+**Cost.** None.

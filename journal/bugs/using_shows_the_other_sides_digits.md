@@ -1,0 +1,14 @@
+# The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00
+
+State: mended
+Class: wrong
+
+**How it showed.** With an integer on the left and a plain numeric on the right.
+
+**Cause.** We always showed the left side.
+
+**Fix.** An inner join shows the side that needs no cast.
+
+**Test.** `dialect/relations.sql`.
+
+**Cost.** None.
