@@ -55,6 +55,7 @@ pub use control::health::NodeStatus;
 pub use control::retirement::has_retired;
 pub use disk::folder::process_using;
 pub use error::{Error, Result};
+pub use etcd::recover::{Changes, Recovered, recover_lone_node, recover_own_etcd};
 pub use file::SegmentFile;
 pub use gather::receipt::Complete;
 pub use gather::task::{AnyTask, Handler, Task};

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::Result;
+use crate::etcd::recover::{RECOVER_METHOD, Recovered};
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
 use crate::transport::message::{Health, Reply, Request};
@@ -25,6 +26,19 @@ impl Remote {
     pub async fn health(&self) -> Result<Health> {
         match self.connections.call_anyone(&self.address, Request::Health).await? {
             Reply::Health(health) => Ok(health),
+            other => Err(other.into_error(&self.address)),
+        }
+    }
+
+    /// Has the catalog go on from the best log that is left, or as it is if it runs. See `etcd::recover`.
+    pub async fn recover(&self) -> Result<Recovered> {
+        self.connections.invoke(&self.address, RECOVER_METHOD, ()).await?
+    }
+
+    /// The names with a file that no node which is up has.
+    pub async fn incomplete_names(&self) -> Result<Vec<String>> {
+        match self.connections.call_anyone(&self.address, Request::IncompleteNames).await? {
+            Reply::Names(names) => Ok(names),
             other => Err(other.into_error(&self.address)),
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::catalog::lease::CatalogClient;
@@ -241,6 +242,30 @@ impl Monitor {
         let health = self.health().await?;
         *shared = Some((Instant::now(), map, health.clone()));
         Ok(health)
+    }
+
+    /// The names with a segment that no node which is up has.
+    pub async fn incomplete_names(&self) -> Result<Vec<String>> {
+        let view = self.catalog.refresh().await?;
+        let names = view
+            .state
+            .bindings
+            .iter()
+            .filter_map(|(key, it)| Some((key.strip_prefix(record::NAMES)?, it.pin.clone()?)));
+        let names =
+            names.map(async |(name, pin)| (name, Vec::from_iter(self.manifests.live(vec![pin]).await.segments())));
+        let mut names = join_all(names).await;
+        // The holders have nearly all. Everyone is asked twice for the rest, since a copy may move home during one look.
+        for asks_everyone in [false, true, true] {
+            let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
+            for segment in names.iter().flat_map(|(_, segments)| segments) {
+                let nodes = view.map.up().filter(|node| asks_everyone || view.map.holders_of(segment).contains(node));
+                nodes.for_each(|node| asked.entry(node).or_default().push(*segment));
+            }
+            let found = self.peers.who_holds(&view, asked, None, PingTimeout::Ordinary.duration()).await;
+            names.iter_mut().for_each(|(_, segments)| segments.retain(|segment| !found.contains_key(segment)));
+        }
+        Ok(names.into_iter().filter(|(_, missing)| !missing.is_empty()).map(|(name, _)| name.into()).collect())
     }
 
     /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.

@@ -26,7 +26,7 @@ use crate::transport::credentials::Tls;
 use crate::{Error, Result};
 
 /// Keeps our keys apart from others' in an etcd that is shared.
-const ROOT: &str = "whatif/";
+pub(super) const ROOT: &str = "whatif/";
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
 /// etcd's `--max-txn-ops`.
 const OPERATIONS_MAX_BY_DEFAULT: usize = 128;

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -16,6 +17,7 @@ pub(super) type MemberId = u64;
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
+const STATE: i64 = 3;
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
 const FIRST_FILE: &str = "0000000000000000-0000000000000000.wal";
@@ -54,6 +56,17 @@ struct Entry {
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+}
+
+/// What a member has promised, and how far it knows its log to be committed.
+#[derive(Message)]
+struct HardState {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "2")]
+    vote: u64,
+    #[prost(uint64, tag = "3")]
+    commit: u64,
 }
 
 /// Whose log this is and where it ends, if it can be read at all.
@@ -101,6 +114,32 @@ pub(super) fn create(folder: &Path, member: MemberId, etcd_cluster: u64) -> io::
     store::allocate(&file, FILE_BYTES)?;
     file.sync_all()?;
     File::open(folder)?.sync_all()
+}
+
+/// Marks all of a stopped etcd's log as committed, which it is about to be if that becomes the only member. Tells whose it is.
+///
+/// Otherwise etcd would cut off the entries that it had not yet noted as committed, though its database may have them. The
+/// members that join it replay the log, and would then have another database than it.
+pub(super) fn commit_all(folder: &Path) -> io::Result<MemberId> {
+    let unreadable = || io::Error::other("the voter's log cannot be read");
+    let path = files(folder, "wal").pop().ok_or_else(unreadable)?;
+    let content = fs::read(&path)?;
+    let mut records = Vec::from_iter(records(&content));
+    let is_torn =
+        |before: &Record, last: &Record| last.kind != CHECKSUM && crc32c(before.checksum, &last.data) != last.checksum;
+    if matches!(&records[..], [.., (before, _), (last, _)] if is_torn(before, last)) {
+        records.pop();
+    }
+    let (last, end) = records.last().ok_or_else(unreadable)?;
+    let file = File::options().write(true).open(path)?;
+    file.set_len(*end)?;
+
+    let (id, LogEnd { term, index }) = read_end(folder).ok_or_else(unreadable)?;
+    let state = records.iter().rfind(|(record, _)| record.kind == STATE);
+    let state = state.map(|(record, _)| HardState::decode(&record.data[..])).transpose()?.unwrap_or_default();
+    let data = HardState { term: state.term.max(term), vote: state.vote, commit: index }.encode_to_vec();
+    file.write_all_at(&framed(&Record { kind: STATE, checksum: crc32c(last.checksum, &data), data }), *end)?;
+    file.sync_all().map(|()| id)
 }
 
 /// Gives back the room that etcd has allocated ahead for a log.

@@ -9,6 +9,7 @@
 //!
 //! Every node keeps a list of the voters, which it gets from its seeds at first and from the voters later
 //! (`discovery`), and is a `witness` of what was acknowledged. The loop that draws the consequences is in `supervise`.
+//! When none of that starts the catalog, an operator can `recover` it.
 
 pub(crate) mod catalog;
 mod clients;
@@ -19,6 +20,7 @@ mod log;
 mod margin;
 mod membership;
 mod process;
+pub(crate) mod recover;
 mod resume;
 mod succession;
 mod supervise;

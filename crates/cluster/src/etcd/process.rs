@@ -45,6 +45,8 @@ pub(super) enum Start<'a> {
     Found,
     Join(&'a Membership, MemberId),
     Resume,
+    /// From its log, as the only member.
+    Refound,
 }
 
 /// Dropping it kills etcd, which is made to survive that.
@@ -104,7 +106,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
             (membership.members.iter().map(|it| Ok(entry(&it.address.parse()?))).collect::<Result<_>>()?, "existing")
         }
         // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
-        Start::Resume => (vec![entry(address)], "existing"),
+        Start::Resume | Start::Refound => (vec![entry(address)], "existing"),
     };
     let mut command = Command::new(PROGRAM);
     command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
@@ -119,6 +121,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         // Otherwise two catalogs that were founded at one address would take each other's messages.
         format!("--initial-cluster-token={:x}", RandomState::new().hash_one(0)),
     ]);
+    command.args(matches!(start, Start::Refound).then_some("--force-new-cluster"));
     if connections.tls.is_some() {
         for side in ["--", "--peer-"] {
             for (flag, file) in ["trusted-ca-file", "cert-file", "key-file"].into_iter().zip(TLS_FILES) {

@@ -32,14 +32,15 @@ const DAMAGE_DOUBTED_AFTER: Duration = FORGETS_AFTER.saturating_mul(3);
 const STARTED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Voter {
-    /// The method by which voters call each other.
+    /// The methods by which voters call each other.
     pub fn router(self: Arc<Self>) -> axum::Router {
+        let router = self.clone().recovery_router();
         let answer = move |question| {
             // It runs to its end even if the caller gives up, since half of it could leave a log unaccounted for.
             let answer = tokio::spawn(self.clone().answer(question));
             async move { answer.await.ok() }
         };
-        axum::Router::new().route(VOTER_METHOD, method(answer))
+        router.route(VOTER_METHOD, method(answer))
     }
 
     async fn answer(self: Arc<Self>, question: Question) -> Report {

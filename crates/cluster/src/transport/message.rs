@@ -76,6 +76,8 @@ pub(crate) enum Request {
     Health,
     /// The same, but an answer from a few seconds ago will do.
     SharedHealth,
+    /// Tell with `Names` which names have a file that no node which is up has.
+    IncompleteNames,
     /// Begin to retire the node at this address.
     Retire(String),
     /// Put a question to the layers above, and answer with their `Answer` or with `Declined`.
@@ -99,6 +101,7 @@ pub(crate) enum Reply {
     Audit(Audit),
     FreeBytes(u64),
     Health(Health),
+    Names(Vec<String>),
     Answer(Bytes),
     ScratchWrites(BTreeSet<WriteId>),
 }

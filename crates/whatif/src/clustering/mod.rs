@@ -1,6 +1,7 @@
 //! `whatif cluster`, and the flags that join a node to one.
 
 mod local;
+mod recover;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "DIR")]
         credentials: Option<PathBuf>,
     },
+    /// Restart a catalog that has lost its quorum for good, or accept one that was restored, and say what is gone
+    Recover(recover::RecoverFlags),
     /// Make a new cluster's credentials. Copy the folder to every node, and keep it secret but for ca.pem
     Credentials {
         #[arg(value_name = "DIR")]
@@ -55,6 +58,7 @@ pub fn run(command: ClusterCommand) -> Result<()> {
                 Remote::new(via.as_ref().unwrap_or(&node), credentials.as_deref())?.retire(&node).await?;
                 println!("{node} is retiring; it leaves whatif.nodes when others have its shards");
             }
+            ClusterCommand::Recover(flags) => recover::recover(&flags).await?,
             ClusterCommand::Credentials { folder, hosts } => cluster::make_credentials(&folder, &hosts)?,
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! The catalog's voters, as nodes restart, retire and come back on the wrong disks.
 
 use std::fs;
+use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::WHATIF;
-use crate::cluster::{await_health, factors, start};
+use crate::cluster::{await_health, capture, factors, start};
 
 #[test]
 fn a_voter_that_restarts_keeps_its_seat() -> Result<()> {
@@ -29,5 +30,37 @@ fn a_node_on_another_clusters_folder_is_turned_away_and_its_log_is_left_alone() 
     assert!(service.log().contains("holds the data of another cluster"), "{}", service.log_tail());
     assert_eq!(fs::read(service.data(2).join("voter/membership"))?, membership);
     assert_eq!(factors(&service, 0..2, "total")?, [Some(1)]);
+    Ok(())
+}
+
+#[test]
+fn an_operator_recovers_the_catalog_from_three_lost_voters() -> Result<()> {
+    let mut service = start(WHATIF, 5)?;
+    let mut client = service.connect(4)?;
+    let via = client.execute("SELECT max(address) FROM whatif.nodes")?.scalar().context("no node")?.to_owned();
+    client.execute("CREATE VIEW last AS SELECT 7 AS number")?;
+    await_health(&service, 4)?;
+    (0..3).try_for_each(|node| service.kill(node))?;
+    // One loses only its vote, and one turns out not to be lost, so that every file has a copy.
+    fs::remove_dir_all(service.data(0).join("voter"))?;
+    service.wipe(1)?;
+    (0..2).try_for_each(|node| service.restart(node))?;
+
+    let mut recover = Command::new(WHATIF);
+    recover
+        .args(["cluster", "recover", "--via", &via, "--credentials"])
+        .arg(service.data(0).with_file_name("credentials"));
+    let output = recover.output()?;
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains("It has every change"), "{output:?}\n{}", service.log_tail());
+    service.restart(2)?;
+    await_health(&service, 2)?;
+    assert!(service.data(2).join("voter/set-aside-refuted").exists());
+    service.connect(1)?.execute(&capture("later", 2))?;
+    for node in 0..5 {
+        assert_eq!(service.connect(node)?.execute("SELECT * FROM last")?.scalar(), Some("7"));
+    }
+    assert_eq!(factors(&service, 0..5, "later")?, [Some(2)]);
+    assert!(String::from_utf8_lossy(&recover.output()?.stdout).contains("nothing was changed"));
     Ok(())
 }

@@ -1,0 +1,100 @@
+//! `whatif cluster recover`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use cluster::{Changes, Recovered, Remote};
+use tokio::time::{Instant, sleep};
+
+/// How long the node that is asked may take to follow the catalog.
+const FOLLOWS_WITHIN: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(200);
+const ACCEPTED: &str =
+    "The nodes now accept the catalog as it is. Changes that it lacks are given up, and their files will be deleted.";
+
+#[derive(clap::Args)]
+pub struct RecoverFlags {
+    #[command(flatten)]
+    catalog: Catalog,
+    /// The folder with the cluster's credentials
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Catalog {
+    /// The peer address of a node that runs on its own disk. Start all that are left first
+    #[arg(long, value_name = "HOST:PORT")]
+    via: Option<String>,
+    /// Your own etcd, after you have restored it
+    #[arg(long, value_name = "URL")]
+    etcd: Option<String>,
+    /// The folder of a stopped node that runs alone, after you have restored its catalog.redb
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+pub async fn recover(flags: &RecoverFlags) -> Result<()> {
+    let credentials = flags.credentials.as_deref();
+    match &flags.catalog {
+        Catalog { via: Some(node), .. } => return recover_voters(&Remote::new(node, credentials)?).await,
+        Catalog { etcd: Some(url), .. } => cluster::recover_own_etcd(url, credentials).await?,
+        Catalog { data, .. } => {
+            cluster::recover_lone_node(data.as_ref().expect("one of the three is required")).await?
+        }
+    }
+    println!("{ACCEPTED}");
+    Ok(())
+}
+
+async fn recover_voters(node: &Remote) -> Result<()> {
+    if node.health().await.is_ok() {
+        println!("The catalog works, so nothing was changed.");
+        return report_files(node).await;
+    }
+    match node.recover().await? {
+        Recovered::ByItself => println!("The catalog has started by itself, so nothing was changed."),
+        Recovered::Accepted => println!("{ACCEPTED}"),
+        Recovered::Refounded { from, lost_voters, changes } => {
+            println!("The catalog goes on from the log of {from}.");
+            if !lost_voters.is_empty() {
+                println!(
+                    "These voters were given up: {}. Start their nodes again, or retire them.",
+                    lost_voters.join(", ")
+                );
+            }
+            println!(
+                "{}",
+                match changes {
+                    Changes::AllKept => "It has every change that was acknowledged.",
+                    Changes::NoneKnownLost =>
+                        "No node knows of a change that it lacks, but the lost voters may have had later ones.",
+                    Changes::SomeLost =>
+                        "It LACKS the latest changes that were acknowledged. Look at what your last writes made.",
+                }
+            );
+        }
+    }
+    report_files(node).await
+}
+
+async fn report_files(node: &Remote) -> Result<()> {
+    let deadline = Instant::now() + FOLLOWS_WITHIN;
+    let names = loop {
+        match node.incomplete_names().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL).await,
+            names => break names?,
+        }
+    };
+    if names.is_empty() {
+        println!("Every file is on a node that is up.");
+    } else {
+        println!(
+            "These have files that no node which is up has. Unless such a node returns, drop them and make them again:"
+        );
+        names.iter().for_each(|name| println!("  {name}"));
+    }
+    Ok(())
+}
