@@ -54,7 +54,9 @@ impl Edits<'_> {
         // As a value and not as a filter, whose conjuncts could be tested in another order.
         let picked = rows.name(is_true(rows.over(condition)), &mut fresh);
         let mut aggregates = vec![Aggregate::new(Fold::Count, only_if(picked, true.into()), false)?];
-        for (_, value) in set.iter().filter(|(_, value)| value.can_fail()) {
+        let values = set.iter().map(|(_, value)| unchecked(value));
+        let checks = set.iter().map(|(_, value)| value).filter(|value| unchecked(value) != *value);
+        for value in values.chain(checks).filter(|value| value.can_fail()) {
             aggregates.push(Aggregate::new(Fold::Count, only_if(picked, rows.over(value)), false)?);
         }
         let aggregates = aggregates.into_iter().map(|aggregate| (fresh.column(aggregate.ty), aggregate)).collect();
@@ -116,8 +118,14 @@ impl Rows {
         let mut row = self.row.clone();
         for (position, value) in set {
             let old = self.row[*position];
-            let args = vec![picked.into(), self.over(value), old.into()];
+            let args = vec![picked.into(), self.over(unchecked(value)), old.into()];
             row[*position] = self.name(Expr::Call { function: Function::Case, args, ty: old.ty }, fresh);
+        }
+        for (position, value) in set {
+            if let Expr::Call { function: check @ Function::NotNull(_), ty, .. } = value {
+                let args = vec![row[*position].into()];
+                row[*position] = self.name(Expr::Call { function: check.clone(), args, ty: *ty }, fresh);
+            }
         }
         self.row = row;
     }
@@ -125,6 +133,11 @@ impl Rows {
     fn delete(&mut self, condition: &Expr) {
         self.plan = self.plan.take().filter(vec![not(is_true(self.over(condition)))]);
     }
+}
+
+/// A new value without its check for NULL. PostgreSQL computes all of a row's values before it checks any.
+fn unchecked(value: &Expr) -> &Expr {
+    if let Expr::Call { function: Function::NotNull(_), args, .. } = value { &args[0] } else { value }
 }
 
 /// The expression with these values for its columns.

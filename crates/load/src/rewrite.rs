@@ -72,10 +72,15 @@ async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<B
     let [file, count] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
     let mut columns = row(&table.table);
     columns.push((width, file));
-    let conjuncts = match condition {
+    let mut conjuncts = match condition {
         Expr::Call { function: Function::And, args, .. } => args.clone(),
         other => vec![other.clone()],
     };
+    // A conjunct that can fail must meet the rows that it would in PostgreSQL, so those after it may skip nothing.
+    if let Some(first) = conjuncts.iter().position(Expr::can_fail) {
+        let in_turn = Expr::all(conjuncts.split_off(first));
+        conjuncts.push(Expr::call(Function::Coalesce, vec![in_turn, false.into()])?);
+    }
     let rows = Plan::Scan { source: Source::Named(table.table.name.clone()), columns }.filter(conjuncts);
     let plan = rows.aggregate(vec![file], vec![(count, Aggregate::new(Fold::Count, true.into(), false)?)]);
     let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;

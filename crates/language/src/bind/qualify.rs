@@ -69,7 +69,13 @@ fn cost(expr: &Expr) -> usize {
     let is_mixed =
         !matches!(function, Function::Round | Function::Truncate) && args.iter().any(|arg| arg.ty().is_numeric());
     let casts = if is_mixed { args.iter().filter(is_cast).count() } else { 0 };
-    own + 2 * casts + args.iter().map(cost).sum::<usize>()
+    // And we widen a real beside a double, where PostgreSQL has an operator for the two.
+    let is_widened = |arg: &&Expr| match arg {
+        Expr::Call { function: Function::Cast, args, ty: Type::Float8 } => args[0].ty() == Type::Float4,
+        _ => false,
+    };
+    let spared = if function.operator().is_some() { args.iter().filter(is_widened).count() } else { 0 };
+    own + 2 * casts + args.iter().map(cost).sum::<usize>() - 2 * spared
 }
 
 fn is_widening(from: Type, to: Type) -> bool {
