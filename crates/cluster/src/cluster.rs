@@ -1,5 +1,6 @@
 //! The handle through which the engine uses the cluster.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +104,13 @@ impl Cluster {
     /// Returns when a peer has not answered for so many ping timeouts. It then comes last among the [`Cluster::holders`].
     pub async fn silence(&self, address: &str, ping_timeouts: u32) {
         self.node.peers.silence(address, self.ping_timeout.duration() * ping_timeouts).await;
+    }
+
+    /// Those of these peers that do not answer a ping.
+    pub async fn unreached(&self, addresses: &BTreeSet<String>) -> Vec<String> {
+        let pings = addresses.iter().map(|address| (address.clone(), Request::Ping)).collect();
+        let replies = self.node.peers.ask_each(pings, self.ping_timeout.duration()).await;
+        addresses.iter().zip(replies).filter(|(_, reply)| reply.is_none()).map(|(address, _)| address.clone()).collect()
     }
 
     /// Tells the others that this node is about to close, so that no write waits for it. It takes a few seconds at most.

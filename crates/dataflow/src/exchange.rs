@@ -2,7 +2,7 @@
 //!
 //! [`table_executor::Shuffler`] moves them, and checks by receipts that none is lost or doubled. An [`Exchange`] says where
 //! they come from and what becomes of them: a plan's shuffle is one, and a load from files another. Like a
-//! [`Request`], it travels under the name of its kind, so a higher crate can add its own.
+//! [`crate::Request`], it travels under the name of its kind, so a higher crate can add its own.
 //!
 //! An attempt begins with a roll call, which gives each shard to a node that has just answered. It then succeeds
 //! everywhere or counts for nothing, and the caller decides whether to try again.
@@ -13,20 +13,20 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Cluster, LatencyClass, Shard};
+use cluster::{Cluster, LatencyClass, Shard};
 use exact::{Code, Error, Result, Type};
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
 use itertools::Itertools;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use table_executor::{Addressed, Ends, Shuffle, Shuffler};
 use tables::{decode, encode, from_cluster};
 use tonic::transport::Channel;
 
 use crate::node::Dataflow;
 use crate::pools::coordinate;
-use crate::tasks::{Envelope, Job, JobTask, Request};
+use crate::tasks::Envelope;
 
 /// Rows on their way out of a shard. The stream must not end without an error unless they are complete.
 pub type Outgoing = BoxStream<'static, Result<Addressed>>;
@@ -65,7 +65,7 @@ pub trait Exchange: Send + Sync + 'static {
 pub struct Attempt<E: Exchange> {
     /// Of the rows.
     pub types: Vec<Type>,
-    /// From [`Dataflow::call_the_roll`].
+    /// From [`crate::Roll::call`].
     pub holders: Vec<String>,
     /// Decides how soon a quiet node is given up.
     pub latency: LatencyClass,
@@ -74,12 +74,6 @@ pub struct Attempt<E: Exchange> {
 }
 
 impl Dataflow {
-    /// For each shard, a node that has all of it and has just answered.
-    pub async fn call_the_roll(&self, latency: LatencyClass) -> Result<Vec<String>> {
-        let present = JobTask::new(self.clone(), RollCall { latency }).spread(&self.cluster, &self.shards()).await?;
-        Ok(present.into_iter().sorted().map(|(_, address)| address).collect())
-    }
-
     /// Every node's report. It has no time limit, but ends when one of its nodes falls silent. After
     /// [`Code::UNREACHABLE`], another attempt may do better.
     pub async fn exchange<E: Exchange>(&self, worker: &E::Worker, attempt: Attempt<E>) -> Result<Vec<E::Report>> {
@@ -177,39 +171,5 @@ impl Ends for NodeEnds {
 
     fn channel(&self, address: &str) -> Result<Channel> {
         self.cluster.channel(address).map_err(from_cluster)
-    }
-}
-
-/// Asks each shard who answers for it. The gather passes over the nodes that are silent, slow or still being repaired.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct RollCall {
-    latency: LatencyClass,
-}
-
-#[async_trait]
-impl Request for RollCall {
-    const KIND: &'static str = "roll call";
-    type Worker = Dataflow;
-
-    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
-        Ok(JobTask::new(dataflow, self))
-    }
-}
-
-#[async_trait]
-impl Job for RollCall {
-    type Request = RollCall;
-    type Report = (Shard, String);
-
-    fn request(&self) -> Result<RollCall> {
-        Ok(*self)
-    }
-
-    fn latency(&self) -> LatencyClass {
-        self.latency
-    }
-
-    async fn run(&self, dataflow: &Dataflow, shard: Shard) -> Result<(Shard, String)> {
-        Ok((shard, dataflow.cluster.address().into()))
     }
 }

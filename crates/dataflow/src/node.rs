@@ -13,6 +13,7 @@ use term_executor::Batch;
 use crate::budget::Budget;
 use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
+use crate::roll::DiskFaults;
 use crate::stand_in::StandIns;
 
 /// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
@@ -32,6 +33,8 @@ pub struct Dataflow {
     pub gather_limit_rows: u64,
     /// Those of the statement. They travel with each of its stages.
     pub thresholds: Thresholds,
+    /// Whether an analyst waits for the statement, however dear its stages are.
+    pub is_awaited: bool,
 }
 
 /// What all statements on a node share.
@@ -43,6 +46,7 @@ pub struct Node {
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
     pub(crate) shuffles: Queue,
+    pub(crate) disk_faults: DiskFaults,
     pub(crate) stand_ins: StandIns,
 }
 
@@ -63,6 +67,7 @@ impl Node {
                 MAX_WAITING_SHUFFLES,
                 SHUFFLE_QUANTUM,
             ),
+            disk_faults: DiskFaults::default(),
             stand_ins: StandIns::new(share(4)),
         })
     }

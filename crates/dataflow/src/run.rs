@@ -36,13 +36,15 @@ impl Dataflow {
         self.run_stages(stages, inputs, executor).await
     }
 
-    /// As `run`, but if a shuffle is overdue or fails, the plan is also run without one (see `stand_in`).
+    /// As `run`, for a scenario, which waits for no silent node. If a shuffle is overdue or fails, the plan is also run
+    /// without one (see `stand_in`).
     pub async fn run_or_gather(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
+        let awaited = Dataflow { is_awaited: true, ..self.clone() };
         let unstaged = stand_in::reads_shards(&inputs).then(|| plan.clone());
         let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
         match unstaged.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
-            Some(plan) => self.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
-            None => self.run_stages(stages, inputs, executor).await,
+            Some(plan) => awaited.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
+            None => awaited.run_stages(stages, inputs, executor).await,
         }
     }
 

@@ -23,17 +23,19 @@ use crate::exchange::{Attempt, Exchange, Outgoing};
 use crate::input::Input;
 use crate::node::Dataflow;
 use crate::pools::Priority;
+use crate::roll::Roll;
 use crate::staging::{Staging, Written};
 use crate::step::{Step, StepRequest};
 use crate::wire::{from_arrow, to_arrow};
 
 /// Attempts go on until the statement's timeout, counted from the first failure. But they may be long, and two nodes may
 /// be lost one after the other, so there are at least this many.
-const ATTEMPTS_MIN: u32 = 4;
+const ATTEMPTS_MIN: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// Those after so many are patient even if an analyst waits, since the nodes may only be busy.
-const HASTY_ATTEMPTS_MAX: u32 = 2;
+/// One for each of two nodes in trouble, and one without them. Later ones are patient even if an analyst waits, since the
+/// nodes may only be busy.
+const HASTY_ATTEMPTS_MAX: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sending {
@@ -56,17 +58,19 @@ impl Dataflow {
         let scratch = Arc::new(self.cluster.begin_scratch().map_err(from_cluster)?);
         let types = step.types();
 
+        let mut roll = Roll::new(scratch.id());
         let (mut attempts, mut first_failure) = (1, None);
         let reports = loop {
             let latency = if attempts <= HASTY_ATTEMPTS_MAX { step.latency() } else { LatencyClass::Batch };
             let attempt = Attempt::<Repartition> {
                 types: types.clone(),
-                holders: self.call_the_roll(latency).await?,
+                holders: roll.call(self, latency).await?,
                 latency,
                 sending: Sending { step: step.request()?, key },
                 receiving: Receiving { write: scratch.id(), types: types.clone(), key, latency },
             };
             match self.exchange(self, attempt).await {
+                Err(error) if error.code == Code::DISK_FULL && attempts < HASTY_ATTEMPTS_MAX => attempts += 1,
                 Err(error) if error.code == Code::UNREACHABLE => {
                     let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
                     if attempts >= ATTEMPTS_MIN && failing_for >= self.cluster.timeout() {
@@ -113,7 +117,9 @@ impl Exchange for Repartition {
     }
 
     async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
-        dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, rows)).await
+        let write = receiving.write;
+        let written = dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, rows)).await;
+        written.inspect_err(|error| dataflow.node.disk_faults.note(write, error))
     }
 }
 

@@ -82,7 +82,8 @@ impl Step {
     }
 
     pub fn latency(&self) -> LatencyClass {
-        if self.priority == Priority::Bulk { LatencyClass::Batch } else { LatencyClass::Interactive }
+        let is_awaited = self.dataflow.is_awaited || self.priority != Priority::Bulk;
+        if is_awaited { LatencyClass::Interactive } else { LatencyClass::Batch }
     }
 
     pub fn pool(&self) -> &PriorityPool {

@@ -20,7 +20,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use cluster::{LatencyClass, Place, Shard};
-use dataflow::{Attempt, Batches, Dataflow, Exchange, Outgoing, Priority, Spawned, from_arrow, to_arrow};
+use dataflow::{Attempt, Batches, Dataflow, Exchange, Outgoing, Priority, Roll, Spawned, from_arrow, to_arrow};
 use exact::{Code, Error, Result, Type, Value, Vector};
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -52,9 +52,10 @@ pub(crate) fn is_worthwhile(loader: &Loader, load: &Load, files: &Files) -> bool
 /// reach of all.
 pub(crate) async fn load(loader: &Loader, load: &Load, files: &Files) -> Result<Option<NewFiles>> {
     let dataflow = &loader.dataflow;
+    let mut roll = Roll::new(load.write);
     for retries in 0..ATTEMPTS_MAX {
         tokio::time::sleep(RETRY_AFTER * retries).await;
-        let holders = dataflow.call_the_roll(LatencyClass::Batch).await?;
+        let holders = roll.call(dataflow, LatencyClass::Batch).await?;
         let attempt = Attempt::<Loading> {
             types: load.types().into_iter().chain([Label::TYPE]).collect(),
             latency: LatencyClass::Batch,

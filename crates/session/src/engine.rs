@@ -81,6 +81,7 @@ impl Engine {
             node,
             gather_limit_rows: Settings::default().gather_limit_rows(),
             thresholds: Default::default(),
+            is_awaited: false,
         };
         let loads = Arc::new(Loads::new(Origins { import_folders, s3, generators }, cores, memory_bytes / 8));
         let mut requests = Requests::default();

@@ -369,6 +369,7 @@ impl Session {
             node: shared.node.clone(),
             gather_limit_rows: settings.gather_limit_rows(),
             thresholds: settings.thresholds(),
+            is_awaited: false,
         }
     }
 

@@ -132,6 +132,16 @@ fn a_gather_stands_in_for_a_scenario_whose_shuffle_cannot_be_staged() {
 }
 
 #[test]
+fn a_shuffle_leaves_out_two_nodes_whose_disks_are_full() {
+    let mut service = start();
+    for node in NODES - 2..NODES {
+        service.restart_with(node, &[("FAILPOINTS", "store::write=return")]).unwrap();
+        service.wait_until_listening(node).unwrap();
+    }
+    assert_eq!(connect(&service, 0).execute(QUERY).unwrap().golden_rows(), expected(1));
+}
+
+#[test]
 fn without_a_copy_of_every_shard_there_is_no_answer() {
     let mut service = start();
     let mut client = connect(&service, 0);
