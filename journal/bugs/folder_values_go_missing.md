@@ -7,8 +7,9 @@ Class: wrong
 
 **Cause.** Values were read from the path after its links were followed.
 
-**Fix.** They are read from the path as it is written, and from the target's only where the written one has none.
+**Fix.** Each column's value is read from the path as it is written, or else from the path with its links followed. The
+first fix took one of the two paths whole, and a second reader showed that this lost values which 0.2 had found.
 
 **Test.** `copy_files::a_folder_gives_its_value_through_a_link`.
 
-**Cost.** None.
+**Cost.** One optional field in the description of a file that nodes send each other.

@@ -1,5 +1,7 @@
 //! What a path says besides where a file is: which files are meant, how they are compressed, and values of their rows.
 
+use std::collections::BTreeSet;
+
 use async_compression::tokio::bufread::{GzipDecoder, ZstdDecoder};
 use bytes::Bytes;
 use exact::{Code, Error, Result, Value};
@@ -47,29 +49,23 @@ impl Glob {
         steps.zip(path.split_terminator('/')).all(matches)
     }
 
-    /// Whether it spells out a name that starts with a dot.
-    pub fn asks_for_dots(&self) -> bool {
-        self.pattern.as_str().split('/').any(|step| step.starts_with('.'))
+    /// Whether it spells out a name that starts so.
+    pub fn asks_for(&self, first: char) -> bool {
+        self.pattern.as_str().split('/').any(|step| step.starts_with(first))
     }
-}
-
-/// Whether the path gives its files a column's value, or says that one is compressed.
-pub(crate) fn tells_of_rows(path: &str, is_folder: bool) -> bool {
-    let folder = path.rsplit('/').nth(if is_folder { 0 } else { 1 });
-    folder.is_some_and(|folder| folder.contains('=')) || (!is_folder && is_compressed(path))
-}
-
-fn is_compressed(path: &str) -> bool {
-    path.ends_with(".gz") || path.ends_with(".zst")
 }
 
 /// The target for one file. Folders such as `month=3` just above it give their values to the columns that the file does not supply,
 /// which are those that the statement leaves out, and those for which `is_in_file` is false.
-pub(crate) fn with_folder_values(target: &Target, path: &str, is_in_file: impl Fn(&str) -> bool) -> Result<Target> {
+pub(crate) fn with_folder_values<'a>(
+    target: &Target,
+    paths: impl Iterator<Item = &'a str>,
+    is_in_file: impl Fn(&str) -> bool,
+) -> Result<Target> {
     let mut target = target.clone();
-    let folders = path.rsplit('/').skip(1).map_while(|folder| folder.split_once('='));
-    // From the outermost, so that the innermost of one name counts.
-    for (name, text) in folders.collect::<Vec<_>>().into_iter().rev() {
+    let mut taken = BTreeSet::new();
+    // Of folders for one column, the first path's innermost counts.
+    for (name, text) in paths.flat_map(|path| path.rsplit('/').skip(1).map_while(|folder| folder.split_once('='))) {
         let name = percent_decode_str(name).decode_utf8_lossy();
         let columns = &mut target.table.columns;
         let exact = columns.iter().position(|column| column.name == name);
@@ -79,7 +75,7 @@ pub(crate) fn with_folder_values(target: &Target, path: &str, is_in_file: impl F
             continue;
         };
         let column = &mut columns[position];
-        if target.positions.contains(&position) && is_in_file(&column.name) {
+        if !taken.insert(position) || (target.positions.contains(&position) && is_in_file(&column.name)) {
             continue;
         }
         let text = percent_decode_str(text).decode_utf8_lossy();
@@ -93,10 +89,11 @@ pub(crate) fn with_folder_values(target: &Target, path: &str, is_in_file: impl F
 }
 
 /// A file's text, whether or not its name ends in `.gz` or `.zst`. One that is cut short is an error.
-pub(crate) fn decompressed(path: &str, bytes: BoxStream<'static, Result<Bytes>>) -> BoxStream<'static, Result<Bytes>> {
-    if !is_compressed(path) {
-        return bytes;
-    }
+pub(crate) fn decompressed<'a>(
+    mut paths: impl Iterator<Item = &'a str>,
+    bytes: BoxStream<'static, Result<Bytes>>,
+) -> BoxStream<'static, Result<Bytes>> {
+    let Some(path) = paths.find(|path| path.ends_with(".gz") || path.ends_with(".zst")) else { return bytes };
     let reader = StreamReader::new(bytes.map_err(std::io::Error::other));
     // Files that were joined end to end are still valid, and all their members count.
     let decoder = if path.ends_with(".gz") {

@@ -64,6 +64,9 @@ impl Bucket {
         let mut selection = Selection::new(folder.as_ref(), glob);
         let mut under = self.0.list(Some(folder));
         while let Some(found) = under.try_next().await.map_err(unreadable)? {
+            if !found.location.prefix_matches(folder) {
+                return Err(unreadable("the store listed objects outside the folder"));
+            }
             selection.add(describe(&found))?;
         }
         let mut listing = selection.finish();
@@ -93,6 +96,7 @@ fn is_closed_to_us(error: &object_store::Error) -> bool {
 fn describe(found: &ObjectMeta) -> File {
     File {
         key: found.location.to_string(),
+        link_target: None,
         bytes: found.size,
         modified_us: found.last_modified.timestamp_micros(),
         // Stores differ in how they quote it.
@@ -205,7 +209,7 @@ impl HttpService for Strict {
         let (head, body) = response.into_parts();
         let page = body.bytes().await?;
         let has = |text: &str| memchr::memmem::find(&page, text.as_bytes()).is_some();
-        let has_token = has("NextContinuationToken>") && !has("NextContinuationToken></");
+        let has_token = has("<NextContinuationToken>") && !has("<NextContinuationToken></");
         if !has("ListBucket") || (has("IsTruncated>true") && !has_token) {
             return refuse("the store did not give the whole list of the folder's objects");
         }

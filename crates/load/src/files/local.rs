@@ -1,5 +1,6 @@
 //! Files under the folders that the node may read.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -18,7 +19,7 @@ use itertools::Itertools;
 use super::selection::Selection;
 use super::{Content, File, Listing, NO_SUCH_FILE, lake};
 use crate::loader::Loader;
-use crate::paths::{Glob, tells_of_rows};
+use crate::paths::Glob;
 
 const PIECE_BYTES: u64 = 256 << 10;
 
@@ -27,19 +28,17 @@ pub(super) async fn list(loader: &Loader, path: &str, glob: Option<Glob>) -> Res
     blocking(move || {
         let real = allowed(&folders, &written)?;
         let found = fs::metadata(&real).map_err(|cause| not_opened(&written, cause))?;
-        // Values and compression are read from the path as it is written, unless only a link's target has any.
         let path: PathBuf = written.components().collect();
-        let tells = |path: &Path| tells_of_rows(&path.to_string_lossy(), found.is_dir());
-        let path = if tells(&real) && !tells(&path) { &real } else { &path };
         if !found.is_dir() {
-            return Ok(Listing { files: vec![describe(path, &found)?], notices: vec![] });
+            return Ok(Listing { files: vec![describe(&path, &real, &found)?], notices: vec![] });
         }
-        let above = [&real, path].into_iter().flat_map(|path| lake::metadata_folders_above(&key(path)));
-        let notices: Vec<_> = above.unique().map(|folder| lake::judge(&folder, first_files(&folder))).try_collect()?;
-        let mut walk = Walk { folders: &folders, selection: Selection::new(&key(path), glob), within: vec![] };
-        walk.enter(path, &found)?;
+        let selection = Selection::new(&key(&path), glob);
+        let mut walk = Walk { folders: &folders, selection, within: vec![], probed: BTreeSet::new(), doubt: None };
+        walk.refuse_within_lake(&path)?;
+        walk.refuse_within_lake(&real)?;
+        walk.enter(&path, &real)?;
         let mut listing = walk.selection.finish();
-        listing.notices.extend(notices.into_iter().flatten().next());
+        listing.notices.extend(walk.doubt);
         Ok(listing)
     })
     .await
@@ -59,26 +58,33 @@ fn first_files(folder: &str) -> Option<Vec<String>> {
 struct Walk<'a> {
     folders: &'a [PathBuf],
     selection: Selection,
-    /// The device and inode of each folder that has been entered and not left.
-    within: Vec<(u64, u64)>,
+    /// The real path of each folder that has been entered and not left.
+    within: Vec<PathBuf>,
+    /// The places where a lake table's metadata has been looked for, and the notice of the first that did not tell.
+    probed: BTreeSet<String>,
+    doubt: Option<String>,
 }
 
 impl Walk<'_> {
-    fn enter(&mut self, folder: &Path, found: &Metadata) -> Result<()> {
-        let id = (found.dev(), found.ino());
-        let entries: io::Result<Vec<_>> = match self.within.contains(&id) {
+    fn enter(&mut self, folder: &Path, real: &Path) -> Result<()> {
+        let entries: io::Result<Vec<_>> = match self.within.iter().any(|outer| outer == real) {
             true => Err(io::Error::other("it links to a folder that holds it")),
-            false => fs::read_dir(folder).and_then(Iterator::collect),
+            false => fs::read_dir(real).and_then(Iterator::collect),
         };
         let entries = match entries {
             Ok(entries) => entries,
             Err(cause) => return self.selection.add_unreadable(&key(folder), not_opened(folder, cause)),
         };
-        self.within.push(id);
-        for path in entries.iter().map(fs::DirEntry::path).sorted() {
-            match self.look_at(&path) {
-                Ok(found) if found.is_dir() => self.enter(&path, &found)?,
-                Ok(found) if found.is_file() => self.selection.add(describe(&path, &found)?)?,
+        self.within.push(real.into());
+        for name in entries.iter().map(fs::DirEntry::file_name).sorted() {
+            let path = folder.join(&name);
+            match self.look_at(&path, real.join(&name)) {
+                Ok((real, found)) if found.is_dir() => self.enter(&path, &real)?,
+                Ok((real, found)) if found.is_file() => {
+                    if self.selection.add(describe(&path, &real, &found)?)? && !real.starts_with(&self.within[0]) {
+                        self.refuse_within_lake(&real)?;
+                    }
+                }
                 Ok(_) => self.selection.add_special(&key(&path)),
                 Err(cause) => self.selection.add_unreadable(&key(&path), cause)?,
             }
@@ -87,14 +93,23 @@ impl Walk<'_> {
         Ok(())
     }
 
-    fn look_at(&self, path: &Path) -> Result<Metadata> {
+    /// Gives the real path too. `entry` is the path with all links followed but its own.
+    fn look_at(&self, path: &Path, entry: PathBuf) -> Result<(PathBuf, Metadata)> {
         if path.to_str().is_none() {
             return Err(not_opened(path, "its name is not UTF-8"));
         }
-        if path.is_symlink() {
-            allowed(self.folders, path)?;
+        let real = if entry.is_symlink() { allowed(self.folders, path)? } else { entry };
+        let found = fs::metadata(&real).map_err(|cause| not_opened(path, cause))?;
+        Ok((real, found))
+    }
+
+    fn refuse_within_lake(&mut self, path: &Path) -> Result<()> {
+        for folder in lake::metadata_folders_above(&key(path)) {
+            if self.probed.insert(folder.clone()) {
+                self.doubt = self.doubt.take().or(lake::judge(&folder, first_files(&folder))?);
+            }
         }
-        fs::metadata(path).map_err(|cause| not_opened(path, cause))
+        Ok(())
     }
 }
 
@@ -103,12 +118,13 @@ fn key(path: &Path) -> String {
 }
 
 /// Two machines' files of one name, size and time of writing may still differ. Their inodes and times of change do too.
-fn describe(path: &Path, found: &Metadata) -> Result<File> {
+fn describe(path: &Path, real: &Path, found: &Metadata) -> Result<File> {
     if !found.is_file() {
         return Err(not_opened(path, "it is not a regular file"));
     }
     Ok(File {
         key: key(path),
+        link_target: (real != path).then(|| key(real)),
         bytes: found.len(),
         modified_us: found.mtime().saturating_mul(1_000_000).saturating_add(found.mtime_nsec() / 1000),
         version: Some(format!("{} {}.{}", found.ino(), found.ctime(), found.ctime_nsec())),
@@ -127,7 +143,7 @@ pub(super) async fn open(loader: &Loader, file: &File) -> Result<OpenFile> {
         let path = Path::new("/").join(&listed.key);
         let real = allowed(&folders, &path)?;
         // Opening a pipe would wait for its writer.
-        listed.expect(&describe(&path, &fs::metadata(&real).map_err(|cause| not_opened(&path, cause))?)?)?;
+        listed.expect(&describe(&path, &real, &fs::metadata(&real).map_err(|cause| not_opened(&path, cause))?)?)?;
         let handle = fs::File::open(&real).map_err(|cause| not_opened(&path, cause))?;
         // A link may have been put in the way since the path was checked. Linux tells what was really opened.
         if fs::read_link(format!("/proc/self/fd/{}", handle.as_raw_fd())).is_ok_and(|opened| opened != real) {
@@ -144,7 +160,7 @@ impl OpenFile {
         let read = self.handle.read_exact_at(&mut bytes, range.start);
         // Afterwards, so that no write in the meantime is missed.
         let found = self.handle.metadata().map_err(|cause| not_opened(&self.path, cause))?;
-        self.listed.expect(&describe(&self.path, &found)?)?;
+        self.listed.expect(&describe(&self.path, &self.path, &found)?)?;
         read.map(|()| bytes.into()).map_err(|cause| not_opened(&self.path, cause))
     }
 }
@@ -205,7 +221,7 @@ mod tests {
         fs::write(path, content).unwrap();
         let handle = fs::File::options().read(true).write(true).open(path).unwrap();
         handle.set_modified(std::time::UNIX_EPOCH).unwrap();
-        OpenFile { listed: describe(path, &handle.metadata().unwrap()).unwrap(), path: path.into(), handle }
+        OpenFile { listed: describe(path, path, &handle.metadata().unwrap()).unwrap(), path: path.into(), handle }
     }
 
     #[test]

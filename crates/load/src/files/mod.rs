@@ -46,6 +46,8 @@ pub(crate) struct Files {
 pub(crate) struct File {
     /// Its path, without the first slash.
     key: String,
+    /// The same with its links followed, if it has any.
+    link_target: Option<String>,
     bytes: u64,
     modified_us: i64,
     /// Differs for any other content: an object's ETag, or a local file's inode and the time of its last change.
@@ -55,6 +57,11 @@ pub(crate) struct File {
 impl File {
     fn name(&self) -> &str {
         self.key.rsplit('/').next().unwrap_or_default()
+    }
+
+    /// What its values and its compression are read from. The first that tells counts.
+    fn paths(&self) -> impl Iterator<Item = &str> {
+        [self.key.as_str()].into_iter().chain(self.link_target.as_deref())
     }
 
     /// Fails unless `found` is this very file.
@@ -110,6 +117,8 @@ impl Files {
             return Err(Error { hint: notices.into_iter().next(), ..error });
         }
         files.sort_by(|a, b| a.key.cmp(&b.key));
+        // A listing's pages may overlap.
+        files.dedup_by(|a, b| a.key == b.key);
         Ok((Files { bucket, dialect, files }, notices))
     }
 
@@ -165,8 +174,8 @@ impl Files {
         let Some(dialect) = self.dialect.clone() else {
             return parquet_file::read(content, file, target, origin).await;
         };
-        let target = Arc::new(with_folder_values(&target, &file.key, |_| true)?);
-        let batches = delimited::read(loader, decompressed(&file.key, content.stream()), dialect, target);
+        let target = Arc::new(with_folder_values(&target, file.paths(), |_| true)?);
+        let batches = delimited::read(loader, decompressed(file.paths(), content.stream()), dialect, target);
         Ok(batches.map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error }).boxed())
     }
 }

@@ -44,7 +44,7 @@ pub(super) async fn read(
     let ranges = Ranges { content, bytes: file.bytes, columns: HashMap::new() };
     let builder = contain(ranges.open()).await.map_err(&malformed)?;
     let is_in_file = |name: &str| builder.schema().fields().iter().any(|field| field.name().eq_ignore_ascii_case(name));
-    let target = with_folder_values(&target, &file.key, is_in_file)?;
+    let target = with_folder_values(&target, file.paths(), is_in_file)?;
     target.places_in(builder.schema(), &origin)?;
     let groups = builder.metadata().row_groups();
     if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {

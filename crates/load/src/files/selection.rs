@@ -1,8 +1,9 @@
 //! Which of the files under a folder are data.
 //!
 //! Programs leave markers, checksums and unfinished files beside their data, under names that start with `_` or `.`.
-//! But data can have such a name too, as `_unassigned.csv` and `_day=2/` do. So a name with `_` is left out only if it is
-//! a known marker, or ends otherwise than the data beside it. Nothing is left out in silence.
+//! But data can have such a name too, as `_unassigned.csv` and `_day=2/` do. So a file with `_` is left out only if it is
+//! a known marker, or ends otherwise than the data beside it, and a folder unless it gives a value. Nothing is left out in
+//! silence.
 
 use std::collections::BTreeSet;
 
@@ -13,10 +14,12 @@ use super::{File, Listing, lake};
 use crate::paths::Glob;
 
 const MAX_FILES: usize = 100_000;
-/// Of Hadoop, Spark, Hive and Impala.
-const MARKERS: [&str; 6] =
-    ["_SUCCESS", "_metadata", "_common_metadata", "_temporary", "_logs", "_impala_insert_staging"];
-const MARKER_PREFIXES: [&str; 4] = ["_started_", "_committed_", "_tmp.", "_task_tmp."];
+/// Of Hadoop and Spark.
+const MARKERS: [&str; 3] = ["_SUCCESS", "_metadata", "_common_metadata"];
+const MARKER_PREFIXES: [&str; 3] = ["_started_", "_committed_", "_tmp."];
+const UNFINISHED: &str = "._COPYING_";
+/// A file of these kinds is never empty, unless its writing has failed.
+const FRAMED: [&str; 3] = [".gz", ".zst", ".parquet"];
 const NAMES_SHOWN: usize = 5;
 
 /// Takes what is found under one folder.
@@ -40,22 +43,24 @@ impl Selection {
         key.get(self.folder_bytes..).unwrap_or_default()
     }
 
-    pub fn add(&mut self, file: File) -> Result<()> {
+    /// Tells whether it is taken.
+    pub fn add(&mut self, file: File) -> Result<bool> {
         lake::refuse_metadata(&file.key)?;
         let below = self.below(&file.key);
-        if file.bytes == 0 || self.glob.as_ref().is_some_and(|glob| !glob.covers(below)) {
-            return Ok(());
+        let is_empty_text = file.bytes == 0 && !FRAMED.iter().any(|ending| below.ends_with(ending));
+        if is_empty_text || self.glob.as_ref().is_some_and(|glob| !glob.covers(below)) {
+            return Ok(false);
         }
-        if self.is_no_data(below) {
+        if file.bytes == 0 || self.is_no_data(below) {
             self.leave_out(&file.key);
-            return Ok(());
+            return Ok(false);
         }
         self.files.push(file);
         if self.files.len() > MAX_FILES {
             let message = format!("the path names more than {MAX_FILES} files");
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Load its folders one by one."));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Fails unless what could not be looked at is sure to hold nothing that the path names.
@@ -73,9 +78,15 @@ impl Selection {
     }
 
     fn is_no_data(&self, below: &str) -> bool {
-        let hides_dots = !self.glob.as_ref().is_some_and(Glob::asks_for_dots);
-        let is_marker = |name: &str| MARKERS.contains(&name) || MARKER_PREFIXES.iter().any(|it| name.starts_with(it));
-        below.split('/').any(|name| is_marker(name) || (hides_dots && name.starts_with('.')))
+        let is_hidden =
+            |name: &str, first| name.starts_with(first) && !self.glob.as_ref().is_some_and(|glob| glob.asks_for(first));
+        let is_for_work = |folder: &str| is_hidden(folder, '_') && !folder.contains('=');
+        let (folders, name) = below.rsplit_once('/').unwrap_or(("", below));
+        let is_marker = MARKERS.contains(&name) || MARKER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+        is_marker
+            || name.ends_with(UNFINISHED)
+            || below.split('/').any(|name| is_hidden(name, '.'))
+            || folders.split('/').any(is_for_work)
     }
 
     fn leave_out(&mut self, key: &str) {

@@ -214,14 +214,15 @@ async fn no_file_is_left_out_in_silence() {
     let mut client = node.client();
     client.run("CREATE TABLE t (name text)").await;
     write_named(&node, &["a/1.csv", "a/_2.csv", "a/_day=3/3.csv", "a/4.csv#4", "b/1.csv", "b/old/2.csv"]);
-    write_named(&node, &["b/.1.csv.crc", "b/_SUCCESS", "b/_temporary/0/1.csv", "b/_notes.txt"]);
+    write_named(&node, &["b/.1.csv.crc", "b/_SUCCESS", "b/_SCRATCH0.5/1.csv", "b/_notes.txt"]);
+    fs::write(node.import("b/3.csv.gz"), "").unwrap();
     for (path, loaded, left_out) in [
         ("a", "a/1.csv a/4.csv#4 a/_2.csv a/_day=3/3.csv", None),
         ("a/*.csv", "a/1.csv a/_2.csv", None),
         ("a/*/", "a/_day=3/3.csv", None),
         ("a/4.csv#4", "a/4.csv#4", None),
         ("b/.*", "b/.1.csv.crc", None),
-        ("b", "b/1.csv b/old/2.csv", Some(r#"".1.csv.crc", "_SUCCESS", "_temporary/0/1.csv", "_notes.txt""#)),
+        ("b", "b/1.csv b/old/2.csv", Some(r#"".1.csv.crc", "3.csv.gz", "_SCRATCH0.5/1.csv", "_SUCCESS", "_notes.txt""#)),
     ] {
         client.run("TRUNCATE t").await;
         let notices = client.notices_of(&format!("COPY t FROM '{}'", node.import(path).display())).await;
@@ -237,14 +238,19 @@ async fn no_file_is_left_out_in_silence() {
 async fn a_folder_gives_its_value_through_a_link() {
     let node = Node::start().await;
     let mut client = node.client();
-    client.run("CREATE TABLE t (name text, month int)").await;
-    write_named(&node, &["disk/month=7/part"]);
-    symlink(node.import("disk/month=7"), node.import("month=3")).unwrap();
-    symlink(node.import("disk/month=7"), node.import("latest")).unwrap();
-    for (path, month) in [("month=3", "3"), ("month=3/part", "3"), ("month=3/./*", "3"), ("latest", "7")] {
-        client.run(&format!("TRUNCATE t; COPY t (name) FROM '{}'", node.import(path).display())).await;
-        assert_eq!(client.run("SELECT month FROM t").await, month, "{path}");
+    client.run("CREATE TABLE t (name text, year int, month int)").await;
+    write_named(&node, &["year=25/month=7/part"]);
+    fs::create_dir(node.import("picked")).unwrap();
+    for (link, target) in [("month=3", "year=25/month=7"), ("current", "year=25"), ("picked/a", "year=25/month=7/part")] {
+        symlink(node.import(target), node.import(link)).unwrap();
     }
+    let paths = [("month=3", 3), ("month=3/part", 3), ("month=3/./*", 3), ("current/month=7/", 7), ("picked", 7)];
+    for (path, month) in paths {
+        client.run(&format!("TRUNCATE t; COPY t (name) FROM '{}'", node.import(path).display())).await;
+        assert_eq!(client.run("SELECT year, month FROM t").await, format!("25|{month}"), "{path}");
+    }
+    write_named(&node, &["year=25/_delta_log/0.json"]);
+    assert_eq!(client.code(&format!("COPY t (name) FROM '{}'", node.import("picked").display())).await, "0A000");
 }
 
 #[tokio::test]

@@ -17,6 +17,8 @@ use object_store::aws::AmazonS3Builder;
 use crate::copy_files::{CREATE, TOTALS, parquet};
 use crate::node::{Client, Node};
 
+const PAGE: usize = 3;
+
 /// As much of S3 as a reader needs.
 #[derive(Default)]
 struct Bucket {
@@ -49,7 +51,13 @@ async fn list(State(bucket): State<Shared>, Query(query): Query<BTreeMap<String,
         let (modified, tag) = ("<LastModified>2026-01-01T00:00:00Z</LastModified>", tag(content));
         format!("<Contents><Key>{key}</Key><Size>{}</Size><ETag>{tag}</ETag>{modified}</Contents>", content.len())
     };
-    let objects: String = bucket.objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(object).collect();
+    // Each page begins with the last object of the one before.
+    let first = query.get("continuation-token").map_or(0, |token| token.parse().unwrap());
+    let found: Vec<_> = bucket.objects.iter().filter(|(key, _)| key.starts_with(prefix)).skip(first).collect();
+    let mut objects: String = found.iter().copied().take(PAGE).map(object).collect();
+    if found.len() > PAGE {
+        objects += &format!("<IsTruncated>true</IsTruncated><NextContinuationToken>{}</NextContinuationToken>", first + PAGE - 1);
+    }
     match bucket.spoilt_listing.filter(|_| !objects.is_empty()) {
         Some(spoil) => spoil(&objects).into_response(),
         None => format!("<ListBucketResult>{objects}</ListBucketResult>").into_response(),
@@ -169,8 +177,10 @@ async fn a_resumed_read_does_not_take_the_whole_object_for_its_rest() {
 }
 
 #[tokio::test]
-async fn a_listing_that_is_not_whole_fails_the_load() {
-    let (_node, mut client, bucket) = start(&[("t/a", b"a")], 0).await;
+async fn a_listing_gives_each_object_once_or_fails_the_load() {
+    let keys = ["t/a", "u/1", "u/2", "u/3", "u/4", "u/5", "u/6"];
+    let (_node, mut client, bucket) = start(&keys.map(|key| (key, key.as_bytes())), 0).await;
+    assert_eq!(lines(&mut client, "u/").await, keys[1..].join(" "));
     let listings: [fn(&str) -> String; 2] = [
         |objects| format!("<ListBucketResult><IsTruncated>true</IsTruncated>{objects}</ListBucketResult>"),
         |objects| format!("<Error>{objects}</Error>"),
