@@ -222,7 +222,11 @@ async fn no_file_is_left_out_in_silence() {
         ("a/*/", "a/_day=3/3.csv", None),
         ("a/4.csv#4", "a/4.csv#4", None),
         ("b/.*", "b/.1.csv.crc", None),
-        ("b", "b/1.csv b/old/2.csv", Some(r#"".1.csv.crc", "3.csv.gz", "_SCRATCH0.5/1.csv", "_SUCCESS", "_notes.txt""#)),
+        (
+            "b",
+            "b/1.csv b/old/2.csv",
+            Some(r#"".1.csv.crc", "3.csv.gz", "_SCRATCH0.5/1.csv", "_SUCCESS", "_notes.txt""#),
+        ),
     ] {
         client.run("TRUNCATE t").await;
         let notices = client.notices_of(&format!("COPY t FROM '{}'", node.import(path).display())).await;
@@ -241,7 +245,8 @@ async fn a_folder_gives_its_value_through_a_link() {
     client.run("CREATE TABLE t (name text, year int, month int)").await;
     write_named(&node, &["year=25/month=7/part"]);
     fs::create_dir(node.import("picked")).unwrap();
-    for (link, target) in [("month=3", "year=25/month=7"), ("current", "year=25"), ("picked/a", "year=25/month=7/part")] {
+    for (link, target) in [("month=3", "year=25/month=7"), ("current", "year=25"), ("picked/a", "year=25/month=7/part")]
+    {
         symlink(node.import(target), node.import(link)).unwrap();
     }
     let paths = [("month=3", 3), ("month=3/part", 3), ("month=3/./*", 3), ("current/month=7/", 7), ("picked", 7)];

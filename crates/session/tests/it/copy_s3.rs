@@ -56,7 +56,10 @@ async fn list(State(bucket): State<Shared>, Query(query): Query<BTreeMap<String,
     let found: Vec<_> = bucket.objects.iter().filter(|(key, _)| key.starts_with(prefix)).skip(first).collect();
     let mut objects: String = found.iter().copied().take(PAGE).map(object).collect();
     if found.len() > PAGE {
-        objects += &format!("<IsTruncated>true</IsTruncated><NextContinuationToken>{}</NextContinuationToken>", first + PAGE - 1);
+        objects += &format!(
+            "<IsTruncated>true</IsTruncated><NextContinuationToken>{}</NextContinuationToken>",
+            first + PAGE - 1
+        );
     }
     match bucket.spoilt_listing.filter(|_| !objects.is_empty()) {
         Some(spoil) => spoil(&objects).into_response(),
