@@ -23,6 +23,8 @@ pub enum Error {
     DiskFull(String),
     /// A disk failed, or gave bytes that make no sense. Another node may do better.
     Io(String),
+    /// A manifest has no intact copy, and there is no other node that could bring one.
+    Lost(String),
     /// The node's settings do not fit each other, its folder or its cluster, or a request makes no sense.
     Invalid(String),
     /// The caller's own error, from a task or a commit's decision, carried back unread.
@@ -37,6 +39,7 @@ impl fmt::Display for Error {
         | Error::TooLarge(reason)
         | Error::DiskFull(reason)
         | Error::Io(reason)
+        | Error::Lost(reason)
         | Error::Invalid(reason)
         | Error::Task { reason, .. }) = self;
         f.write_str(reason)

@@ -44,6 +44,8 @@ impl Code {
     pub const CANCELED: Code = Code(*b"57014");
     pub const IO: Code = Code(*b"58030");
     pub const UNDECLARED: Code = Code(*b"WI001");
+    /// A `PURGE` has done a part of its work, and is to be sent again.
+    pub const PURGED_IN_PART: Code = Code(*b"WI004");
     pub const UNREACHABLE: Code = Code(*b"WI002");
     pub const OVER_BUDGET: Code = Code(*b"WI003");
     /// An optimistic plan has given up, and its caller has a plainer one. No client sees it.
@@ -68,6 +70,15 @@ impl Code {
     /// a value that we lack, such as a numeric NaN, and for one that is too long.
     pub fn may_depend_on_rows(self) -> bool {
         self.is_about_data() || self == Code::UNSUPPORTED || self.0.starts_with(b"54")
+    }
+}
+
+impl Error {
+    /// Its message, as it may be stored. One about data is cut off before any value that it quotes, which may be erased later.
+    pub fn without_values(&self) -> &str {
+        let may_quote = self.code.is_about_data() || [Code::UNSUPPORTED, Code::INTERNAL].contains(&self.code);
+        let end = self.message.find(|c: char| may_quote && (c.is_ascii_digit() || "\"':(".contains(c)));
+        self.message[..end.unwrap_or(self.message.len())].trim_end()
     }
 }
 

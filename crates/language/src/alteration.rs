@@ -78,12 +78,31 @@ pub enum Alteration {
 #[derive(Clone, Debug)]
 pub struct Written(pub(crate) Arc<ast::Expr>);
 
-impl Written {
-    /// As the default of this column.
-    pub fn default_of(&self, column: &TableColumn) -> Result<Value> {
-        bind::column_default(&self.0, column)
+impl TableColumn {
+    /// Gives it a default, or none.
+    pub fn set_default(&mut self, written: Option<&Written>) -> Result<()> {
+        self.default = written.map_or(Ok(Value::Null), |written| bind::column_default(&written.0, self))?;
+        let unlimited = TableColumn::new(self.name.clone(), Type::Numeric);
+        let number = written.filter(|_| self.ty.is_integer() || self.ty.is_numeric());
+        self.unrounded_default = number.and_then(|number| bind::column_default(&number.0, &unlimited).ok());
+        Ok(())
     }
 
+    /// Takes over the default of the column whose place it takes.
+    pub fn inherit_default(&mut self, old: &TableColumn) -> Result<()> {
+        if old.default.is_null() {
+            return Ok(());
+        }
+        let (value, ty) = old.unrounded_default.as_ref().map_or((&old.default, old.ty), |it| (it, Type::Numeric));
+        let table = Table { name: String::new(), columns: vec![TableColumn::new(old.name.clone(), ty)] };
+        let column = Written::column(&Name { text: old.name.clone(), position: 1 });
+        self.default = column.assigned_to(self, &table)?.evaluate_row(&|_| value.clone())?;
+        self.unrounded_default.clone_from(&old.unrounded_default);
+        Ok(())
+    }
+}
+
+impl Written {
     /// As the value that a column is given, from the row of a table.
     pub fn assigned_to(&self, column: &TableColumn, table: &Table) -> Result<Expr> {
         bind::assigned_from_row(&self.0, column, table)

@@ -194,6 +194,10 @@ pub enum Transaction {
     Begin(Vec<TransactionMode>),
     Commit,
     Rollback,
+    /// `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN`: the next block begins at once, with the same modes.
+    Chain {
+        commit: bool,
+    },
     Savepoint(String),
     Release(String),
     RollbackTo(String),

@@ -20,6 +20,8 @@ pub struct TableColumn {
     pub max_chars: Option<u32>,
     pub not_null: bool,
     pub default: Value,
+    /// A number that is the default, with the digits that it was written with. Another type rounds it anew.
+    pub unrounded_default: Option<Value>,
 }
 
 impl Table {
@@ -71,7 +73,7 @@ impl Table {
 impl TableColumn {
     /// A column without a length, a constraint or a default.
     pub fn new(name: String, ty: Type) -> TableColumn {
-        TableColumn { name, ty, max_chars: None, not_null: false, default: Value::Null }
+        TableColumn { name, ty, max_chars: None, not_null: false, default: Value::Null, unrounded_default: None }
     }
 }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use statement::Call;
 use tables::{Entry, NewFiles};
 
+use crate::allowance::Allowance;
 use crate::loader::{Loader, Share};
 use crate::route::{Routed, Router, dealt_to};
 use crate::target::Target;
@@ -23,6 +24,9 @@ pub(crate) struct Load {
     pub target: Arc<Target>,
     pub distribution: Distribution,
     partition_by: Option<Expr>,
+    /// Only a temporary table has one, and only on its session's node.
+    #[serde(skip)]
+    allowance: Option<Allowance>,
 }
 
 impl Load {
@@ -33,6 +37,7 @@ impl Load {
             target: Arc::new(Target { table: table.table.clone(), positions }),
             distribution: table.relations[0].statistics.distribution.clone(),
             partition_by: table.version().and_then(|version| version.partition_by.clone()),
+            allowance: language::is_temporary(&table.table.name).then(|| Allowance::of(call)),
         })
     }
 
@@ -51,7 +56,7 @@ impl Load {
 
     /// Makes the table's files.
     pub fn writer(&self, loader: &Loader) -> FileWriter {
-        FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by.clone())
+        FileWriter::new(loader.dataflow.clone(), self.write, self.partition_by.clone()).within(self.allowance.clone())
     }
 
     /// Routes and stages rows, to be run as a job. `part` tells which of how many parts of a shared load they are.

@@ -10,34 +10,48 @@ use term_executor::Batch;
 
 use crate::compact;
 use crate::loader::Loader;
+use crate::turns::Turn;
 use crate::writer::{FileContent, FileWriter};
 
 /// Commits the call's transaction.
 pub async fn commit(call: &Call, loader: &Loader) -> Result<()> {
-    for name in call.transaction.commit(&Commit(call)).await? {
+    let commit = Commit { call, loader, turn: Default::default() };
+    let written = call.transaction.commit(&commit).await;
+    commit.turn.into_inner().end(loader);
+    for name in written? {
         compact::start(loader, &name);
     }
     Ok(())
 }
 
-struct Commit<'a>(&'a Call);
+struct Commit<'a> {
+    call: &'a Call,
+    loader: &'a Loader,
+    turn: tokio::sync::Mutex<Turn>,
+}
 
 #[async_trait]
 impl Committing for Commit<'_> {
     fn is_serializable(&self) -> bool {
-        self.0.settings.is_serializable()
+        self.call.settings.is_serializable()
     }
 
     fn is_autocommit(&self) -> bool {
-        self.0.is_autocommit
+        self.call.is_autocommit
+    }
+
+    async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
+        // Any attempt before has certainly failed.
+        self.call.interrupt.return_from_commit();
+        self.turn.lock().await.take(self.loader, write, names).await;
     }
 
     async fn check_rights(&self) -> Result<()> {
-        self.0.check_rights_again().await
+        self.call.check_rights_again().await
     }
 
     async fn cut(&self, write: WriteId, table: &Entry, Tail { file, skipped_rows }: Tail) -> Result<NewFiles> {
-        let dataflow = &self.0.dataflow;
+        let dataflow = &self.call.dataflow;
         let content = FileContent::read(dataflow, &file).await?;
         let types = table.relations[0].types.clone();
         let mut writer = FileWriter::new(dataflow.clone(), write, None);
@@ -50,7 +64,7 @@ impl Committing for Commit<'_> {
     }
 
     fn pass_point_of_no_return(&self) -> Result<()> {
-        self.0.interrupt.pass_point_of_no_return()
+        self.call.interrupt.pass_point_of_no_return()
     }
 }
 

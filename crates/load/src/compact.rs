@@ -67,8 +67,10 @@ async fn compact(loader: &Loader, name: &str) -> Result<()> {
     let mut merged = NewFiles::default();
     reports.into_iter().for_each(|(_, files)| merged.append(files));
 
+    let id = write.id();
     let overtaken = || Error::new(CONFLICT, "another write changed them first");
     let replace = async |names: Names| {
+        loader.loads.reservations.wait(id, &[name]).await;
         let is_alike = |now: &Found| {
             now.entry.version().is_some_and(|now| now.table == version.table && now.altered_in == version.altered_in)
         };

@@ -11,6 +11,7 @@ use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 
 use crate::generator::Generator;
+use crate::turns::Reservations;
 
 /// Loads that a node coordinates at once, and that wait to.
 const MAX_LOADS: usize = 8;
@@ -49,6 +50,7 @@ pub struct Loads {
     shares: AtomicUsize,
     /// The tables that this node is compacting, and whether each has been written to since that began.
     pub(crate) compacting: Mutex<HashMap<String, bool>>,
+    pub(crate) reservations: Reservations,
 }
 
 impl Loads {
@@ -61,6 +63,7 @@ impl Loads {
             buffer_bytes,
             shares: AtomicUsize::new(0),
             compacting: Mutex::default(),
+            reservations: Reservations::default(),
         }
     }
 }

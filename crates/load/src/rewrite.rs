@@ -14,7 +14,7 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Edit, Table};
 use statement::Call;
-use tables::{Entry, NewFiles, Relation};
+use tables::{Entry, File, NewFiles, Relation};
 
 use crate::append::{Load, append};
 use crate::loader::Loader;
@@ -64,6 +64,40 @@ pub async fn refill(call: &Call, loader: &Loader, old: &Entry, new: &Entry, valu
 /// Whether any row of a table meets a condition.
 pub async fn has_row(call: &Call, table: &Entry, condition: &Expr) -> Result<bool> {
     Ok(!count_by_file(call, table, condition).await?.is_empty())
+}
+
+/// The table's files, with bounds that are values of their rows. A file of version 0.2 may have, for a column with NULLs, a
+/// bound that is the value which a NULL replaced.
+pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<File>> {
+    let mut files = table.relations[0].files().to_vec();
+    let width = table.table.columns.len();
+    for position in 0..width {
+        let column = table.table.column(position);
+        let is_doubtful =
+            |file: &File| file.columns.get(position).is_some_and(|bounds| bounds.nullable && bounds.range.is_some());
+        if matches!(column.ty, Type::Text | Type::Bool) || !files.iter().any(is_doubtful) {
+            continue;
+        }
+        let file = Column { id: width as u32, ty: Type::Int8 };
+        let source = Source::Named(table.table.name.clone());
+        let rows = Plan::Scan { source, columns: vec![(position, column), (width, file)] };
+        let extreme =
+            |(fold, id)| Ok((Column { id: file.id + id, ..column }, Aggregate::new(fold, column.into(), false)?));
+        let extremes = [(Fold::Min, 1), (Fold::Max, 2)].into_iter().map(extreme).collect::<Result<_>>()?;
+        let plan = rows.aggregate(vec![file], extremes);
+        let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;
+        while let Some(batch) = batches.try_next().await? {
+            for row in 0..batch.rows {
+                let [Value::Int(file), min, max] = [0, 1, 2].map(|column| batch.columns[column].value(row)) else {
+                    unreachable!("a file's place is an integer, and never NULL")
+                };
+                if let Some(file) = Some(&mut files[file as usize]).filter(|file| is_doubtful(file)) {
+                    Arc::make_mut(&mut file.columns)[position].range = (!min.is_null()).then_some((min, max));
+                }
+            }
+        }
+    }
+    Ok(files)
 }
 
 /// By the place of each file that has any: how many of its rows meet the condition.

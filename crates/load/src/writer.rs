@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use algebra::Thresholds;
-use cluster::{Place, WriteId};
+use cluster::{Cluster, Place, WriteId};
 use dataflow::{Dataflow, Staging};
 use exact::{Code, Error, Expr, Result, Type, Value, Vector};
 use itertools::Itertools;
 use tables::{ColumnBounds, File, NewFiles, from_cluster};
 use term_executor::{Batch, Summary};
 
+use crate::allowance::Allowance;
 use crate::segment;
 
 /// Ten years of days. More is a sign of a column that was never meant for this.
@@ -24,13 +25,29 @@ pub(crate) struct FileWriter {
     described: Vec<(Value, Arc<[ColumnBounds]>, u64)>,
     summary: Summary,
     thresholds: Thresholds,
+    allowance: Option<Allowance>,
+    cluster: Cluster,
 }
 
 impl FileWriter {
     pub fn new(dataflow: Dataflow, write: WriteId, partition_by: Option<Expr>) -> FileWriter {
         let thresholds = dataflow.thresholds;
+        let cluster = dataflow.cluster.clone();
         let staging = Staging::new(dataflow, write);
-        FileWriter { staging, partition_by, described: vec![], summary: Summary::default(), thresholds }
+        FileWriter {
+            staging,
+            partition_by,
+            described: vec![],
+            summary: Summary::default(),
+            thresholds,
+            allowance: None,
+            cluster,
+        }
+    }
+
+    /// Has it refuse the files that go beyond this.
+    pub fn within(self, allowance: Option<Allowance>) -> FileWriter {
+        FileWriter { allowance, ..self }
     }
 
     /// Makes a file for each partition that the rows are in.
@@ -47,7 +64,11 @@ impl FileWriter {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.observe(batch));
         let decoded_bytes = batches.iter().map(Batch::size_bytes).sum::<usize>() as u64;
-        self.staging.push(place, &segment::encode(batches, self.thresholds)?, summary.rows).await?;
+        let content = segment::encode(batches, self.thresholds)?;
+        if let Some(allowance) = &self.allowance {
+            allowance.charge(&self.cluster, content.len() as u64).await?;
+        }
+        self.staging.push(place, &content, summary.rows).await?;
         self.described.push((partition, ColumnBounds::of(&summary), decoded_bytes));
         self.summary.merge(&summary);
         Ok(())

@@ -24,6 +24,8 @@ pub struct Account {
     /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
     is_committing: Mutex<bool>,
     stop_reason: OnceLock<Error>,
+    /// What is made of any reason to stop, once a part of the statement has taken effect.
+    reword: OnceLock<fn(Error) -> Error>,
     pub(crate) stopped: CancellationToken,
     deadline: Mutex<Option<Instant>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
@@ -42,6 +44,7 @@ impl Account {
             cpu_us: AtomicU64::new(0),
             is_committing: Mutex::default(),
             stop_reason: OnceLock::new(),
+            reword: OnceLock::new(),
             stopped: CancellationToken::new(),
             deadline: Mutex::default(),
             has_client_left: OnceLock::new(),
@@ -98,7 +101,8 @@ impl Account {
     pub fn stop(&self, reason: Error) {
         let is_committing = self.is_committing.lock();
         if !*is_committing {
-            self.stop_reason.get_or_init(|| reason);
+            self.stop_reason
+                .get_or_init(|| self.reword.get().into_iter().fold(reason, |reason, reword| reword(reason)));
             drop(is_committing);
             self.meter.stop();
             self.stopped.cancel();
@@ -116,6 +120,11 @@ impl Account {
     /// The write is known to have taken no effect, so the statement can be stopped again.
     pub fn abandon_commit(&self) {
         *self.is_committing.lock() = false;
+    }
+
+    /// A part of the statement has taken effect, so from now on the error of a stop has to say so.
+    pub fn reword_stops(&self, reword: fn(Error) -> Error) {
+        self.reword.get_or_init(|| reword);
     }
 
     /// What it has allocated on this node and is still held.

@@ -38,6 +38,8 @@ pub struct Access {
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) certificate_pem: Vec<u8>,
+    /// A secret that is the same on all nodes, since they share their credentials, and after a restart.
+    decoy_key: [u8; 32],
 }
 
 impl Tls {
@@ -52,7 +54,8 @@ impl Tls {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(Error::other)?;
-        Ok(Tls { acceptor: TlsAcceptor::from(Arc::new(config)), certificate_pem })
+        let decoy_key = blake3::derive_key("whatif: salts for users that do not exist", key_pem);
+        Ok(Tls { acceptor: TlsAcceptor::from(Arc::new(config)), certificate_pem, decoy_key })
     }
 }
 
@@ -63,11 +66,11 @@ impl Access {
         let is_loopback = listeners.iter().all(|address| address.ip().to_canonical().is_loopback());
         let first_password = first_password.map(Verifier::new);
         (is_loopback || tls.is_some()).then(|| Access {
+            decoy_key: tls.as_ref().map_or_else(rand::random, |tls| tls.decoy_key),
             tls,
             throttle: Throttle::default(),
             is_loopback,
             first_password,
-            decoy_key: rand::random(),
         })
     }
 

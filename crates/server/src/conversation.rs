@@ -19,7 +19,7 @@ use crate::pg_catalog::{self, Contents, Mention};
 use crate::quota::Reservation;
 use crate::server::Place;
 use crate::users::{self, Identity};
-use crate::{Server, activity};
+use crate::{Log, Server, activity};
 
 /// Tells whether a client has closed its socket. Once we have closed it too, the answer means nothing.
 #[derive(Clone, Copy)]
@@ -176,7 +176,7 @@ impl Conversation {
             let nulls = parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect();
             let query = self.catalog_query(statement, nulls).await?;
             let answer = self.server.pg_catalog.answer(query).await?;
-            Ok(Description { parameters, fields: Some(answer.rows.fields) })
+            Ok(Description { parameters, fields: Some(answer.rows.fields), ..Description::default() })
         })
         .await
     }
@@ -188,6 +188,7 @@ impl Conversation {
         arguments: &[Argument],
         notices: &Notices,
     ) -> Result<Outcome> {
+        Log::check_is_read()?;
         self.renew_rights().await?;
         self.check_may_go_on().await?;
         if let Command::User(change) = &statement.command {

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | a socket becomes a client | `server`, `lobby`, then `wire/startup` or `http/sign_in` |
 //! | passwords are kept and checked | `users`, `verifier`, `access`, `throttle` |
-//! | a statement is run and recorded | `conversation`, `audit` |
+//! | a statement is run and recorded | `conversation`, `audit`, `log` |
 //! | sessions are seen and stopped from any node | `backend`, `activity` |
 //! | tools learn what tables there are | `pg_catalog` |
 
@@ -20,6 +20,7 @@ mod conversation;
 mod http;
 mod limits;
 mod lobby;
+mod log;
 mod pg_catalog;
 mod quota;
 mod server;
@@ -30,5 +31,6 @@ mod wire;
 
 pub use access::{Access, Tls};
 pub use limits::CONNECTIONS_DEFAULT;
+pub use log::Log;
 pub use server::{Options, Server};
 pub use users::administrator;

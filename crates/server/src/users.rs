@@ -99,6 +99,11 @@ pub fn tag(action: UserAction) -> &'static str {
 /// Carries out `CREATE USER`, `ALTER USER` or `DROP USER`.
 pub async fn change(cluster: &Cluster, by: &Identity, change: &UserChange) -> Result<()> {
     permit(&by.user, change)?;
+    // A dropped user's name stays on what they made. That must not pass to whoever is given the name next.
+    let name = &change.name.text;
+    if change.action == UserAction::Create && name != ADMINISTRATOR && matches!(find(cluster, name).await, Ok(None)) {
+        session::reassign(cluster, name, ADMINISTRATOR).await?;
+    }
     scheduler::Account::current().begin_commit()?;
     let decide = |stored: Option<&Bytes>| decide(stored, by, change).map_err(to_cluster);
     cluster.update_value(&format!("{KEY_PREFIX}{}", change.name.text), decide).await.map_err(from_cluster)

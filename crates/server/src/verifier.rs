@@ -26,7 +26,11 @@ impl Verifier {
 
     /// From what follows `PASSWORD`. psql's `\password` sends a verifier there, so that the password never travels.
     pub fn from_statement(text: &str) -> Result<Verifier> {
-        let Some(fields) = text.strip_prefix("SCRAM-SHA-256$") else { return Ok(Verifier::new(text)) };
+        let Some(fields) = text.strip_prefix("SCRAM-SHA-256$") else {
+            // SASLprep leaves some characters out, such as soft hyphens.
+            let is_empty = || Error::new(Code::BAD_ARGUMENT, "the password has only characters that do not count");
+            return Some(Verifier::new(text)).filter(|verifier| !verifier.matches("")).ok_or_else(is_empty);
+        };
         let read = || {
             let [iterations, salt, stored_key, server_key] = fields.split([':', '$']).collect::<Vec<_>>()[..] else {
                 return None;

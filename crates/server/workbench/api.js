@@ -67,6 +67,9 @@ const RESERVED =
 export const quote = (name) =>
   /^[a-z_][a-z0-9_]*$/.test(name) && !RESERVED.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
 
+/** The name may have a schema before it. */
+export const quoteRelation = (name) => name.split(".").map(quote).join(".");
+
 export const isNumber = (type) => /^(numeric|smallint|integer|bigint)/.test(type);
 
 export const literal = (text, type) =>

@@ -1,5 +1,5 @@
 // One capture: its levers and SQL on the left, and what they come to on the right.
-import { quote, useSql } from "./api.js";
+import { quoteRelation, useSql } from "./api.js";
 import { compare } from "./comparison.js";
 import { Editor } from "./editor.js";
 import { Levers, classesOf, whatIf } from "./levers.js";
@@ -11,7 +11,7 @@ import { html, useEffect, useMemo, useState } from "./vendor/libraries.js";
 
 /** `link` is what the page's address holds: the scenario to start from, the levers' positions, and any typed SQL. */
 export function Bench({ name, link, onLink }) {
-  const capture = quote(name);
+  const capture = quoteRelation(name);
   const description = useSql(`DESCRIBE CAPTURE ${capture}`);
   const classes = useMemo(() => description.result && classesOf(description.result), [description.result]);
   const levered = classes && `${whatIf(classes, link.positions ?? {}, link.base)}SELECT * FROM ${capture}`;

@@ -1,18 +1,21 @@
 // Pairs a scenario's rows with the baseline's.
 import { isNumber, literal, quote } from "./api.js";
-import { sign, subtract, sum } from "./decimal.js";
+import { canonical, sign, subtract, sum } from "./decimal.js";
 
 /** The columns that name a row: all that are no numbers, and then as many numbers as it takes to tell rows apart. */
 function findKeys(columns, ...results) {
   const positions = columns.map((_, position) => position);
   const keys = positions.filter((position) => !isNumber(columns[position].type));
   const numbers = positions.filter((position) => !keys.includes(position));
-  const isUnique = ({ rows }) => new Set(rows.map((row) => nameOf(row, keys))).size === rows.length;
+  const isUnique = ({ rows }) => new Set(rows.map((row) => nameOf(columns, row, keys))).size === rows.length;
   while (numbers.length && !results.every(isUnique)) keys.push(numbers.shift());
   return { keys: keys.sort((a, b) => a - b), measures: numbers };
 }
 
-const nameOf = (row, keys) => JSON.stringify(keys.map((key) => row[key]));
+/** 2.5 and 2.50 are one key. */
+const keyOf = (columns, row, key) => (isNumber(columns[key].type) ? canonical(row[key]) : row[key]);
+
+const nameOf = (columns, row, keys) => JSON.stringify(keys.map((key) => keyOf(columns, row, key)));
 
 /** Null if the two cannot be compared: their columns differ, or none is left to measure by. */
 export function compare(baseline, scenario) {
@@ -23,7 +26,7 @@ export function compare(baseline, scenario) {
   const pairs = new Map();
   for (const [side, { rows }] of Object.entries({ before: baseline, after: scenario })) {
     for (const row of rows) {
-      const name = nameOf(row, keys);
+      const name = nameOf(columns, row, keys);
       pairs.set(name, { ...pairs.get(name), row, [side]: row });
     }
   }
@@ -50,7 +53,7 @@ export const order = (type) => (a, b) =>
 
 /** `[value, pairs]` for each value of a key, in order. */
 export function groups({ columns }, pairs, key) {
-  const found = Map.groupBy(pairs, (pair) => pair.row[key]);
+  const found = Map.groupBy(pairs, (pair) => keyOf(columns, pair.row, key));
   return [...found].sort(([a], [b]) => order(columns[key].type)(a, b));
 }
 

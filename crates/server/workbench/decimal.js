@@ -27,7 +27,14 @@ export function add(a, b, sign = 1n) {
 
 export const subtract = (a, b) => add(a, b, -1n);
 
-export const sum = (texts) => texts.reduce((total, text) => add(total, text), "0");
+/** As in SQL, it is null if there are values and all of them are. */
+export const sum = (texts) =>
+  texts.includes(null) && texts.every((text) => (text ?? null) === null)
+    ? null
+    : texts.reduce((total, text) => add(total, text), "0");
+
+/** The same for all texts of one number. */
+export const canonical = (text) => (text?.includes(".") ? text.replace(/\.?0*$/, "") : text);
 
 export function sign(text) {
   const { digits } = parse(text ?? "0");
@@ -41,17 +48,20 @@ function quotient(dividend, divisor) {
 }
 
 export function round(text, places) {
+  if (text === null) return null;
   const { digits, scale } = parse(text);
   return scale <= places ? text : fromDigits(quotient(digits, 10n ** BigInt(scale - places)), places);
 }
 
-/** To two places, or null if the whole is zero. */
+/** To two places, with the sign of the part, or null if the whole is zero. */
 export function percent(part, whole) {
   const scale = Math.max(scaleOf(part), scaleOf(whole));
-  return sign(whole) ? fromDigits(quotient(toDigits(part, scale) * 10000n, toDigits(whole, scale)), 2) : null;
+  const size = toDigits(whole, scale) * BigInt(sign(whole));
+  return size ? fromDigits(quotient(toDigits(part, scale) * 10000n, size), 2) : null;
 }
 
 export function grouped(text) {
+  if (text === null) return "null";
   const [whole, places] = text.split(".");
   return whole.replace(/\B(?=(\d{3})+$)/g, ",").replace("-", "−") + (places ? `.${places}` : "");
 }

@@ -1,7 +1,7 @@
 // Controls made from a capture's declared classes, and the statements that their positions stand for.
 //
 // The positions are one object: for each class's text, `{ to, percent, where, isOn }`, the first three by column.
-import { isNumber, literal, quote, records } from "./api.js";
+import { isNumber, literal, quote, quoteRelation, records } from "./api.js";
 import { fromDigits, grouped, scaleOf, signed, toDigits } from "./decimal.js";
 import { html } from "./vendor/libraries.js";
 
@@ -37,13 +37,13 @@ function statement(line, { to = {}, percent = {}, where = {}, isOn } = {}) {
     const change = Math.trunc(Number(percent[name]));
     return change ? `${quote(name)} = ${quote(name)} * ${fromDigits(BigInt(100 + change), 2)}` : [];
   });
-  if (line.action === "delete") return isOn && `DELETE FROM ${quote(line.table)}${filter}`;
+  if (line.action === "delete") return isOn && `DELETE FROM ${quoteRelation(line.table)}${filter}`;
   if (!assignments.length) return null;
   if (line.action === "set") return `SET $${line.set[0].name} = ${literal(to[line.set[0].name], line.set[0].type)}`;
-  if (line.action === "update") return `UPDATE ${quote(line.table)} SET ${assignments.join(", ")}${filter}`;
+  if (line.action === "update") return `UPDATE ${quoteRelation(line.table)} SET ${assignments.join(", ")}${filter}`;
   const given = line.set.filter(({ name }) => isChosen(to[name]));
   const values = given.map(({ name, type }) => literal(to[name], type));
-  return `INSERT INTO ${quote(line.table)} (${given.map(({ name }) => quote(name)).join(", ")})\n    VALUES (${values.join(", ")})`;
+  return `INSERT INTO ${quoteRelation(line.table)} (${given.map(({ name }) => quote(name)).join(", ")})\n    VALUES (${values.join(", ")})`;
 }
 
 /** `WHAT IF (…)`, on top of the named scenario `base`; or nothing for the baseline. */

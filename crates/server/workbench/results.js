@@ -3,7 +3,7 @@ import { Charts } from "./chart.js";
 import { csv, flatten, status, totals } from "./comparison.js";
 import { grouped, percent, round, sign, signed } from "./decimal.js";
 import { Switch, Tile } from "./parts.js";
-import { Grid, Rows, fitsGrid } from "./tables.js";
+import { Grid, Rows, fitsGrid, showsChange } from "./tables.js";
 import { html, useState } from "./vendor/libraries.js";
 
 function Export({ name, result }) {
@@ -38,12 +38,13 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
     measures.find((m) => columns[m].type === "numeric") ?? measures[0],
   );
   const [across, setAcross] = choice("across", keys, keys.at(-1));
+  const down = keys.find((key) => key !== across);
   const views = fitsGrid(comparison, across) ? ["Grid", "Rows"] : ["Rows"];
   const [view, setView] = choice("view", views, views[0]);
   const named = (positions) => positions.map((position) => [position, columns[position].name]);
 
   const { before, after, difference } = totals(pairs, measure);
-  const share = percent(difference, before);
+  const share = percent(difference, before ?? "0");
   const count = (kind) => pairs.filter((pair) => status(pair) === kind).length;
   const rows = (less) => `sum of ${columns[measure].name} over ${pairs.length - count(less)} rows`;
   return html`<div class="tiles">
@@ -67,7 +68,7 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
     <section class="card">
       <header>
         <h2>
-          ${view === "Rows" ? "Row by row" : `${sign(difference) ? "Change in" : "Values of"} ${columns[measure].name}`}
+          ${view === "Rows" ? "Row by row" : `${showsChange(comparison, measure, down, across) ? "Change in" : "Values of"} ${columns[measure].name}`}
         </h2>
         <${Switch} options=${views.map((own) => [own, own])} value=${view} onChange=${setView} />
         <${Export} name=${name} result=${() => flatten(comparison)} />
@@ -80,7 +81,7 @@ export function Compared({ name, comparison, elapsedMs, onAsk }) {
               measure=${measure}
               across=${across}
               onAsk=${onAsk}
-              down=${keys.find((key) => key !== across)}
+              down=${down}
             />`
       }
     </section>`;

@@ -68,6 +68,12 @@ export const Rows = ({ result: { columns, rows } }) =>
 export const fitsGrid = (comparison, across) =>
   comparison.keys.length > 1 && new Set(comparison.pairs.map(({ row }) => row[across])).size <= GRID_COLUMNS_MAX;
 
+/** Whether any cell of the grid has a difference, so that all show theirs. */
+export const showsChange = (comparison, measure, down, across) =>
+  groups(comparison, comparison.pairs, down)
+    .flatMap(([, pairs]) => groups(comparison, pairs, across))
+    .some(([, pairs]) => sign(totals(pairs, measure).difference));
+
 /** Shows the differences, or the values for as long as nothing differs. Without `onAsk`, empty cells are no buttons. */
 export function Grid({ comparison, measure, down, across, onAsk }) {
   const ask = useRef();
@@ -83,9 +89,10 @@ export function Grid({ comparison, measure, down, across, onAsk }) {
     }));
     return { value, cells };
   });
+  const least = showsChange(comparison, measure, down, across) ? Number.MIN_VALUE : 0;
   const largest = lines
     .flatMap(({ cells }) => cells)
-    .reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), 0);
+    .reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), least);
   const canAsk = Boolean(onAsk);
   const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest, canAsk })) }));
   const texts = (position) => lines.map(({ cells }) => gridText(cells[position], largest));

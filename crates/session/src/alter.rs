@@ -4,7 +4,7 @@
 //! once for all of them, and every `USING` reads the row as it was before the statement.
 
 use algebra::Distribution;
-use exact::{Code, Column, Error, Expr, Function, Result, Value};
+use exact::{Code, Column, Error, Expr, Function, Result};
 use language::{AlterTable, Alteration, Name, Table, TableColumn, Written};
 use load::Loader;
 use statement::Call;
@@ -94,7 +94,7 @@ impl Shape<'_> {
 
     fn apply(&mut self, call: &Call, alteration: &Alteration) -> Result<()> {
         match alteration {
-            Alteration::SetDefault { column, .. } => column_mut(&mut self.table, column)?.default = Value::Null,
+            Alteration::SetDefault { column, .. } => column_mut(&mut self.table, column)?.set_default(None)?,
             Alteration::SetNotNull { column, .. } => column_mut(&mut self.table, column)?.not_null = false,
             Alteration::DropColumn { column, if_exists: true } if !has(&self.table, &column.text) => {
                 call.notice(format!("column \"{}\" does not exist, skipping", column.text));
@@ -137,9 +137,7 @@ impl Shape<'_> {
         }
         let before = &self.table.columns[position];
         let mut new = TableColumn { not_null: before.not_null, ..to.clone() };
-        if !before.default.is_null() {
-            new.default = Written::column(column).assigned_to(&new, old)?.evaluate_row(&|_| before.default.clone())?;
-        }
+        new.inherit_default(before)?;
         self.values[position] = using.unwrap_or(&Written::column(column)).assigned_to(&new, old)?;
         self.table.columns[position] = new;
         self.retyped.push(old_position);
@@ -209,10 +207,7 @@ async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Ent
         }
         Alteration::RenameColumn { to, .. } if has(&table, &to.text) => return Err(existing_column(&to.text, &table)),
         Alteration::RenameColumn { column, to } => column_mut(&mut table, column)?.name.clone_from(&to.text),
-        Alteration::SetDefault { column, default } => {
-            let column = column_mut(&mut table, column)?;
-            column.default = default.as_ref().map_or(Ok(Value::Null), |default| default.default_of(column))?;
-        }
+        Alteration::SetDefault { column, default } => column_mut(&mut table, column)?.set_default(default.as_ref())?,
         Alteration::SetNotNull { column, not_null } => {
             let is_null = Expr::call(Function::IsNull, vec![table.column(table.position(column)?).into()])?;
             if *not_null && load::has_row(call, &entry, &is_null).await? {

@@ -1,7 +1,8 @@
 //! One node's engine.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use cluster::Cluster;
 use dataflow::{Dataflow, Node, Requests};
@@ -10,7 +11,7 @@ use language::Table;
 use load::{Generator, Loader, Loads, Origins};
 use object_store::aws::AmazonS3Builder;
 use statement::{Reruns, Settings, User};
-use tables::Kind;
+use tables::{Kind, Temporary, TemporaryBytes};
 
 use crate::session::Session;
 
@@ -68,6 +69,8 @@ pub struct Engine {
     dataflow: Dataflow,
     loads: Arc<Loads>,
     reruns: Arc<Reruns>,
+    /// By user.
+    temporary_bytes: Arc<Mutex<HashMap<String, TemporaryBytes>>>,
 }
 
 impl Engine {
@@ -87,7 +90,7 @@ impl Engine {
         let mut requests = Requests::default();
         Loader { dataflow: dataflow.clone(), loads: loads.clone() }.serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
-        Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads })
+        Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, temporary_bytes: Arc::default() })
     }
 
     /// This node's part in the cluster.
@@ -97,6 +100,8 @@ impl Engine {
 
     /// A new conversation with a user who has signed in.
     pub fn session(&self, user: User) -> Session {
-        Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user)
+        let mut by_user = self.temporary_bytes.lock().expect("nothing panics while it is locked");
+        let temporary = Temporary::new(by_user.entry(user.name.clone()).or_default().clone());
+        Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user, temporary)
     }
 }

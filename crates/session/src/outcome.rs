@@ -1,5 +1,7 @@
 //! What a statement gives back.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use exact::{Result, Type};
 use futures::stream::BoxStream;
@@ -29,6 +31,8 @@ pub struct CopyOut {
 #[derive(Clone, Debug, Default)]
 pub struct Description {
     pub parameters: Vec<Type>,
+    /// The places of those that are arrays, each with the type of its members.
+    pub arrays: BTreeMap<usize, Type>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }

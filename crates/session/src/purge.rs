@@ -20,11 +20,13 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
     let mut purged = vec![];
     for name in names {
         let table = &scope.get(Kind::Table, name)?.entry;
-        let next = table.purged(split_keys_with_rows(call, table).await?);
+        let tight = table.compacted(load::files_with_tight_bounds(call, table).await?);
+        let next = tight.purged(split_keys_with_rows(call, table).await?);
         purged.extend(next.version().map(|version| (version.table, version.number)));
         call.transaction.put(next, vec![]);
     }
     load::commit(call, loader).await?;
+    call.interrupt.reword_stops(|reason| not_refreshed("each capture", reason));
     call.interrupt.return_from_commit();
 
     let now = || Transaction::new(call.dataflow.cluster.clone(), &call.user.name, Arc::default());
@@ -36,9 +38,11 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
             call.notice(format!("refreshing capture \"{name}\""));
             let refreshed = refresh(&Call { transaction: Arc::new(now()), ..call.clone() }, name).await;
             call.interrupt.return_from_commit();
-            match refreshed.map_err(|error| not_refreshed(&format!("capture \"{name}\""), error)) {
-                Err(error) if error.code == Code::CANCELED => return Err(error),
-                refreshed => first_failure = first_failure.or(refreshed.err()),
+            call.transaction.note_named(name);
+            match refreshed {
+                Err(stopped) if stopped.code == Code::PURGED_IN_PART => return Err(stopped),
+                Err(error) => _ = first_failure.get_or_insert(not_refreshed(&format!("capture \"{name}\""), error)),
+                Ok(()) => {}
             }
         }
     }
@@ -70,6 +74,8 @@ async fn refresh(call: &Call, capture: &str) -> Result<()> {
 }
 
 fn not_refreshed(what: &str, error: Error) -> Error {
-    Error::new(error.code, format!("{what} may still hold deleted rows: {}", error.message))
-        .with_hint("The table's older versions are gone. Mend or drop the capture, and purge again.")
+    let message = format!("{what} may still hold deleted rows: {} ({})", error.message, error.code.as_str());
+    Error::new(Code::PURGED_IN_PART, message).with_hint(
+        "The table's older versions are gone. Mend or drop the captures that whatif.captures has as unpurged, and purge again.",
+    )
 }

@@ -90,6 +90,9 @@ impl Resolver<'_> {
             resolved.write_out_views(self.transaction).await?;
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
         }
+        if let Some(path) = &path {
+            path.check_nothing_hidden(self.transaction).await?;
+        }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),
             Some(view) => Err(Error::new(Code::new(b"42809"), format!("\"{view}\" is a view"))

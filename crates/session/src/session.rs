@@ -46,7 +46,13 @@ pub struct Moment {
 }
 
 impl Session {
-    pub(crate) fn new(dataflow: Dataflow, loads: Arc<Loads>, reruns: Arc<Reruns>, user: User) -> Session {
+    pub(crate) fn new(
+        dataflow: Dataflow,
+        loads: Arc<Loads>,
+        reruns: Arc<Reruns>,
+        user: User,
+        temporary: Temporary,
+    ) -> Session {
         Session {
             dataflow,
             loads,
@@ -57,7 +63,7 @@ impl Session {
             named: Named::default(),
             has_committed: false,
             state: State::default(),
-            temporary: Arc::default(),
+            temporary: Arc::new(temporary),
             canceller: Canceller::default(),
         }
     }
@@ -170,7 +176,7 @@ impl Session {
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
         let settings = self.statement_settings();
         if let Command::Show(name) = &statement.command {
-            return Ok(Description { parameters: vec![], fields: Some(self.show(name.as_deref())?.fields) });
+            return Ok(Description { fields: Some(self.show(name.as_deref())?.fields), ..Description::default() });
         }
         let resolver = Resolver {
             cluster: &self.dataflow().cluster,
@@ -201,10 +207,8 @@ impl Session {
             notices("this has no effect outside a transaction block".into());
         }
         let tag = match &statement.command {
-            Command::Transaction(Control::Commit) if self.state.has_changes() => {
-                self.commit().await.map(|()| "COMMIT")?
-            }
-            Command::Transaction(control) => self.state.control(control, notices)?,
+            Command::Transaction(Control::Chain { commit }) => self.chain(*commit, notices).await?,
+            Command::Transaction(control) => self.control(control, notices).await?,
             Command::Set { name, value, local } => self.state.set(name, value.as_deref(), *local).map(|()| "SET")?,
             Command::SetTransaction { modes, for_session } => {
                 self.state.set_modes(modes, *for_session).map(|()| "SET")?
@@ -250,6 +254,24 @@ impl Session {
             }
         };
         Ok(Outcome::Done(tag.into()))
+    }
+
+    /// Gives the command tag, as does the next.
+    async fn control(&mut self, control: &Control, notices: &Notices) -> Result<&'static str> {
+        if *control == Control::Commit && self.state.has_changes() {
+            return self.commit().await.map(|()| "COMMIT");
+        }
+        self.state.control(control, notices)
+    }
+
+    async fn chain(&mut self, commit: bool, notices: &Notices) -> Result<&'static str> {
+        if self.block_status() == BlockStatus::Idle || self.state.is_implicit() {
+            return Err(Error::new(Code::new(b"25P01"), "AND CHAIN can only be used in transaction blocks"));
+        }
+        let ended = self.state.settings().clone();
+        let tag = self.control(&if commit { Control::Commit } else { Control::Rollback }, notices).await?;
+        self.state.chain(&ended);
+        Ok(tag)
     }
 
     /// Runs a statement, and commits it unless it is part of a block.
@@ -375,7 +397,10 @@ impl Session {
 
     /// Whether the transaction allows the command now. The server asks too, for those that it runs itself.
     pub fn admit(&self, command: &Command) -> Result<()> {
-        if let Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_)) = command {
+        if let Command::Transaction(
+            Control::Commit | Control::Rollback | Control::RollbackTo(_) | Control::Chain { .. },
+        ) = command
+        {
             return Ok(());
         }
         self.check_not_failed()?;

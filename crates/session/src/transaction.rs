@@ -188,6 +188,12 @@ impl State {
         Arc::make_mut(&mut self.current.now).take_modes_of(&before);
     }
 
+    /// Opens a block with the modes of the one that has just ended.
+    pub fn chain(&mut self, ended: &Settings) {
+        self.begin();
+        Arc::make_mut(&mut self.current.now).take_modes_of(ended);
+    }
+
     fn mark(&mut self, name: Option<String>) {
         let changes = self.transaction.get().map(|transaction| transaction.savepoint()).unwrap_or_default();
         self.clock += 1;
@@ -210,6 +216,7 @@ impl State {
             Control::Commit if self.failed => return self.control(&Control::Rollback, notices),
             Control::Commit => self.end(),
             Control::Rollback => self.roll_back(),
+            Control::Chain { .. } => unreachable!("the session ends one block, and has the next chained"),
             _ if idle || self.is_implicit => {
                 return Err(Error::new(Code::new(b"25P01"), "savepoints can only be used in transaction blocks"));
             }
@@ -222,7 +229,7 @@ impl State {
         }
         Ok(match control {
             Control::Begin(_) => "BEGIN",
-            Control::Commit => "COMMIT",
+            Control::Commit | Control::Chain { .. } => "COMMIT",
             Control::Rollback | Control::RollbackTo(_) => "ROLLBACK",
             Control::Savepoint(_) => "SAVEPOINT",
             Control::Release(_) => "RELEASE",

@@ -25,6 +25,7 @@ const CAPTURES: Columns = &[
     ("definition", Type::Text),
     ("captured_at", Type::Timestamp),
     ("stale", Type::Bool),
+    ("unpurged", Type::Bool),
 ];
 const RERUNS: Columns = &[
     ("capture", Type::Text),
@@ -110,6 +111,7 @@ impl Views<'_> {
                 text(&origin.definition),
                 origin.captured_at.clone(),
                 Value::Bool(now.is_stale(origin).await?),
+                Value::Bool(now.is_unpurged(origin).await?),
             ]);
             rows.push(row);
         }

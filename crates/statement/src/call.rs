@@ -110,6 +110,11 @@ impl Interrupt {
         self.0.abandon_commit();
     }
 
+    /// As [`Account::reword_stops`].
+    pub fn reword_stops(&self, reword: fn(Error) -> Error) {
+        self.0.reword_stops(reword);
+    }
+
     /// The work's outcome, or the reason why the statement was stopped first.
     pub fn guard<T, F: Future<Output = Result<T>>>(&self, work: F) -> impl Future<Output = Result<T>> + use<T, F> {
         self.0.govern(work)

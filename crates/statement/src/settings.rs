@@ -108,6 +108,11 @@ impl Quotas {
         Ok(())
     }
 
+    /// The quota of space.
+    pub fn bytes(&self) -> Option<u64> {
+        amount(self.0.get("capture_budget")?, SIZE_UNITS)
+    }
+
     /// The quota, if there is one and the value is above it.
     fn exceeded_by(&self, name: &str, value: &str) -> Option<&str> {
         let quota = self.0.get(name)?;

@@ -39,6 +39,9 @@ pub trait Committing: Sync {
     /// Whether the transaction is one statement, which its client cannot have based on the snapshot.
     fn is_autocommit(&self) -> bool;
 
+    /// Called first in each attempt to commit to these names. It may wait for others' turns.
+    async fn begin_attempt(&self, write: WriteId, names: &[&str]);
+
     /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
     async fn check_rights(&self) -> Result<()>;
 
@@ -95,6 +98,7 @@ struct Merge<'a> {
 
 impl Merge<'_> {
     async fn decide(mut self, read: &BTreeSet<String>) -> Result<Decision> {
+        self.statement.begin_attempt(self.write, &Vec::from_iter(self.changes.keys().map(String::as_str))).await;
         for name in read {
             self.check_unchanged(name).await?;
             self.decision.changes.insert(name.clone(), Change::Keep);
@@ -151,14 +155,13 @@ impl Merge<'_> {
 
     /// Fails unless the name stands for what it stood for. If that is a table, gives it as it was and as it is.
     async fn claim(&self, name: &str) -> Result<Option<(Found, Found)>> {
-        let base = self.base.get(name).await.map_err(from_cluster)?;
-        let now = self.now.get(name).await.map_err(from_cluster)?;
-        let is_same = base.as_ref().map(|base| base.id()) == now.as_ref().map(|now| now.id());
         // What cannot be read is no table that we could have written to, but it can be dropped.
-        let table = |snapshot| Found::new(snapshot).ok().filter(|found| found.entry.kind() == Kind::Table);
-        match (base.and_then(table), now.and_then(table)) {
+        let base = Found::readable_among(self.base, name).await?;
+        let now = Found::readable_among(self.now, name).await?;
+        let is_table = |found: &Found| found.entry.kind() == Kind::Table;
+        match (base.filter(is_table), now.filter(is_table)) {
             (Some(base), Some(now)) if table_id(&base.entry) == table_id(&now.entry) => Ok(Some((base, now))),
-            _ if is_same => Ok(None),
+            _ if self.base.agrees_on(name, self.now) => Ok(None),
             _ => Err(conflict(name, "created, replaced or dropped")),
         }
     }

@@ -13,7 +13,6 @@ use language::Kind;
 
 use crate::commit::conflict;
 use crate::entry::{Entry, Found};
-use crate::errors::UNREADABLE;
 use crate::pins::is_pin;
 use crate::schemas::schema_entry;
 use crate::transaction::Changes;
@@ -61,7 +60,7 @@ impl Dependencies<'_> {
 
     async fn may_strand_dependents(&self, name: &str, ours: Option<&Entry>) -> Result<bool> {
         let Some(ours) = ours.filter(|ours| ours.kind() == Kind::Table) else { return Ok(self.base.contains(name)) };
-        Ok(readable(self.base, name).await?.is_some_and(|base| !is_alike(&base.entry, ours)))
+        Ok(Found::readable_among(self.base, name).await?.is_some_and(|base| !is_alike(&base.entry, ours)))
     }
 
     async fn check_no_new_dependent(&self, name: &str) -> Result<()> {
@@ -70,7 +69,7 @@ impl Dependencies<'_> {
         for other in news.into_iter().filter(|other| !self.changes.contains_key(*other)) {
             let is_dependent = match name.ends_with('.') {
                 true => other.starts_with(name),
-                false => readable(self.now, other).await?.is_some_and(|found| found.entry.reads(name)),
+                false => Found::readable_among(self.now, other).await?.is_some_and(|found| found.entry.reads(name)),
             };
             if is_dependent {
                 return Err(conflict(other, &format!("made to depend on \"{}\"", name.trim_end_matches('.'))));
@@ -92,7 +91,9 @@ pub(crate) async fn room_for(new: &Entry, now: &Names, is_ours: impl Fn(&str) ->
     let has_room = match new.kind() {
         _ if is_ours(&other) => return Ok(None),
         Kind::Scenario => !now.contains(&other),
-        Kind::Schema => readable(now, &other).await?.is_none_or(|found| found.entry.kind() != Kind::Scenario),
+        Kind::Schema => {
+            Found::readable_among(now, &other).await?.is_none_or(|found| found.entry.kind() != Kind::Scenario)
+        }
         _ => now.contains(&other),
     };
     if has_room { Ok(Some(other)) } else { Err(conflict(other.trim_end_matches('.'), "created or dropped")) }
@@ -100,8 +101,4 @@ pub(crate) async fn room_for(new: &Entry, now: &Names, is_ours: impl Fn(&str) ->
 
 fn is_alike(one: &Entry, other: &Entry) -> bool {
     one.kind() == other.kind() && structure(one) == structure(other)
-}
-
-async fn readable(names: &Names, name: &str) -> Result<Option<Found>> {
-    Found::among(names, name).await.or_else(|error| if error.code == UNREADABLE { Ok(None) } else { Err(error) })
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use cluster::{Change, Cluster, Names, Snapshot, Write};
 use exact::{Code, Error, Result};
+use futures::future::join_all;
 use language::{Kind, Name, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::encoded::Encoded;
-use crate::errors::{decode, encode, from_cluster};
+use crate::errors::{UNREADABLE, decode, encode, from_cluster};
 use crate::records::{Origin, Version, View};
 use crate::relation::Relation;
 
@@ -168,16 +169,30 @@ impl Found {
         names.get(name).await.map_err(from_cluster)?.map(Found::new).transpose()
     }
 
+    /// The same, but what is [`unreadable`] counts as absent.
+    pub(crate) async fn readable_among(names: &Names, name: &str) -> Result<Option<Found>> {
+        Found::among(names, name).await.or_else(|error| if error.code == UNREADABLE { Ok(None) } else { Err(error) })
+    }
+
     /// Whether both are the same committed manifest.
     pub fn is(&self, other: &Found) -> bool {
         self.snapshot.as_ref().zip(other.snapshot.as_ref()).is_some_and(|(ours, theirs)| ours.id() == theirs.id())
     }
 }
 
-/// The names whose entries this program does not understand, and why.
+/// The names whose entries are lost, or which this program does not understand, and why.
 pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
-    let snapshots = cluster.list().await.map_err(from_cluster)?;
-    Ok(snapshots.into_iter().filter_map(|(name, snapshot)| Some((name, Entry::of(&snapshot).err()?))).collect())
+    let names = &cluster.names(|_| false).await.map_err(from_cluster)?;
+    let mut unreadable = vec![];
+    for (name, found) in
+        join_all(names.starting_with("").map(async |name| (name, Found::among(names, name).await))).await
+    {
+        match found {
+            Err(error) if error.code == UNREADABLE => unreadable.push((name.to_owned(), error)),
+            found => _ = found?,
+        }
+    }
+    Ok(unreadable)
 }
 
 /// Registers a write with the cluster. It fails if it is dropped.

@@ -20,6 +20,8 @@ pub fn from_cluster(error: cluster::Error) -> Error {
         TooLarge(reason) => Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps."),
         DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
         Io(reason) => Error::new(Code::IO, reason),
+        Lost(reason) => Error::new(UNREADABLE, format!("a record cannot be read: {reason}"))
+            .with_hint("whatif.unreadable lists it. Restore the data folder, or have an administrator drop it."),
         Invalid(reason) => Error::internal(reason),
         Task { reason, detail } => decode(&detail).unwrap_or_else(|_| Error::internal(reason)),
     }

@@ -74,9 +74,21 @@ impl Transaction {
         let names = &self.snapshot().await?;
         let mut versions = vec![];
         for pin in pins_of_table(names, table) {
-            versions.extend(Found::among(names, &pin).await?);
+            versions.extend(Found::readable_among(names, &pin).await?);
         }
         Ok(versions)
+    }
+
+    /// Whether one of a capture's tables has been purged since it was made, so that it may hold rows that were to be erased.
+    pub async fn is_unpurged(&self, origin: &Origin) -> Result<bool> {
+        let names = self.snapshot().await?;
+        for table in &origin.tables {
+            let now = find_table(&names, &table.name, table.id).await?;
+            if now.is_some_and(|now| now.entry.table_version().purged_in > table.number) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether one of a capture's tables has changed since it was made.
@@ -134,8 +146,7 @@ pub async fn publish(
 async fn find_table(names: &Names, likely_name: &str, id: TableId) -> Result<Option<Found>> {
     let others: Vec<_> = names.starting_with("").filter(|name| !is_pin(name)).collect();
     for name in [likely_name].into_iter().chain(others) {
-        let snapshot = names.get(name).await.map_err(from_cluster)?;
-        let found = snapshot.and_then(|snapshot| Found::new(snapshot).ok());
+        let found = Found::readable_among(names, name).await?;
         if let Some(found) = found.filter(|found| found.entry.version().is_some_and(|version| version.table == id)) {
             return Ok(Some(found));
         }

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use cluster::Names;
 use exact::{Code, Error, Result};
 use language::{Kind, Mention, Name, Role, TEMPORARY_SCHEMA, Table, in_schema, is_temporary};
+use parking_lot::Mutex;
 
-use crate::entry::{Body, Entry, unknown};
+use crate::entry::{Body, Entry, Found, unknown};
 use crate::errors::from_cluster;
 use crate::transaction::Transaction;
 
@@ -74,7 +75,7 @@ impl Transaction {
                 self.foreseen.lock().insert(names).clone()
             }
         };
-        let path = SearchPath { schemas: vec![], committed, own };
+        let path = SearchPath { schemas: vec![], committed, own, hidden: Mutex::default() };
         schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));
         Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
     }
@@ -94,6 +95,8 @@ pub struct SearchPath {
     committed: Names,
     /// Whether each name stands for anything, where the session knows better.
     own: BTreeMap<String, bool>,
+    /// Each name that a bare one was found to stand for, and the next that it would have stood for otherwise.
+    hidden: Mutex<BTreeMap<String, String>>,
 }
 
 impl SearchPath {
@@ -117,10 +120,28 @@ impl SearchPath {
         Ok((whole != mention.name).then_some(whole))
     }
 
+    /// Fails if a bare name has found what a third user made, in front of another's relation. Any analyst can make a capture
+    /// or a scenario in `public`, and must not decide by that what others' statements read.
+    pub async fn check_nothing_hidden(&self, transaction: &Transaction) -> Result<()> {
+        let pairs = std::mem::take(&mut *self.hidden.lock());
+        for (front, behind) in pairs.into_iter().filter(|(front, _)| !self.own.contains_key(front)) {
+            let Some(Found { entry, .. }) = Found::readable_among(&self.committed, &front).await? else { continue };
+            let hidden = Found::readable_among(&self.committed, &behind).await?;
+            let is_trusted = entry.owner == transaction.user || hidden.is_some_and(|it| it.entry.owner == entry.owner);
+            if matches!(entry.kind(), Kind::Capture | Kind::Scenario) && !is_trusted {
+                let message = format!("{}'s {} \"{front}\" hides \"{behind}\"", entry.owner, entry.kind());
+                return Err(Error::new(Code::new(b"42P09"), message).with_hint("Write the name with its schema."));
+            }
+        }
+        Ok(())
+    }
+
     /// A name that stands for nothing may still be that of a table which a capture knows.
     fn find(&self, bare: &str) -> String {
         let schemas = [TEMPORARY_SCHEMA].into_iter().chain(self.schemas.iter().map(String::as_str));
-        let found = schemas.map(|schema| in_schema(schema, bare)).find(|name| self.exists(name));
+        let mut existing = schemas.map(|schema| in_schema(schema, bare)).filter(|name| self.exists(name));
+        let found = existing.next();
+        self.hidden.lock().extend(found.clone().zip(existing.next()));
         found.unwrap_or_else(|| in_schema(self.schemas.first().map_or(TEMPORARY_SCHEMA, String::as_str), bare))
     }
 

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cluster::{Cluster, Write, WriteId};
 use exact::Result;
@@ -19,9 +20,37 @@ use crate::entry::{Entry, begin};
 pub struct Temporary {
     pub(crate) entries: Mutex<BTreeMap<String, Arc<Entry>>>,
     pub(crate) write: LazyWrite,
+    /// All that has been staged under the write, whether or not a table still has it.
+    bytes: AtomicU64,
+    users_bytes: TemporaryBytes,
 }
 
+/// What the temporary files of all of one user's sessions on this node take.
+pub type TemporaryBytes = Arc<AtomicU64>;
+
 impl Temporary {
+    /// Without any tables yet.
+    pub fn new(users_bytes: TemporaryBytes) -> Temporary {
+        Temporary { entries: Mutex::default(), write: LazyWrite::default(), bytes: AtomicU64::new(0), users_bytes }
+    }
+
+    /// Counts a file that is to be staged, unless the user would then have more than `bytes_max`.
+    pub fn charge(&self, bytes: u64, bytes_max: u64) -> bool {
+        let add = |taken: u64| Some(taken + bytes).filter(|sum| *sum <= bytes_max);
+        let is_charged = self.users_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok();
+        self.bytes.fetch_add(if is_charged { bytes } else { 0 }, Ordering::Relaxed);
+        is_charged
+    }
+
+    /// What has been charged to the user, in all sessions.
+    pub fn users_bytes(&self) -> u64 {
+        self.users_bytes.load(Ordering::Relaxed)
+    }
+
+    fn refund(&self) {
+        self.users_bytes.fetch_sub(self.bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
+    }
+
     /// Whether the cluster has given its files up, as far as this node knows.
     pub async fn is_lost(&self) -> bool {
         self.write.0.lock().await.as_ref().is_some_and(Write::is_lost)
@@ -40,8 +69,15 @@ impl Temporary {
             entries.is_empty()
         };
         if is_empty && let Some(write) = self.write.take().await {
+            self.refund();
             write.discard().await;
         }
+    }
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        self.refund();
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Transaction {
     pub began_at: i64,
     snapshot: OnceCell<Mutex<Names>>,
     pub(crate) write: LazyWrite,
-    pub(crate) temporary: Arc<Temporary>,
+    pub temporary: Arc<Temporary>,
     pub(crate) state: Mutex<State>,
     /// The names on whose rows or text its outcome depends.
     pub(crate) read: Arc<Mutex<BTreeSet<String>>>,

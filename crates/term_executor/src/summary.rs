@@ -51,8 +51,12 @@ impl Summary {
             column.nullable |= vector.len > 0;
             return;
         }
-        let bounds = vector.bounds();
-        column.nullable |= bounds.nullable;
+        column.nullable |= vector.validity().is_some();
+        // What lies under a NULL may be a value that was meant to be erased.
+        let bounds = match vector.validity() {
+            Some(_) => vector.take(&Vec::from_iter(vector.present().set_indices().map(|row| row as u32))).bounds(),
+            None => vector.bounds(),
+        };
         column.range.merge(&Range::of(bounds.range));
     }
 

@@ -1,6 +1,8 @@
 //! `whatif node`: puts the cluster, the engine and the server together, and takes them apart again.
 
+use std::fs::Permissions;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,6 +77,7 @@ impl Node {
         let sql = resolve(Some(&flags.sql)).await?;
         let http = resolve(flags.http.as_ref()).await?;
         let access = access(flags, &[&sql[..], &http].concat())?;
+        keep_private(&flags.data);
         let cluster = Cluster::open(clustering::config(flags)).await?;
         let options = engine_options(flags, larkspur);
         scheduler::limit_memory(options.memory_bytes);
@@ -120,6 +123,19 @@ impl Node {
             }
         }
         Ok(())
+    }
+}
+
+/// The data folder has rows and verifiers, so it is its owner's alone, and so is all that the node and its voter make.
+fn keep_private(folder: &Path) {
+    // SAFETY: the call takes no pointers.
+    unsafe { nix::libc::umask(0o077) };
+    let Ok(metadata) = folder.metadata() else { return };
+    let mode = metadata.permissions().mode();
+    if mode & 0o077 != 0
+        && let Err(error) = std::fs::set_permissions(folder, Permissions::from_mode(mode & !0o077))
+    {
+        tracing::warn!(%error, "other users of this machine can still read the data folder");
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use server::Log;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -15,6 +16,8 @@ use tracing_subscriber::EnvFilter;
 const STACK_BYTES: usize = 16 << 20;
 /// Threads that wait for the disk, besides one for each core.
 const SPARE_DISK_THREADS: usize = 11;
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
 
@@ -32,6 +35,7 @@ pub fn run(log_filter: &str, main: impl Future<Output = Result<()>>) -> Result<(
     // The threads end with the process. Shutting down would detach them as they exit, on which glibc can crash.
     IS_EXITING.store(true, Ordering::SeqCst);
     std::mem::forget(runtime);
+    Log::finish();
     outcome
 }
 
@@ -58,7 +62,7 @@ fn start_runtime() -> Result<Runtime> {
 fn start_log(default_filter: &str) {
     let filter = EnvFilter::try_from_env("WHATIF_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
     // A failure to write would be reported on the same stream, with a panic. A full disk must not end the node.
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log).log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         log.init();
     } else {
@@ -74,10 +78,19 @@ fn abort_on_panic() {
         if IS_EXITING.load(Ordering::SeqCst) {
             return;
         }
-        report(panic);
-        if !scheduler::is_panic_contained() {
-            std::process::abort();
+        if scheduler::is_panic_contained() {
+            return tracing::warn!(%panic, "a library panicked, and its statement fails");
         }
+        // The report waits for the log's reader, and the end of the process must not.
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(REPORT_TIMEOUT);
+            std::process::abort()
+        });
+        // It has the user and the id of the statement that was being worked on, whose own line is never written.
+        tracing::error!(target: "audit", "the node ends on a panic");
+        Log::finish();
+        report(panic);
+        std::process::abort();
     }));
 }
 

@@ -85,7 +85,7 @@ async fn make(
         match artefacts::build(call, scope, &write, &definition, &tables).await {
             Ok(made) => made,
             Err(error) => {
-                write.fail(&error.message).await;
+                write.fail(error.without_values()).await;
                 return Err(error);
             }
         };

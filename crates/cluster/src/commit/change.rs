@@ -96,7 +96,10 @@ impl Swap<'_> {
         if let Some(old) = old {
             let manifest = old.pin.as_ref().expect("a name stands for a manifest").id;
             let carried = match &new {
-                Some(new) => self.names.get(name).await?.is_some_and(|old| lists_all(new, &old)),
+                Some(new) => match self.names.get(name).await {
+                    Err(Error::Lost(_)) => false,
+                    old => old?.is_some_and(|old| lists_all(new, &old)),
+                },
                 None => false,
             };
             let superseded = Superseded { name: name.into(), manifest, carried };

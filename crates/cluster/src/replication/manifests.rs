@@ -9,7 +9,7 @@ use crate::catalog::lease::CatalogClient;
 use crate::catalog::record;
 use crate::catalog::snapshot::{Pin, Snapshot};
 use crate::catalog::view::Binding;
-use crate::{Result, Segment};
+use crate::{Error, Result, Segment};
 
 /// What the names stand for.
 pub(crate) struct LiveSet {
@@ -50,7 +50,12 @@ impl Manifests {
 
     pub async fn load(&self, pin: Arc<Pin>) -> Result<Snapshot> {
         let id = pin.id;
-        pin.load(|| self.fetcher.read(id)).await
+        pin.load(|| self.fetcher.read(id)).await.map_err(|error| match error {
+            Error::Unreachable(_) if self.catalog.view().map.members.len() == 1 => {
+                Error::Lost(format!("its manifest, {id}, is damaged or missing"))
+            }
+            other => other,
+        })
     }
 
     /// Loads all of these that can be read.

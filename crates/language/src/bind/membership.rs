@@ -3,11 +3,11 @@
 use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
-use super::Binder;
 use super::expr::{comparison, not_if};
 use super::naming::unparenthesized;
 use super::types::declared;
 use super::typing::{Operand, Untyped, common_type};
+use super::{Argument, Binder};
 use crate::build::expr::{boolean_call, not};
 
 impl Binder<'_> {
@@ -132,7 +132,7 @@ impl Binder<'_> {
             ast::Expr::Subquery(query) => self.any_row(value, comparison, query)?,
             array => {
                 let value = self.operand(value)?;
-                let mut members = self.array(array)?;
+                let mut members = self.array(array, value.ty().unwrap_or(Type::Text))?;
                 // The members of `ARRAY[…]` settle their type among themselves, unless a cast gives it.
                 if let (ast::Expr::Array(_), Some(members)) = (array, &mut members) {
                     let ty = common_type(members.iter().filter_map(Operand::ty), "ARRAY")?;
@@ -148,26 +148,37 @@ impl Binder<'_> {
         Ok(not_if(all, any))
     }
 
-    /// The members of `ARRAY[…]` or `'{…}'`, perhaps under a cast. None for a NULL array.
-    fn array(&mut self, array: &ast::Expr) -> Result<Option<Vec<Operand>>> {
+    /// The members of `ARRAY[…]` or `'{…}'`, perhaps under a cast. None for a NULL array. `wanted` is the type that a
+    /// client is told to give them.
+    fn array(&mut self, array: &ast::Expr, wanted: Type) -> Result<Option<Vec<Operand>>> {
         match unparenthesized(array) {
             ast::Expr::Array(array) => array.elem.iter().map(|member| self.operand(member).map(Some)).collect(),
             ast::Expr::Cast {
                 expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(member, _)), ..
-            } if !matches!(unparenthesized(expr), ast::Expr::Cast { .. }) => {
+            } if !matches!(unparenthesized(expr), ast::Expr::Cast { data_type, .. } if !matches!(data_type, DataType::Array(_))) =>
+            {
                 let ty = declared(member)?;
-                let Some(members) = self.array(expr)? else { return Ok(None) };
+                let Some(members) = self.array(expr, ty.0)? else { return Ok(None) };
                 members
                     .into_iter()
                     .map(|member| self.typing.cast(member, ty).map(|member| Some(member.into())))
                     .collect()
             }
             other => match self.operand(other)? {
-                Operand::Untyped(Untyped { text: None, .. }) => Ok(None),
-                Operand::Untyped(Untyped { text: Some(text), position, .. }) => {
+                Operand::Untyped(Untyped { text: None, argument, .. }) => {
+                    self.typing.arrays.extend(argument.map(|at| (at, wanted)));
+                    Ok(None)
+                }
+                Operand::Untyped(Untyped { text: Some(text), position, argument }) => {
                     let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\""));
                     let members = array_members(&text).ok_or_else(|| malformed().at(position))?.into_iter();
-                    Ok(Some(members.map(|text| Operand::Untyped(Untyped { text, argument: None, position })).collect()))
+                    let members = members.map(|text| Operand::Untyped(Untyped { text, argument: None, position }));
+                    match argument.map(|at| &self.typing.arguments[at]) {
+                        Some(&Argument::Array(_, ty)) => {
+                            members.map(|member| self.typing.typed(member, ty).map(|it| Some(it.into()))).collect()
+                        }
+                        _ => Ok(Some(members.collect())),
+                    }
                 }
                 Operand::Typed(_) => {
                     Err(Error::new(Code::new(b"42809"), "op ANY/ALL (array) requires array on right side"))

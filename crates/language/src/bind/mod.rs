@@ -92,6 +92,8 @@ pub enum Argument {
     Typed(Value, Type),
     /// Not given yet, though its type may be. What is bound with one is good only for its fields and types.
     Pending(Option<Type>),
+    /// An array in its text form, or NULL, whose members the client has given a type.
+    Array(Option<String>, Type),
 }
 
 /// Checks the parts of one statement. After an error it is of no further use.
@@ -199,6 +201,11 @@ impl<'a> Binder<'a> {
     /// The type of each argument: as given, or else as it has been used so far, or else text.
     pub fn argument_types(&self) -> Vec<Type> {
         self.typing.argument_types()
+    }
+
+    /// Those of the pending arguments that stand for an array, by their places, each with the type of its members.
+    pub fn array_arguments(&self) -> BTreeMap<usize, Type> {
+        self.typing.arrays.clone()
     }
 
     fn table(&self, name: &Name) -> Result<&'a Table> {

@@ -45,6 +45,8 @@ pub(super) struct Typing<'a> {
     inferred: Vec<Option<Type>>,
     /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
     settled: Vec<Option<Type>>,
+    /// The type of the members of each pending argument that has been used as an array.
+    pub arrays: std::collections::BTreeMap<usize, Type>,
     /// Whether some argument is pending, so that nothing can be computed yet.
     pub describing: bool,
     /// The inputs of a sweep or a search.
@@ -64,6 +66,7 @@ impl<'a> Typing<'a> {
             inferred: vec![None; arguments.len()],
             settled: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
+            arrays: Default::default(),
             point: Vec::new(),
             open_from: None,
             parameters: None,
@@ -81,6 +84,10 @@ impl<'a> Typing<'a> {
         let as_sql = |(argument, settled): (&Argument, &Option<Type>)| {
             let literal = match argument {
                 Argument::Typed(value, ty) => return format!("({})", value.to_sql(*ty)),
+                Argument::Array(text, ty) => {
+                    let literal = text.as_deref().map_or("NULL".to_owned(), string_literal);
+                    return format!("CAST({literal} AS {}[])", ty.name());
+                }
                 Argument::Untyped(Some(text)) => string_literal(text),
                 Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
             };
@@ -171,7 +178,9 @@ impl<'a> Typing<'a> {
             }
             Argument::Typed(value, ty) => Expr::Literal(value.clone(), *ty).into(),
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
-            Argument::Untyped(text) => Operand::Untyped(Untyped { text: text.clone(), argument, position }),
+            Argument::Untyped(text) | Argument::Array(text, _) => {
+                Operand::Untyped(Untyped { text: text.clone(), argument, position })
+            }
             Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position }),
         };
         match self.settled[number - 1] {

@@ -37,11 +37,17 @@ impl Reader<'_> {
         self.one_of(&["transaction", "work"]);
         Ok(Some(match verb {
             "begin" | "start" => Transaction::Begin(self.transaction_modes()?),
-            "commit" | "end" => Transaction::Commit,
             "savepoint" => Transaction::Savepoint(self.name()?.text),
             "release" => Transaction::Release(self.savepoint()?),
-            _ if self.word("to") => Transaction::RollbackTo(self.savepoint()?),
-            _ => Transaction::Rollback,
+            "rollback" | "abort" if self.word("to") => Transaction::RollbackTo(self.savepoint()?),
+            _ => {
+                let commit = matches!(verb, "commit" | "end");
+                match !self.words(&["and", "no", "chain"]) && self.words(&["and", "chain"]) {
+                    true => Transaction::Chain { commit },
+                    false if commit => Transaction::Commit,
+                    false => Transaction::Rollback,
+                }
+            }
         }))
     }
 

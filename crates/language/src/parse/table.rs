@@ -95,7 +95,7 @@ impl Reader<'_> {
             if self.words(&["not", "null"]) {
                 not_null = true;
             } else if self.word("default") {
-                column.default = bind::column_default(&self.literal()?, &column)?;
+                column.set_default(Some(&crate::Written(self.literal()?.into())))?;
             } else if !self.word("null") && !self.constraint(Some(&name), constraints)? {
                 return table.add_column(TableColumn { not_null, ..column });
             }

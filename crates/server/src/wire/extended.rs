@@ -10,7 +10,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use exact::{Code, Error, Type, Value};
+use exact::{Code, Error, Type};
 use language::{Argument, Command, Field};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
@@ -21,8 +21,8 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use session::{Description, Moment};
 
 use super::connection::{Connection, Preface, Running};
+use super::parameters::{argument, array_oid, declared_type, is_array};
 use super::rows::{Formats, write_description, write_message};
-use super::socket::not_utf8;
 use super::{Result, violation};
 use crate::conversation::Parsed;
 use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
@@ -61,6 +61,12 @@ enum State {
     Bound(Option<Moment>),
     Suspended(Box<Running>),
     Done,
+}
+
+impl Prepared {
+    fn declared_oid(&self, index: usize) -> Option<u32> {
+        self.oids.get(index).copied().filter(|oid| self.declared[index].is_some() || is_array(*oid))
+    }
 }
 
 impl PreparedStatements {
@@ -167,14 +173,11 @@ impl Connection {
         let mut arguments = Vec::with_capacity(given);
         for (index, bytes) in bind.parameters.iter().enumerate() {
             let is_binary = formats.is_binary(index);
-            let ty = match prepared.declared[index] {
-                None if is_binary && prepared.oids.get(index).is_some_and(|oid| is_array(*oid)) => {
-                    return Err(Error::unsupported("an array in binary form").with_hint("Send it as text.").into());
-                }
-                None if is_binary && bytes.is_some() => Some(self.description(&prepared).await?.parameters[index]),
-                declared => declared,
+            let oid = match prepared.declared_oid(index) {
+                None if is_binary && bytes.is_some() => described_oid(self.description(&prepared).await?, index),
+                declared => declared.unwrap_or(0),
             };
-            arguments.push(argument(bytes.as_deref(), is_binary, ty)?);
+            arguments.push(argument(bytes.as_deref(), is_binary, oid)?);
         }
         let formats = Formats::new(bind.result_column_format_codes)?;
         let mut moment = None;
@@ -216,11 +219,11 @@ impl Connection {
         let (prepared, formats) = match describe.target_type {
             TARGET_TYPE_BYTE_STATEMENT => {
                 let prepared = self.prepared.get(&name)?;
-                let types = &self.description(&prepared).await?.parameters;
+                let description = self.description(&prepared).await?;
                 write_message(b't', &mut self.socket.output, |out| {
-                    out.extend((types.len() as u16).to_be_bytes());
-                    for (index, ty) in types.iter().enumerate() {
-                        let oid = prepared.declared[index].map_or(ty.oid_and_size().0, |_| prepared.oids[index]);
+                    out.extend((description.parameters.len() as u16).to_be_bytes());
+                    for index in 0..description.parameters.len() {
+                        let oid = prepared.declared_oid(index).unwrap_or_else(|| described_oid(description, index));
                         out.extend(oid.to_be_bytes());
                     }
                 });
@@ -304,16 +307,6 @@ impl Connection {
     }
 }
 
-fn argument(bytes: Option<&[u8]>, is_binary: bool, ty: Option<Type>) -> exact::Result<Argument> {
-    let text = |bytes| str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(not_utf8);
-    Ok(match (bytes, ty) {
-        (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
-        (None, Some(ty)) => Argument::Typed(Value::Null, ty),
-        (Some(bytes), Some(ty)) if is_binary => Argument::Typed(Value::from_binary(bytes, ty)?, ty),
-        (Some(bytes), Some(ty)) => Argument::Typed(Value::parse(text(bytes)?, ty)?, ty),
-    })
-}
-
 /// A table or a capture may have been replaced since its columns were described, and the client would misread the new ones.
 fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     fn shown(field: &Field) -> (&str, u32) {
@@ -328,33 +321,10 @@ fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     }
 }
 
+fn described_oid(description: &Description, index: usize) -> u32 {
+    description.arrays.get(&index).map_or(description.parameters[index].oid_and_size().0, |members| array_oid(*members))
+}
+
 fn unknown_portal(name: &str) -> Error {
     Error::new(Code::new(b"34000"), format!("portal \"{name}\" does not exist"))
-}
-
-fn is_array(oid: u32) -> bool {
-    pgwire::api::Type::from_oid(oid).is_some_and(|named| named.name().starts_with('_'))
-}
-
-/// None if the client leaves the type to us.
-fn declared_type(oid: u32) -> exact::Result<Option<Type>> {
-    use Type::*;
-    use pgwire::api::Type as Named;
-    let named = Named::from_oid(oid);
-    match named {
-        _ if oid == 0 => Ok(None),
-        Some(Named::UNKNOWN) => Ok(None),
-        // Its members take their type from what `= ANY` compares them with.
-        _ if is_array(oid) => Ok(None),
-        Some(Named::VARCHAR | Named::BPCHAR | Named::NAME | Named::CHAR) => Ok(Some(Text)),
-        Some(Named::OID) => Ok(Some(Int4)),
-        _ => [Bool, Int2, Int4, Int8, Numeric, Text, Date, Timestamp, Timestamptz, Interval, Float4, Float8]
-            .into_iter()
-            .find(|ty| ty.oid_and_size().0 == oid)
-            .map(Some)
-            .ok_or_else(|| {
-                let name = named.map_or_else(|| oid.to_string(), |named| named.name().to_owned());
-                Error::unsupported(format!("a parameter of type {name}"))
-            }),
-    }
 }

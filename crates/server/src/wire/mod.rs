@@ -9,6 +9,7 @@
 
 mod connection;
 mod extended;
+mod parameters;
 mod rows;
 mod socket;
 mod startup;

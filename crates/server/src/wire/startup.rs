@@ -116,12 +116,15 @@ async fn sign_in(
     }
     let mut conversation = Conversation::open(server, identity, client, hang_up_test)?;
     let options = parameters.remove("options").unwrap_or_default();
+    // JDBC sends its machine's zone unasked, beside this style of dates, and goes by the zone that is reported back.
+    let is_jdbc = parameters.get("DateStyle").is_some_and(|style| style == "ISO");
+    if let Some(zone) = is_jdbc.then(|| parameters.remove("TimeZone")).flatten()
+        && conversation.session.configure("TimeZone", &zone).is_err()
+    {
+        socket.send_notice(format!("the time zone is UTC here, not {zone}"));
+    }
     for (name, value) in command_line_settings(&options)?.into_iter().chain(parameters) {
-        match conversation.session.configure(&name, &value) {
-            // JDBC sends its machine's zone unasked, and goes by the one that is reported back.
-            Err(_) if name == "TimeZone" => socket.send_notice(format!("the time zone is UTC here, not {value}")),
-            outcome => outcome?,
-        }
+        conversation.session.configure(&name, &value)?;
     }
     Ok(conversation)
 }

@@ -160,6 +160,9 @@ async fn the_parts_of_one_alteration_go_in_postgresqls_order() {
         CREATE VIEW v AS SELECT id FROM t; ALTER TABLE t ADD later int; ALTER TABLE t ALTER later TYPE text
         SELECT * FROM v ORDER BY 1
         ALTER TABLE t DROP later
+        CREATE TABLE d (id int, a numeric(5,2) DEFAULT 1.555, b int DEFAULT 1.5, c numeric(5,2) DEFAULT 2.5)
+        ALTER TABLE d ALTER a TYPE numeric(6,3), ALTER b TYPE numeric, ALTER c TYPE text
+        INSERT INTO d (id) VALUES (1); SELECT * FROM d
         SELECT * FROM v ORDER BY 1",
     )
     .await;

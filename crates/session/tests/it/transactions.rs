@@ -196,3 +196,27 @@ async fn a_bare_name_finds_its_schema_in_the_snapshot_that_it_is_read_from() {
     is_done.store(true, Ordering::Relaxed);
     futures::future::try_join_all(readers).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_of_inserts_does_not_starve_a_slower_commit() {
+    let (node, mut ann, mut bob) = start().await;
+    ann.run("CREATE TABLE calls AS SELECT g AS id, 1 AS seconds FROM generate_series(1, 1000) g").await;
+    ann.run("BEGIN; INSERT INTO t VALUES (7); UPDATE calls SET seconds = 0 WHERE id = 7").await;
+    let is_done = Arc::new(AtomicBool::new(false));
+    let feeders = [(); 6].map(|()| {
+        let (mut feeder, is_done) = (node.client(), is_done.clone());
+        tokio::spawn(async move {
+            let mut rows = 0;
+            while !is_done.load(Ordering::Relaxed) {
+                feeder.run("INSERT INTO calls SELECT g, 1 FROM generate_series(2001, 2020) g").await;
+                rows += 20;
+            }
+            rows
+        })
+    });
+    bob.wait_for("SELECT count(*) > 1400 FROM calls", "t").await;
+    ann.run("COMMIT").await;
+    is_done.store(true, Ordering::Relaxed);
+    let fed: u64 = futures::future::try_join_all(feeders).await.unwrap().into_iter().sum();
+    assert_eq!(bob.run("SELECT sum(seconds) FROM calls").await, (999 + fed).to_string());
+}

@@ -163,3 +163,31 @@ async fn of_a_primary_key_only_not_null_is_enforced() {
     assert_eq!(client.code("INSERT INTO t VALUES (NULL, 1)").await, "23502");
     assert_eq!(client.code("CREATE TABLE v (a int REFERENCES t ON DELETE CASCADE)").await, "0A000");
 }
+
+#[tokio::test]
+async fn a_purge_that_is_done_in_part_says_so_and_shows_what_is_left() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE calls AS SELECT 7 AS id; CREATE TABLE plans AS SELECT 1 AS plan").await;
+    client
+        .run("CREATE CAPTURE broken AS SELECT id FROM calls, plans; CREATE CAPTURE fine AS SELECT id FROM calls")
+        .await;
+    assert_eq!(client.code("DROP TABLE plans; DELETE FROM calls; PURGE TABLE calls").await, "WI004");
+    assert_eq!(client.run("SELECT name FROM whatif.captures WHERE unpurged").await, "broken");
+    client.run("DROP CAPTURE broken; PURGE TABLE calls").await;
+}
+
+#[tokio::test]
+async fn neither_a_bound_nor_a_failure_keeps_a_value_that_was_erased() {
+    const PHONE: i64 = 447700900123;
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (phone bigint, name text) DISTRIBUTED REPLICATED").await;
+    client.run(&format!("INSERT INTO t VALUES (5, '1'), ({PHONE}, 'Jane Roe'), (6, '2')")).await;
+    assert_eq!(client.code("CREATE CAPTURE c AS SELECT sum(name::bigint) FROM t").await, "22P02");
+    assert_eq!(client.run("SELECT reason FROM whatif.captures").await, "invalid input syntax for type bigint");
+    client.run("UPDATE t SET phone = NULL WHERE name = 'Jane Roe'; PURGE TABLE t").await;
+    let manifest = node.engine.cluster().lookup("t").await.unwrap().unwrap();
+    assert!(!manifest.body().windows(8).any(|bytes| bytes == PHONE.to_be_bytes()));
+    assert_eq!(client.run("SELECT count(*) FROM t WHERE phone = 6 OR phone IS NULL").await, "2");
+}

@@ -21,7 +21,7 @@ class Psycopg(TestCase):
 
     def test_a_list_is_an_array_for_any(self):
         self.assertEqual(self.db.execute("SELECT 2 = ANY(%s), 2 = ANY(%s)", [[1, 2], [3]]).fetchone(), (True, False))
-        self.assertRaises(psycopg.errors.FeatureNotSupported, self.db.execute, "SELECT 2 = ANY(%b)", [[1, 2]])
+        self.assertEqual(self.db.execute("SELECT 2 = ANY(%b), 3 = ANY(%b)", [[1, 2], [1, 2]]).fetchone(), (True, False))
 
     def test_values_come_back_as_they_went(self):
         values = (True, -7, 2**40, 10**30, Decimal("-0.000123400"), "né'e", date(1999, 12, 31), None)

@@ -59,6 +59,17 @@ class Workbench(TestCase):
         expect(self.tile("Difference")).to_have_text("+850,000,000,000,000,000.02")
         expect(self.page.get_by_text("not run yet")).to_be_visible()
 
+    def test_figures_are_what_they_are_called(self):
+        expect(self.tile("Baseline")).to_be_visible()
+        rate = "(SELECT rate FROM plans WHERE name = 'Basic')"
+        scenario = "WHAT IF (UPDATE plans SET rate = rate / 2)"
+        self.run_sql(f"{scenario} SELECT -{rate} AS profit")
+        expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("+50.00%")
+        self.run_sql(f"{scenario} SELECT a, 'x' AS b, n * {rate} AS moved FROM (VALUES ('up', 100), ('down', -100)) v (a, n)")
+        expect(self.page.get_by_role("heading", name="Change in moved")).to_be_visible()
+        self.run_sql(f"{scenario} SELECT sum(rate) FROM plans WHERE false")
+        expect(self.tile("Scenario")).to_have_text("null")
+
     def test_typed_sql_runs_and_errors_have_hints(self):
         expect(self.tile("Baseline")).to_be_visible()
         self.page.get_by_label("SQL").fill("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")

@@ -132,6 +132,54 @@ fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
     assert_eq!(refusal(&mut ada, &capture("grace.plans")), "42501");
     assert_eq!(refusal(&mut ada, &format!("SET search_path = grace; {}", capture("plans"))), "42501");
     ada.execute(&capture("ada.plans")).unwrap();
+
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE TABLE grace.pay (n integer); SET search_path = public, grace").unwrap();
+    ada.execute(&capture("public.pay")).unwrap();
+    assert_eq!(refusal(&mut administrator, "SELECT * FROM pay"), "42P09");
+    administrator.execute("SELECT * FROM grace.pay, public.pay p").unwrap();
+}
+
+#[test]
+fn a_new_user_does_not_own_what_a_dropped_one_of_that_name_made() {
+    let service = prepared_service();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER sam PASSWORD 'x'").unwrap();
+    let own = "CREATE CAPTURE c AS SELECT count(*) FROM calls; CREATE SCENARIO s AS (DELETE FROM calls)";
+    sign_in(&service, "sam", Some("x")).unwrap().execute(own).unwrap();
+    assert_eq!(refusal(&mut administrator, "CREATE USER sam PASSWORD 'y'"), "42710");
+    assert_eq!(administrator.execute("SELECT owner FROM whatif.scenarios").unwrap().scalar(), Some("sam"));
+    administrator.execute("DROP USER sam; CREATE USER sam PASSWORD 'y'").unwrap();
+    let mut sam = sign_in(&service, "sam", Some("y")).unwrap();
+    assert_eq!([refusal(&mut sam, "DROP CAPTURE c"), refusal(&mut sam, "DROP SCENARIO s")], ["42501"; 2]);
+    assert_eq!(sam.execute("WHAT IF (SCENARIO s) SELECT * FROM c").unwrap().scalar(), Some("0"), "it keeps its pins");
+}
+
+#[test]
+fn the_temporary_tables_of_all_of_a_users_sessions_count_against_her_quota() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    service
+        .connect(0)
+        .unwrap()
+        .execute("CREATE USER ada PASSWORD 'x'; ALTER USER ada SET capture_budget = '1MB'")
+        .unwrap();
+    let [mut first, mut second] = [(); 2].map(|()| sign_in(&service, "ada", Some("x")).unwrap());
+    let fill = "CREATE TEMP TABLE t AS SELECT md5(g::text) FROM generate_series(1, 25000) g";
+    let filled = (0..10).take_while(|n| first.run(&fill.replace(" t ", &format!(" t{n} "))).unwrap().is_ok()).count();
+    assert!((1..10).contains(&filled), "{filled}");
+    assert_eq!(refusal(&mut second, fill), "53400");
+    first.execute("DISCARD TEMP").unwrap();
+    second.execute(fill).unwrap();
+}
+
+#[test]
+fn the_data_folder_is_its_owners_alone_and_a_password_has_characters_that_count() {
+    use std::os::unix::fs::PermissionsExt;
+    let service = Service::start(WHATIF, 1).unwrap();
+    assert_eq!(refusal(&mut service.connect(0).unwrap(), "CREATE USER ada PASSWORD '\u{ad}'"), "22023");
+    for path in [service.data(0), &service.data(0).join("catalog.redb")] {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+    }
 }
 
 #[test]

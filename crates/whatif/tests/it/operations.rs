@@ -96,3 +96,53 @@ fn other_nodes_log_a_statement_under_the_same_id() {
     let id = &lines.iter().find(|line| line["sql"] == sql).unwrap()["span"]["id"];
     assert!(lines.iter().any(|line| line["message"] == "served a request" && line["span"]["id"] == *id));
 }
+
+#[test]
+fn a_table_whose_only_manifest_is_damaged_can_be_dropped_and_stops_nothing_else() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service
+        .connect(0)
+        .unwrap()
+        .execute("CREATE TABLE hurt (column_of_hurt integer); CREATE TABLE other (n integer)")
+        .unwrap();
+    service.kill(0).unwrap();
+    for file in std::fs::read_dir(service.data(0).join("store/segments")).unwrap() {
+        let path = file.unwrap().path();
+        let mut content = std::fs::read(&path).unwrap();
+        if let Some(at) = content.windows(14).position(|bytes| bytes == b"column_of_hurt") {
+            content[at] ^= 1;
+            std::fs::write(path, content).unwrap();
+        }
+    }
+    service.restart(0).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    assert_eq!(connection.run("SELECT * FROM hurt").unwrap().unwrap_err().code, "XX001");
+    assert_eq!(connection.execute("SELECT name FROM whatif.unreadable").unwrap().scalar(), Some("hurt"));
+    assert_eq!(connection.execute("SELECT name FROM whatif.tables").unwrap().scalar(), Some("other"));
+    connection.execute("DROP TABLE other").unwrap();
+    connection.execute("DROP TABLE hurt; CREATE TABLE hurt (n integer)").unwrap();
+}
+
+#[test]
+fn a_node_whose_log_is_not_read_refuses_statements_until_it_is() {
+    use std::process::{Command, Stdio};
+    let folder = tempfile::tempdir().unwrap();
+    let address = format!("127.0.0.1:{}", bench::free_ports(1).unwrap());
+    let mut command = Command::new(WHATIF);
+    command.args(["node", "--sql", &address, "--data"]).arg(folder.path()).env_remove("WHATIF_LOG");
+    let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+    let asked = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        let connect = || bench::Connection::open(&address, &bench::Login::default(), crate::raw::TIMEOUT);
+        crate::governing::eventually("it listens", || connect().is_ok());
+        let mut connection = connect().unwrap();
+        connection.set_timeout(crate::raw::TIMEOUT).unwrap();
+        let long = format!("SELECT '{}'", "x".repeat(4000));
+        assert_eq!((0..2000).find_map(|_| connection.run(&long).unwrap().err()).unwrap().code, "53000");
+        let mut log = node.stderr.take().unwrap();
+        std::thread::spawn(move || std::io::copy(&mut log, &mut std::io::sink()));
+        crate::governing::eventually("it answers again", || connection.run("SELECT 1").unwrap().is_ok());
+    }));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    asked.unwrap();
+}

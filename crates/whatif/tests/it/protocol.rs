@@ -150,6 +150,65 @@ fn a_portal_reads_the_moment_of_its_bind_and_ends_with_its_savepoint() {
 }
 
 #[test]
+fn an_array_keeps_the_type_of_its_members() {
+    let ask = |column: &str, oid, is_binary, value: &[u8]| {
+        let sql = format!("SELECT id + 0 AS id FROM t WHERE {column} = ANY($1) ORDER BY 1");
+        [parse("", &sql, &[oid]), describe('S', ""), bind("", "", is_binary, &[Some(value)]), execute("", 0), sync()]
+    };
+    let binary: Vec<_> = [1, 1, 23, 2, 1, 4, 2, -1i32].into_iter().flat_map(i32::to_be_bytes).collect();
+    let rows = "(1, '2026-01-31 10:00', '2026-01-31', 'a'), (2, '2026-01-31 11:00', '2026-02-01', 'a ')";
+    assert_as_postgres(&[
+        (
+            &[query(&format!(
+                "CREATE TABLE t (id integer, at timestamp, day date, s text); INSERT INTO t VALUES {rows}"
+            ))],
+            b'Z',
+        ),
+        (&ask("at", 1185, false, br#"{"2026-01-31 11:00+01"}"#), b'Z'),
+        (&ask("day", 1115, false, br#"{"2026-01-31 11:00",2026-02-01}"#), b'Z'),
+        (&ask("id", 1231, false, b"{1.0,2.4,NULL}"), b'Z'),
+        (&ask("id", 0, false, b"{2}"), b'Z'),
+        (&ask("id", 0, true, &binary), b'Z'),
+        (
+            &[
+                parse("", "SELECT id FROM t WHERE s = $1", &[1042]),
+                bind("", "", false, &[Some(b"a ")]),
+                execute("", 0),
+                sync(),
+            ],
+            b'Z',
+        ),
+        (&[parse("", "SELECT $1::text", &[26]), bind("", "", true, &[Some(&[255; 4])]), execute("", 0), sync()], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_chained_block_has_the_modes_of_the_last() {
+    assert_as_postgres(&[
+        (&[query("COMMIT AND CHAIN")], b'Z'),
+        (&[query("BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE t (a integer); COMMIT AND CHAIN")], b'Z'),
+        (&[query("SHOW transaction_isolation; INSERT INTO t VALUES (1); SELECT nothing")], b'Z'),
+        (&[query("ROLLBACK AND CHAIN; INSERT INTO t VALUES (2); END AND NO CHAIN")], b'Z'),
+        (&[query(ALL_OF_T)], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_time_zone_at_the_start_is_refused_unless_jdbc_sends_it_unasked() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    for (parameters, is_refused) in [
+        ("options\0-cTimeZone=Asia/Tokyo", true),
+        ("TimeZone\0Asia/Tokyo", true),
+        ("DateStyle\0ISO\0TimeZone\0Asia/Tokyo", false),
+    ] {
+        let mut raw = Raw { stream: TcpStream::connect(&service.addresses()[0]).unwrap(), key: vec![] };
+        raw.send(&[packet(format!("\0\x03\0\0user\0whatif\0{parameters}\0\0").as_bytes())]);
+        let last = std::iter::repeat_with(|| raw.read().unwrap().0).find(|tag| b"EZ".contains(tag));
+        assert_eq!(last == Some(b'E'), is_refused, "{parameters}");
+    }
+}
+
+#[test]
 fn a_prepared_statement_fails_once_its_columns_have_other_names() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut raw = Raw::connect(&service.addresses()[0]);

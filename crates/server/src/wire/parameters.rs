@@ -1,0 +1,116 @@
+//! The types and values of a statement's parameters, as the protocol has them.
+
+use bytes::Buf;
+use exact::{Code, Error, Result, Type, Value};
+use language::Argument;
+use pgwire::api::Type as Named;
+
+use super::socket::not_utf8;
+
+/// The types that a parameter can have, each with its array's.
+const TYPES: [(Type, Named); 12] = [
+    (Type::Bool, Named::BOOL_ARRAY),
+    (Type::Int2, Named::INT2_ARRAY),
+    (Type::Int4, Named::INT4_ARRAY),
+    (Type::Int8, Named::INT8_ARRAY),
+    (Type::Numeric, Named::NUMERIC_ARRAY),
+    (Type::Text, Named::TEXT_ARRAY),
+    (Type::Date, Named::DATE_ARRAY),
+    (Type::Timestamp, Named::TIMESTAMP_ARRAY),
+    (Type::Timestamptz, Named::TIMESTAMPTZ_ARRAY),
+    (Type::Interval, Named::INTERVAL_ARRAY),
+    (Type::Float4, Named::FLOAT4_ARRAY),
+    (Type::Float8, Named::FLOAT8_ARRAY),
+];
+
+/// The type that a client declares by this object id. None if it leaves the type to us, and for an array.
+pub fn declared_type(oid: u32) -> Result<Option<Type>> {
+    let named = Named::from_oid(oid);
+    match named {
+        _ if oid == 0 || is_array(oid) => Ok(None),
+        Some(Named::UNKNOWN) => Ok(None),
+        Some(Named::VARCHAR | Named::BPCHAR | Named::NAME | Named::CHAR) => Ok(Some(Type::Text)),
+        Some(Named::OID) => Ok(Some(Type::Int4)),
+        _ => TYPES.into_iter().map(|(ty, _)| ty).find(|ty| ty.oid_and_size().0 == oid).map(Some).ok_or_else(|| {
+            let name = named.map_or_else(|| oid.to_string(), |named| named.name().to_owned());
+            Error::unsupported(format!("a parameter of type {name}"))
+        }),
+    }
+}
+
+pub fn is_array(oid: u32) -> bool {
+    Named::from_oid(oid).is_some_and(|named| named.name().starts_with('_'))
+}
+
+/// The object id of an array of this type.
+pub fn array_oid(members: Type) -> u32 {
+    let found = TYPES.into_iter().find(|(ty, _)| ty.oid_and_size().0 == members.oid_and_size().0);
+    found.map_or(Named::TEXT_ARRAY, |(_, array)| array).oid()
+}
+
+/// The value of a parameter of the type that has this object id.
+pub fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument> {
+    if is_array(oid) {
+        let member = Named::from_oid(oid).and_then(|array| member_oid(&array)).unwrap_or(0);
+        let text =
+            bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { text(bytes).map(str::to_owned) });
+        return Ok(match declared_type(member) {
+            Ok(Some(ty)) => Argument::Array(text.transpose()?, ty),
+            _ => Argument::Untyped(text.transpose()?),
+        });
+    }
+    Ok(match (bytes, declared_type(oid)?) {
+        (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
+        (None, Some(ty)) => Argument::Typed(Value::Null, ty),
+        // The trailing spaces of a `character` do not count.
+        (Some(bytes), Some(ty)) if oid == Named::BPCHAR.oid() => {
+            Argument::Typed(Value::Text(text(bytes)?.trim_end_matches(' ').into()), ty)
+        }
+        (Some(bytes), Some(ty)) if oid == Named::OID.oid() => {
+            let number = match bytes.try_into().ok().filter(|_| is_binary) {
+                Some(bytes) => Value::Int(u32::from_be_bytes(bytes).into()),
+                None => Value::parse(text(bytes)?, Type::Int8)?,
+            };
+            let fits = matches!(number, Value::Int(number) if i32::try_from(number).is_ok());
+            Argument::Typed(number, if fits { ty } else { Type::Int8 })
+        }
+        (Some(bytes), Some(ty)) if is_binary => Argument::Typed(Value::from_binary(bytes, ty)?, ty),
+        (Some(bytes), Some(ty)) => Argument::Typed(Value::parse(text(bytes)?, ty)?, ty),
+    })
+}
+
+fn member_oid(array: &Named) -> Option<u32> {
+    let others = [Named::VARCHAR, Named::BPCHAR, Named::NAME, Named::CHAR, Named::OID];
+    let ours = TYPES.into_iter().filter_map(|(ty, _)| Named::from_oid(ty.oid_and_size().0));
+    ours.chain(others).find(|member| array.name().strip_prefix('_') == Some(member.name())).map(|member| member.oid())
+}
+
+fn text(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(not_utf8)
+}
+
+/// From the binary form of an array of one dimension.
+fn array_text(mut bytes: &[u8], member_oid: u32) -> Result<String> {
+    let malformed = || Error::new(Code::new(b"22P03"), "incorrect binary data format in an array");
+    let integer = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed());
+    let [dimensions, _has_nulls, oid] = [integer(&mut bytes)?, integer(&mut bytes)?, integer(&mut bytes)?];
+    if dimensions > 1 || declared_type(member_oid)?.is_none() {
+        return Err(Error::unsupported("this array in binary form").with_hint("Send it as text."));
+    }
+    let [count, _first_index] = if dimensions == 1 { [integer(&mut bytes)?, integer(&mut bytes)?] } else { [0, 1] };
+    let mut members = vec![];
+    for _ in 0..count {
+        let member = match usize::try_from(integer(&mut bytes)?) {
+            Ok(length) => Some(bytes.split_off(..length).ok_or_else(malformed)?),
+            Err(_) => None,
+        };
+        let Argument::Typed(value, ty) = argument(member, true, member_oid)? else { return Err(malformed()) };
+        let quoted = |text: String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
+        members.push(value.to_text(ty).map_or("NULL".to_owned(), quoted));
+    }
+    if oid as u32 == member_oid && bytes.is_empty() {
+        Ok(format!("{{{}}}", members.join(",")))
+    } else {
+        Err(malformed())
+    }
+}
