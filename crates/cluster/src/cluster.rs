@@ -24,13 +24,15 @@ use crate::gather::receipt::Complete;
 use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
 use crate::node::Node;
-use crate::placement::losses_survived;
+use crate::placement::{losses_survived, voters_for_a_change};
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
 use crate::{Names, Place, Result, Scratch, Segment, Shard, Staged, WriteId};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stalled disk must not keep a node from stopping.
+const LAST_SAVE_WITHIN: Duration = Duration::from_secs(2);
 
 /// This node's handle on the cluster.
 #[derive(Clone)]
@@ -122,7 +124,13 @@ impl Cluster {
 
     /// Stops background work and lets go of the folder.
     pub async fn close(&self) {
+        let _ = tokio::time::timeout(LAST_SAVE_WITHIN, self.node.catalog.save_seen()).await;
         self.machine.stop().await;
+    }
+
+    /// Returns if this process must exit, as when another has taken its place.
+    pub async fn failed(&self) -> crate::Error {
+        self.node.context.failure.wait().await.clone()
     }
 
     /// Returns once this node has been retired and nothing depends on it any more.
@@ -187,6 +195,12 @@ impl Cluster {
         losses_survived(self.node_count())
     }
 
+    /// Whether enough nodes are up for the catalog to make a change.
+    pub fn can_change_names(&self) -> bool {
+        let map = self.node.catalog.view().map;
+        map.up().count() >= voters_for_a_change(map.node_count())
+    }
+
     /// How many more bytes fit, counted for one copy.
     pub async fn available_bytes(&self) -> Result<u64> {
         self.node.monitor.available_bytes().await
@@ -199,8 +213,8 @@ impl Cluster {
 
     /// All names at one instant, with every change that was acknowledged before the call. No I/O in the usual case.
     ///
-    /// After an outage of the catalog, a name that was being changed cannot be read until that is settled. This waits
-    /// for those that are wanted.
+    /// Those that are wanted also have every change that any node has shown. After an outage of the catalog, a name that
+    /// was being changed cannot be read until that is settled, which this waits for if it is wanted.
     pub async fn names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
         self.timed(self.node.manifests.names(is_wanted)).await
     }

@@ -4,8 +4,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
+use crate::Error;
 use crate::catalog::record::Standing;
 use crate::disk::folder::Folder;
 use crate::disk::pulse::Pulse;
@@ -25,7 +27,11 @@ pub(crate) struct Settings {
     pub label: String,
     /// Differs from one start to the next.
     pub incarnation: u64,
-    #[allow(dead_code)]
+    /// Equal for two processes only if they locked the same file in the same boot of one machine, so that the earlier is
+    /// dead. `None` for a node that runs alone, whose catalog no other process can reach.
+    pub folder_lock: Option<u64>,
+    /// A digest of the credentials' authority.
+    pub authority: u64,
     pub folder: Arc<dyn Folder>,
     /// The cluster's id, from the folder's claim or else from the first map. It never changes.
     pub cluster: Arc<OnceLock<u64>>,
@@ -35,6 +41,8 @@ pub(crate) struct Settings {
     pub unreachable_timeout: Duration,
     /// The processor time that the node has used so far, for each of its cores.
     pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
+    /// The time since boot and since 1970, which go on while the machine is suspended.
+    pub other_clocks: Arc<dyn Fn() -> [Duration; 2] + Send + Sync>,
 }
 
 pub(crate) struct Context {
@@ -43,6 +51,8 @@ pub(crate) struct Context {
     /// What the next heartbeat will say.
     pub standing: Mutex<Standing>,
     pub pulse: Pulse,
+    /// Why the process must exit, once it must.
+    pub failure: SetOnce<Error>,
 }
 
 impl Context {
@@ -51,8 +61,12 @@ impl Context {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
     }
 
+    /// Has the process exit with this error.
+    pub fn fail(&self, error: Error) {
+        drop(self.failure.set(error));
+    }
+
     /// `None` until this node or its folder has known a cluster.
-    #[allow(dead_code)]
     pub fn cluster(&self) -> Option<u64> {
         self.settings.cluster.get().copied()
     }

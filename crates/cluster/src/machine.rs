@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::catalog::embedded::Embedded;
+use crate::catalog::ledger::checksum;
 use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
@@ -58,11 +60,14 @@ pub(crate) struct Machine {
 
 impl Machine {
     pub async fn start(config: Config) -> Result<(Arc<Node>, Machine)> {
-        let settings = settings(&config)?;
+        let mut settings = settings(&config)?;
         let data = &config.data;
         let connections = Connections::new(config.peering.as_ref().map(tls).transpose()?.flatten());
         std::fs::create_dir_all(data)?;
-        let lock = Mutex::new(Some(lock_folder(data).await?));
+        let lock = lock_folder(data).await?;
+        settings.folder_lock = config.peering.as_ref().map(|_| identify_lock(&lock).unwrap_or(settings.incarnation));
+        settings.authority = connections.tls.as_ref().map_or(0, Tls::authority_digest);
+        let lock = Mutex::new(Some(lock));
         check_format(data)?;
         if has_retired(data) {
             return Err(retired());
@@ -105,6 +110,7 @@ impl Machine {
             node.context.spawn(voter.clone().run());
             node.context.spawn(voter.clone().announce());
             node.context.spawn(voter.clone().keep_memory());
+            node.context.spawn(voter.clone().keep_up_database());
         }
         let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
         let others = Vec::from_iter(seeds.filter(|seed| **seed != node.context.settings.address));
@@ -193,10 +199,13 @@ fn settings(config: &Config) -> Result<Settings> {
         address: config.peering.as_ref().map_or(ADDRESS_ALONE.into(), |peering| peering.address.clone()),
         label: config.label.clone(),
         incarnation: RandomState::new().hash_one(std::process::id()),
+        folder_lock: None,
+        authority: 0,
         folder: Arc::new(config.data.clone()),
         cluster: Arc::default(),
         unreachable_timeout: config.unreachable_timeout,
         busy_for: Arc::new(busy_for),
+        other_clocks: Arc::new(other_clocks),
         founders,
         shard_count,
     })
@@ -205,6 +214,21 @@ fn settings(config: &Config) -> Result<Settings> {
 fn busy_for() -> Duration {
     let cores = Handle::current().metrics().num_workers();
     ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from) / cores as u32
+}
+
+fn other_clocks() -> [Duration; 2] {
+    #[cfg(target_os = "linux")]
+    let since_boot = ClockId::CLOCK_BOOTTIME;
+    #[cfg(not(target_os = "linux"))]
+    let since_boot = ClockId::CLOCK_MONOTONIC;
+    [since_boot, ClockId::CLOCK_REALTIME].map(|clock| clock.now().map_or(Duration::ZERO, Duration::from))
+}
+
+/// See [`Settings::folder_lock`]. `None` where the system does not tell its boots apart.
+fn identify_lock(lock: &File) -> Option<u64> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let file = lock.metadata().ok()?;
+    Some(checksum(&boot, &[file.dev().to_le_bytes(), file.ino().to_le_bytes()].concat()))
 }
 
 fn tls(peering: &Peering) -> Result<Option<Tls>> {

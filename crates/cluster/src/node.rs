@@ -8,13 +8,18 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::SetOnce;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::catalog::Catalog;
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::record::Standing;
+use crate::catalog::notice::{Audience, Notice};
+use crate::catalog::record::{Revision, Standing};
+use crate::catalog::view::View;
 use crate::commit::committer::Committer;
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::control::controller::stand_for_controller;
@@ -30,9 +35,13 @@ use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
 use crate::replication::scratch::ScratchWrites;
 use crate::replication::surplus::Surplus;
+use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Addressee, Network, Reply, Request, Responder};
 use crate::transport::peers::Peers;
 use crate::{NodeId, Result};
+
+/// How many nodes are asked whether the catalog can have forgotten anything.
+const VOUCHERS_ASKED: usize = 8;
 
 /// Each part knows only those that are listed before it.
 pub(crate) struct Node {
@@ -66,8 +75,9 @@ impl Node {
     ) -> Arc<Node> {
         Arc::new_cyclic(|node: &Weak<Node>| {
             let standing = Mutex::new(Standing { is_unsteady: true, ..Standing::default() });
-            let context = Arc::new(Context { settings, stop, standing, pulse: Pulse::default() });
-            let catalog = CatalogClient::new(&context, backend);
+            let context =
+                Arc::new(Context { settings, stop, standing, pulse: Pulse::default(), failure: SetOnce::new() });
+            let catalog = CatalogClient::new(&context, backend, node.clone());
             let peers = Peers::new(&context, &catalog, network, node.clone());
             let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
             let manifests = Manifests::new(&catalog, &fetcher);
@@ -76,7 +86,7 @@ impl Node {
             let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);
             let repair = Repair::new(&disk, &catalog, &fetcher, &manifests, &surplus, &replicator);
             let watchdog = Watchdog::new(&disk, &catalog, &repair);
-            let committer = Committer::new(&context, &catalog, &peers, &manifests, &replicator);
+            let committer = Committer::new(&context, &catalog, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair);
             Node {
@@ -102,11 +112,17 @@ impl Node {
     /// Starts the node's work, and returns once the map has it as up. `claim` is told which cluster this is,
     /// before anything on the disk is judged by its catalog.
     pub async fn join(&self, claim: impl FnOnce(u64) -> Result<()>) -> Result<()> {
+        self.catalog.recall_seen().await?;
         retirement::recall_member(&self.context).await?;
         self.context.spawn(self.catalog.clone().keep_lease());
         self.context.spawn(stand_for_controller(self.context.clone(), self.catalog.clone()));
-        let me = self.await_place().await;
+        let me = tokio::select! {
+            biased;
+            me = self.await_place() => me,
+            error = self.catalog.reason_not_to_start() => return Err(error),
+        };
         claim(self.catalog.view().map.cluster)?;
+        self.context.spawn(self.catalog.clone().keep_saving_seen());
         let Some(me) = me else {
             tracing::warn!("this node was retired while it was away; it stops once others have all that it has");
             self.context.spawn(self.repair.clone().keep_copies());
@@ -150,7 +166,14 @@ impl Node {
                 self.context.pulse.beat().await;
                 Reply::Done
             }
-            Request::Notice(notice) => self.catalog.take_notice(notice).map(|()| Reply::Done)?,
+            Request::Notice(notice) => {
+                if self.catalog.take_notice(notice)? {
+                    Reply::Done
+                } else {
+                    Reply::Declined
+                }
+            }
+            Request::Vouch(revision) => self.catalog.vouches_until(revision).map_or(Reply::Declined, |_| Reply::Done),
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
             Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
@@ -191,5 +214,23 @@ impl Responder for Node {
             _ => self.watchdog.unless_stalled(self.dispatch(request)).await?,
         };
         Some(reply.unwrap_or_else(Reply::Failed))
+    }
+}
+
+#[async_trait]
+impl Audience for Node {
+    async fn tell(&self, view: &View, mut nodes: Vec<NodeId>, notice: &Notice) -> Vec<NodeId> {
+        let notices = nodes.iter().map(|&node| (node, Request::Notice(notice.clone())));
+        let replies = self.peers.broadcast(view, notices.collect(), PingTimeout::Ordinary.duration()).await;
+        nodes.retain(|node| !matches!(replies.get(node), Some(Reply::Done)));
+        nodes
+    }
+
+    async fn vouches_for(&self, view: &View, revision: Revision) -> bool {
+        let nodes = self.peers.likeliest_first(&view.map, view.map.up().collect());
+        let ask =
+            |&node| self.peers.ask(view.map.address(node), Request::Vouch(revision), PingTimeout::Ordinary.duration());
+        let replies = FuturesUnordered::from_iter(nodes.iter().take(VOUCHERS_ASKED).map(ask));
+        replies.any(|reply| std::future::ready(matches!(reply, Ok(Reply::Done)))).await
     }
 }

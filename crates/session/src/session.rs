@@ -346,7 +346,14 @@ impl Session {
 
     /// All schemas, tables, views and committed captures, by name.
     pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = self.transaction().entries().await?.into_iter().filter(|entry| entry.kind() != Kind::Scenario);
+        let entries = self
+            .transaction()
+            .for_listing()
+            .await?
+            .entries()
+            .await?
+            .into_iter()
+            .filter(|entry| entry.kind() != Kind::Scenario);
         let listed =
             entries.map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() });
         Ok(listed.collect())
@@ -356,7 +363,8 @@ impl Session {
     fn transaction(&self) -> Arc<Transaction> {
         let new = || Transaction::new(self.dataflow().cluster, &self.user.name, self.temporary.clone());
         let frozen = self.moment.as_ref().map(|moment| &moment.transaction);
-        let transaction = frozen.or_else(|| self.state.transaction(new)).cloned().unwrap_or_else(|| Arc::new(new()));
+        let transaction =
+            frozen.or_else(|| self.state.transaction(|| new().for_block())).cloned().unwrap_or_else(|| Arc::new(new()));
         transaction.note_names_in(&self.named);
         transaction
     }

@@ -47,6 +47,7 @@ const TABLES: Columns = &[
     ("largest_shard_rows", Type::Int8),
     ("version", Type::Int8),
     ("pinned_bytes", Type::Int8),
+    ("pending", Type::Bool),
 ];
 const NODES: Columns = &[
     ("id", Type::Int4),
@@ -152,7 +153,9 @@ impl Views<'_> {
 
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
         let mut rows = vec![];
-        for entry in self.transaction.entries().await? {
+        self.transaction.open_for_pending().await?;
+        let listing = self.transaction.for_listing().await?;
+        for entry in listing.entries().await? {
             let Some(version) = entry.version() else { continue };
             let table = &entry.table;
             let relation = &entry.relations[0];
@@ -167,13 +170,21 @@ impl Views<'_> {
             let largest = shards.map(|files| files.iter().map(|file| file.rows).sum()).max().unwrap_or(0);
             let counts =
                 [split_keys, relation.statistics.rows, relation.bytes(), relation.files().len() as u64, largest];
-            let pinned = self.transaction.pinned_versions(version.table).await?;
+            let pinned = listing.pinned_versions(version.table).await?;
             let all_bytes =
                 Relation::bytes_of(pinned.iter().flat_map(|found| &found.entry.relations).chain([relation]));
             let mut row = vec![text(&table.name), text(&distribution)];
             row.extend(counts.map(count));
             row.extend([version.number, all_bytes - Relation::bytes_of([relation])].map(count));
+            row.push(Value::Bool(listing.is_pending(&table.name).await?));
             rows.push(row);
+        }
+        for entry in listing.pending_creations().await?.iter().filter(|entry| entry.kind() == Kind::Table) {
+            let mut row = vec![text(&entry.table.name)];
+            if rows.iter().all(|listed| listed[0] != row[0]) {
+                row.resize(TABLES.len() - 1, Value::Null);
+                rows.push([row, vec![Value::Bool(true)]].concat());
+            }
         }
         Ok(rows)
     }

@@ -63,9 +63,13 @@ impl Transaction {
     }
 
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
-        let State { changes, mut staged } = state;
-        let Some(first) = changes.keys().next() else { return Ok(vec![]) };
+        let State { mut changes, mut staged } = state;
+        if changes.is_empty() {
+            return Ok(vec![]);
+        }
         let base = &self.snapshot().await?;
+        changes.retain(|name, entry| entry.is_some() || base.contains(name));
+        let Some(first) = changes.keys().next() else { return Ok(vec![]) };
         let write = match self.write.take().await {
             Some(write) => write,
             None => begin(&self.cluster, Kind::Table, first, &self.user).await?,

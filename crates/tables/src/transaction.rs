@@ -30,6 +30,8 @@ pub struct Transaction {
     pub(crate) user: String,
     /// In microseconds since 1970, by this node's clock.
     pub began_at: i64,
+    /// Whether it may have more than one statement.
+    is_block: bool,
     snapshot: OnceCell<Mutex<Names>>,
     pub(crate) write: LazyWrite,
     pub temporary: Arc<Temporary>,
@@ -63,6 +65,7 @@ impl Transaction {
             cluster,
             user: user.to_owned(),
             began_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
+            is_block: false,
             snapshot: OnceCell::new(),
             write: LazyWrite::default(),
             temporary,
@@ -71,6 +74,11 @@ impl Transaction {
             named: Mutex::default(),
             foreseen: Mutex::default(),
         }
+    }
+
+    /// The same transaction, for any number of statements.
+    pub fn for_block(self) -> Transaction {
+        Transaction { is_block: true, ..self }
     }
 
     /// One for reading, that goes on seeing what this one sees now. What it reads counts as read by this one.
@@ -101,13 +109,21 @@ impl Transaction {
         let is_wanted = |name: &str| wanted.contains(capture_of(name).unwrap_or(name));
         let take = async || {
             let names = self.cluster.names(is_wanted).await?;
-            if wanted.iter().all(|name| names.contains(name) || is_temporary(name)) {
+            // A writer of version 0.2 that dies before telling the nodes leaves a new name unknown to some.
+            let is_known = wanted.iter().all(|name| names.contains(name) || is_temporary(name));
+            if is_known && !(names.may_lag() && self.may_read_more_than(wanted, &names).await) {
                 return Ok(Mutex::new(names));
             }
-            // So that what one node shows, all do, even if its writer died before telling them.
             Box::pin(self.cluster.fresh_names(is_wanted)).await.map(Mutex::new)
         };
         self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
+    }
+
+    /// Whether later statements may, or a view or a scenario among these names.
+    async fn may_read_more_than(&self, wanted: &BTreeSet<String>, names: &Names) -> bool {
+        let is_plain = |found: &Found| matches!(found.entry.kind(), Kind::Table | Kind::Capture);
+        let found = join_all(wanted.iter().map(|name| Found::among(names, name))).await;
+        self.is_block || !found.iter().all(|found| matches!(found, Ok(Some(found)) if is_plain(found)))
     }
 
     /// The same for a statement that writes, and had better not start from what is known to be old.
@@ -119,13 +135,46 @@ impl Transaction {
             .map_err(from_cluster)
     }
 
+    /// The same for a statement that lists the writes that are pending, and waits for none of them.
+    pub async fn open_for_pending(&self) -> Result<()> {
+        let take = || self.cluster.fresh_names(|_| false).map_ok(Mutex::new);
+        self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
+    }
+
+    /// What this transaction sees, for a listing. That does not wait for a name that an outage has left in doubt, unless
+    /// there are enough nodes to settle it, but shows it as it was before the change that is pending.
+    pub async fn for_listing(&self) -> Result<Transaction> {
+        let mut listing = self.frozen().await?;
+        if let Some(names) = listing.snapshot.get_mut().filter(|_| !self.cluster.can_change_names()) {
+            *names = Mutex::new(names.get_mut().without_doubts());
+        }
+        Ok(listing)
+    }
+
+    /// Whether a write to the name may yet take effect, as one may whose client got `40003`.
+    pub async fn is_pending(&self, name: &str) -> Result<bool> {
+        Ok(!is_temporary(name) && self.snapshot().await?.is_pending(name))
+    }
+
+    /// The entries that such writes would give to names that stand for nothing.
+    pub async fn pending_creations(&self) -> Result<Vec<Arc<Entry>>> {
+        let names = self.snapshot().await?;
+        let created =
+            names.pending_creations().await.map_err(from_cluster)?.into_iter().filter(|(name, _)| !is_pin(name));
+        Ok(created.filter_map(|(_, snapshot)| Some(Found::new(snapshot).ok()?.entry)).collect())
+    }
+
     /// Whether the snapshot has been taken.
     pub fn has_snapshot(&self) -> bool {
         self.snapshot.initialized()
     }
 
     pub(crate) async fn snapshot(&self) -> Result<Names> {
-        let snapshot = self.snapshot.get_or_try_init(|| self.cluster.names(|_| true).map_ok(Mutex::new)).await;
+        let take = async || {
+            let names = self.cluster.names(|_| false).await?;
+            if names.may_lag() { Box::pin(self.cluster.fresh_names(|_| false)).await } else { Ok(names) }
+        };
+        let snapshot = self.snapshot.get_or_try_init(|| take().map_ok(Mutex::new)).await;
         Ok(snapshot.map_err(from_cluster)?.lock().clone())
     }
 
@@ -169,7 +218,8 @@ impl Transaction {
 
     /// Every entry, by name, but for those that are [`unreadable`](crate::unreadable).
     pub async fn entries(&self) -> Result<Vec<Arc<Entry>>> {
-        let mut names: BTreeSet<_> = self.snapshot().await?.starting_with("").map(str::to_owned).collect();
+        let snapshot = self.snapshot().await?;
+        let mut names: BTreeSet<_> = snapshot.starting_with("").chain(snapshot.in_doubt()).map(str::to_owned).collect();
         names.extend(self.temporary.entries.lock().keys().cloned());
         names.extend(self.state.lock().changes.keys().cloned());
         let mut entries = vec![];
@@ -204,8 +254,7 @@ impl Transaction {
         state.changes.insert(entry.table.name.clone(), Some(Arc::new(entry)));
     }
 
-    /// Has the name stand for nothing. That is committed even if it stands for nothing already: whoever dropped it may
-    /// have died before telling every node.
+    /// Has the name stand for nothing.
     pub fn remove(&self, name: &str) {
         if !is_pin(name) {
             self.note_named(name);

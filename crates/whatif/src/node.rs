@@ -98,6 +98,10 @@ impl Node {
         let is_retired = tokio::select! {
             stopped = process::stop_signal() => stopped.map(|()| false)?,
             () = cluster.retired() => true,
+            error = cluster.failed() => {
+                cluster.close().await;
+                return Err(error.into());
+            }
         };
         tracing::info!(is_retired, "draining");
         let drained = async {

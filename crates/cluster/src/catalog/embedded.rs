@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use redb::{Database, Durability, ReadableTable, Table, TableDefinition};
 
+use super::trust::Refusal;
 use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
 use crate::disk::blocking;
 use crate::disk::folder::sync_folder;
@@ -38,7 +39,10 @@ impl Embedded {
             std::fs::rename(&unfinished, &path)?;
         }
         sync_folder(folder)?;
-        Ok(Embedded(Arc::new(Mutex::new(File { database: Some(open(&path)?), path: Some(path) }))))
+        let mut database = open(&path)?;
+        // redb reads its checksums by itself only after a crash.
+        database.check_integrity().map_err(failed)?;
+        Ok(Embedded(Arc::new(Mutex::new(File { database: Some(database), path: Some(path) }))))
     }
 
     pub fn close(&self) {
@@ -104,6 +108,7 @@ impl Keys for Table<'_, &str, &[u8]> {
 fn failed(error: impl Into<redb::Error>) -> Error {
     match error.into() {
         redb::Error::Io(error) => error.into(),
+        redb::Error::Corrupted(how) => Error::Io(format!("{FILE}: {}", Refusal::Damaged(how))),
         error => Error::Io(format!("the catalog failed: {error}")),
     }
 }

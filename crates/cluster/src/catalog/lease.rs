@@ -3,16 +3,8 @@
 //! A node sends a heartbeat by writing to the catalog and bringing its view up to date. If the map then has it as up,
 //! it may trust that view for the length of a lease, counted on its own clock from before it sent the heartbeat.
 //!
-//! After a change, the writer sends a notice with the new value to every node that the map has as up,
-//! and acknowledges only when each of them
-//!
-//! - has confirmed the notice, or
-//! - has been marked down, which the controller does only after a whole lease without a heartbeat, or after
-//!   a heartbeat that waives the lease (`control::fitness`), or
-//! - has been waited for during a whole lease, after which any lease that it has began after the change.
-//!
-//! So a dead node delays the first write after its death, and no read. Clocks need not agree; they must
-//! only run at about the same rate.
+//! Meanwhile writers tell it of their changes (`notice`). Clocks need not agree; they must only run at about the same
+//! rate (`clock`).
 //!
 //! Notices may overtake each other. That does no harm to a reader of one name, but a reader of several could see half a
 //! commit: if the first commit changed `a` and `b` and the second changed `b` again, the second's notice brings the
@@ -20,22 +12,24 @@
 //! its latest notice is the catalog at one revision; one that does not has such a reader wait for a heartbeat.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::record::{Fitness, Heartbeat, Progress, Revision};
+use super::clock::Moment;
+use super::notice::{Audience, Notice, names_digest};
+use super::record::{Fitness, Heartbeat, Process, Revision, WriteState};
 use super::snapshot::Pins;
+use super::tenure::Tenure;
+use super::trust::{Refusal, Trust};
 use super::view::{Binding, Bindings, KnownProposal, State, View};
-use super::{Catalog, FORGETS_AFTER, Outcome, Read, Stored, Transaction, record};
-use crate::context::{Context, RETRY_AFTER};
-use crate::etcd::history::Mark;
+use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, record};
+use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::placement::polling_interval;
 use crate::{Error, Result};
 
@@ -56,28 +50,32 @@ pub(crate) struct CatalogClient {
     pub reloaded: Notify,
     /// Keeps a permit when a heartbeat has found proposals.
     pub(super) proposed: Notify,
+    pub(super) audience: Weak<dyn Audience>,
+    pub(super) trust: Trust,
+    pub(super) swaps_begun: AtomicU64,
     cache: Mutex<Cache>,
     heartbeats_begun: AtomicU64,
     /// Held during a heartbeat. The number of the last one that succeeded.
-    renewing: tokio::sync::Mutex<u64>,
+    renewing: tokio::sync::Mutex<(u64, Tenure)>,
 }
 
 #[derive(Default)]
 struct Cache {
     view: View,
     /// When the heartbeat began that brought the view.
-    renewed: Option<Instant>,
+    renewed: Option<Moment>,
     /// The catalog has forgotten nothing since this revision, so later proposals are not in doubt.
     watched_from: Revision,
     /// Changes that are newer than the view.
     notices: BTreeMap<String, Noticed>,
+    /// Proposals that are newer than the view.
+    warnings: Vec<Warning>,
     /// Those of the view, with the notices applied.
     bindings: Arc<Bindings>,
     /// Whether a notice has overtaken another, so that the catalog never had the names as `bindings` does.
     has_gap: bool,
     controller: Option<ControllerSeen>,
     has_joined: bool,
-    highest_seen: Progress,
     /// What the next heartbeat will say.
     fitness: Fitness,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
@@ -88,6 +86,12 @@ struct Noticed {
     revision: Revision,
     binding: Option<Binding>,
     names_digest: u64,
+    at: Instant,
+}
+
+struct Warning {
+    stamp: Revision,
+    proposed: Vec<(String, Option<Bytes>)>,
     at: Instant,
 }
 
@@ -104,50 +108,47 @@ pub(crate) struct ControllerSeen {
 #[derive(Clone)]
 pub(crate) struct Consistent {
     pub bindings: Arc<Bindings>,
-    /// The keys whose values cannot be trusted, since the catalog may have forgotten a change to them.
-    pub doubted: BTreeSet<String>,
+    /// The proposals that were waiting then.
+    pub proposed: Vec<Proposed>,
+    /// The names of the writes that were running then.
+    pub being_written: BTreeSet<String>,
+    /// Whether a key that was not wanted may have been changed already, though its writer has yet to be told so.
+    pub may_lag: bool,
 }
 
-/// Tells a node of a change before its next heartbeat would: some keys, as the catalog had them at one revision.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
-    pub revision: Revision,
-    pub keys: Vec<(String, Option<Stored>)>,
-    /// Of all names.
-    pub names_digest: u64,
-    /// Every node that has shown the change can then tell a catalog that has lost it.
-    pub secured: Option<Mark>,
-}
-
-impl Notice {
-    /// Also has a transaction read what [`Notice::of`] and its announcement need.
-    pub fn prepare(transaction: Transaction) -> Transaction {
-        transaction.read(Read::Prefix, record::NAMES).read(Read::Stamp, record::MAP)
-    }
-
-    /// These keys, as a transaction found them.
-    pub fn of(keys: &[String], outcome: &Outcome) -> Notice {
-        Notice {
-            revision: outcome.revision,
-            keys: keys.iter().map(|key| (key.clone(), outcome.found.get(key).cloned())).collect(),
-            names_digest: names_digest(outcome.found.iter().map(|(key, stored)| (key, &stored.value))),
-            secured: None,
-        }
-    }
-}
-
-/// Equal for two sets of keys, in order, only if their names stand for the same manifests. Programs that hash otherwise
-/// would merely ask the catalog more often.
-fn names_digest<'a>(keys: impl Iterator<Item = (&'a String, &'a Bytes)>) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    keys.filter(|(key, _)| key.starts_with(record::NAMES)).for_each(|name| name.hash(&mut hasher));
-    hasher.finish()
+#[derive(Clone)]
+pub(crate) struct Proposed {
+    /// What it would make of each key.
+    pub bindings: BTreeMap<String, Option<Binding>>,
+    /// Present if the catalog may have forgotten that it was enacted. Once that is settled: whether it counts as enacted.
+    pub doubt: Option<Arc<OnceLock<bool>>>,
 }
 
 impl Cache {
-    fn is_valid(&self) -> bool {
-        let lease = self.view.map.lease().mul_f64(LEASE_USED);
-        !self.is_waived && self.view.is_up() && self.renewed.is_some_and(|renewed| renewed.elapsed() < lease)
+    /// Whether the last heartbeat that came back is so recent that no other process can hold this node's lease.
+    fn is_recent(&self, now: Moment) -> bool {
+        self.view.is_up() && self.is_younger_than(self.view.map.lease(), now)
+    }
+
+    fn is_younger_than(&self, age: Duration, now: Moment) -> bool {
+        self.renewed.is_some_and(|renewed| now.since(renewed) < age.mul_f64(LEASE_USED))
+    }
+
+    /// Whether no node can have shown a later value of any key that is wanted.
+    fn is_valid_for(&self, is_wanted: impl Fn(&str) -> bool, now: Moment) -> bool {
+        !self.is_waived && self.is_recent(now) && !self.changing().any(is_wanted)
+    }
+
+    /// The keys that a proposal may have changed by now.
+    fn changing(&self) -> impl Iterator<Item = &str> {
+        let proposals = self.view.state.proposals.values().filter(|known| !known.proposal.is_suspended);
+        let viewed = proposals.flat_map(|known| known.proposal.bindings().map(|change| (known.stamp, change)));
+        let warned = self.warnings.iter().flat_map(|it| it.proposed.iter().map(|change| (it.stamp, change)));
+        let is_news = |(stamp, (key, value)): &(Revision, &(String, Option<Bytes>))| match self.bindings.get(key) {
+            Some(binding) => binding.stamp < *stamp && Some(&binding.value) != value.as_ref(),
+            None => value.is_some(),
+        };
+        viewed.chain(warned).filter(is_news).map(|(_, (key, _))| key.as_str())
     }
 
     fn get(&self, key: &str) -> Option<Binding> {
@@ -168,25 +169,31 @@ impl Cache {
         self.has_gap = latest.is_some_and(|latest| latest.names_digest != names_digest(values));
     }
 
-    fn with_doubts(&self, bindings: &Arc<Bindings>) -> Consistent {
-        let doubted = self.doubted().flat_map(|(_, known)| known.proposal.keys()).map(str::to_owned);
-        Consistent { bindings: bindings.clone(), doubted: doubted.collect() }
+    fn consistent(&self, bindings: &Arc<Bindings>, may_lag: bool) -> Consistent {
+        let state = &self.view.state;
+        let proposed = state.proposals.iter().map(|(key, known)| Proposed {
+            bindings: state.proposed.get(key).cloned().unwrap_or_default(),
+            doubt: self.doubts(known).then(Arc::default),
+        });
+        let running = state.writes.values().filter(|write| write.record.state == WriteState::Running);
+        let being_written = running.map(|write| write.record.name.clone()).collect();
+        Consistent { bindings: bindings.clone(), proposed: proposed.collect(), being_written, may_lag }
     }
 
     /// `None` once the catalog has had time to forget what the view has.
-    fn remembered_until(&self) -> Option<Instant> {
-        Some(self.renewed? + FORGETS_AFTER.mul_f64(LEASE_USED)).filter(|until| Instant::now() < *until)
+    fn remembered_until(&self, now: Moment) -> Option<Instant> {
+        let left = FORGETS_AFTER.mul_f64(LEASE_USED).checked_sub(now.since(self.renewed?))?;
+        Some(now.instant + left)
     }
 
-    /// The proposals whose enactment others may have seen, though the catalog does not show it.
-    fn doubted(&self) -> impl Iterator<Item = (&String, &KnownProposal)> {
-        let proposals = self.view.state.proposals.iter();
-        proposals.filter(|(_, known)| !known.proposal.is_suspended && known.stamp <= self.watched_from)
+    /// Whether others may have seen a proposal enacted, though the catalog does not show it.
+    fn doubts(&self, known: &KnownProposal) -> bool {
+        !known.proposal.is_suspended && known.stamp <= self.watched_from
     }
 }
 
 impl CatalogClient {
-    pub fn new(context: &Arc<Context>, backend: Arc<dyn Catalog>) -> Arc<CatalogClient> {
+    pub fn new(context: &Arc<Context>, backend: Arc<dyn Catalog>, audience: Weak<dyn Audience>) -> Arc<CatalogClient> {
         Arc::new(CatalogClient {
             context: context.clone(),
             backend,
@@ -195,6 +202,9 @@ impl CatalogClient {
             changed: Notify::new(),
             reloaded: Notify::new(),
             proposed: Notify::new(),
+            audience,
+            trust: Trust::default(),
+            swaps_begun: AtomicU64::default(),
             cache: Mutex::default(),
             heartbeats_begun: AtomicU64::default(),
             renewing: tokio::sync::Mutex::default(),
@@ -203,12 +213,18 @@ impl CatalogClient {
 
     /// Runs a transaction, or gives up after the `unreachable_timeout`.
     pub async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
-        self.with_catalog(self.backend.transact(transaction)).await
+        self.with_catalog(self.ask(transaction)).await
     }
 
     /// Bounds something that waits for the catalog.
     async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        timeout(self.context.unreachable_timeout(), work).await.map_err(|_| catalog_is_unreachable())?
+        let refused = |(refusal, _): (Refusal, _)| Error::Unreachable(refusal.to_string());
+        let outcome = timeout(self.context.unreachable_timeout(), work).await;
+        outcome.map_err(|_| self.refusal().map_or_else(catalog_is_unreachable, refused))?
+    }
+
+    fn now(&self) -> Moment {
+        Moment::now(&self.context.settings)
     }
 
     /// Whether this node runs one of the catalog's voters.
@@ -219,12 +235,6 @@ impl CatalogClient {
     /// The latest view, which may be stale.
     pub fn view(&self) -> View {
         self.cache.lock().view.clone()
-    }
-
-    /// The furthest that this node has seen the catalog come.
-    #[allow(dead_code)]
-    pub fn highest_seen(&self) -> Progress {
-        self.cache.lock().highest_seen
     }
 
     /// Has the heartbeats say this from now on. A node that is leaving stays so.
@@ -248,14 +258,14 @@ impl CatalogClient {
     /// Until when the catalog can have forgotten nothing since it made this revision, unless it may have already.
     pub fn vouches_until(&self, revision: Revision) -> Option<Instant> {
         let cache = self.cache.lock();
-        cache.remembered_until().filter(|_| revision > cache.watched_from)
+        cache.remembered_until(self.now()).filter(|_| revision > cache.watched_from)
     }
 
-    /// A key's value, with every change that was acknowledged before the call.
+    /// A key's value, with every change that any node has shown before the call.
     pub async fn binding(&self, key: &str) -> Result<Option<Binding>> {
-        if self.cache.lock().is_valid() {
+        if self.cache.lock().is_valid_for(|other| other == key, self.now()) {
             let binding = self.undoubted(|other| other == key).await?.get(key);
-            // An unknown name goes to the catalog, so that what one node shows, all do, even if its writer died.
+            // An unknown name goes to the catalog, since a writer of version 0.2 warns of nothing.
             if binding.is_some() || !key.starts_with(record::NAMES) {
                 return Ok(binding);
             }
@@ -269,22 +279,31 @@ impl CatalogClient {
         Ok(self.undoubted(|other| other == key).await?.get(key))
     }
 
-    /// The keys that start with a prefix, without it.
+    /// The keys that start with a prefix, without it. Those that are in doubt are as the catalog has them.
     pub async fn bindings(&self, prefix: &str) -> Result<Vec<(String, Binding)>> {
-        let cache = self.trusted(|key| key.starts_with(prefix)).await?;
+        if !self.cache.lock().is_valid_for(|key| key.starts_with(prefix), self.now()) {
+            Box::pin(self.refresh()).await?;
+        }
+        // A list of names is only ever shown, while values are acted on.
+        let cache = self.undoubted(|key| key.starts_with(prefix) && key.starts_with(record::VALUES)).await?;
         let bindings = cache.bindings.iter();
         Ok(bindings
             .filter_map(|(key, binding)| Some((key.strip_prefix(prefix)?.to_owned(), binding.clone())))
             .collect())
     }
 
-    /// All names at one revision, with every change that was acknowledged before the call. Those that are not wanted may
-    /// be in doubt.
+    /// All names at one revision, with every change that was acknowledged before the call, and every change that any
+    /// node has shown to those that are wanted. The others may be in doubt.
     pub async fn consistent(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Consistent> {
         {
-            let cache = self.trusted(&is_wanted).await?;
-            if !cache.has_gap {
-                return Ok(cache.with_doubts(&cache.bindings));
+            let cache = self.cache.lock();
+            let is_doubted = |known| cache.doubts(known) && known.proposal.keys().any(&is_wanted);
+            if cache.is_valid_for(&is_wanted, self.now())
+                && !cache.has_gap
+                && !cache.view.state.proposals.values().any(is_doubted)
+            {
+                let may_lag = cache.changing().any(|key| key.starts_with(record::NAMES));
+                return Ok(cache.consistent(&cache.bindings, may_lag));
             }
         }
         Ok(Box::pin(self.fresh(is_wanted)).await?.1)
@@ -294,15 +313,7 @@ impl CatalogClient {
     pub async fn fresh(&self, is_wanted: impl Fn(&str) -> bool) -> Result<(View, Consistent)> {
         self.refresh().await?;
         let cache = self.undoubted(is_wanted).await?;
-        Ok((cache.view.clone(), cache.with_doubts(&cache.view.state.bindings)))
-    }
-
-    /// The cache, once it has every acknowledged change to the keys that are wanted.
-    async fn trusted(&self, is_wanted: impl Fn(&str) -> bool) -> Result<MutexGuard<'_, Cache>> {
-        if !self.cache.lock().is_valid() {
-            Box::pin(self.refresh()).await?;
-        }
-        self.undoubted(is_wanted).await
+        Ok((cache.view.clone(), cache.consistent(&cache.view.state.bindings, false)))
     }
 
     /// The cache, once no proposal for a key that is wanted is in doubt.
@@ -310,7 +321,8 @@ impl CatalogClient {
         loop {
             let (key, known) = {
                 let cache = self.cache.lock();
-                let doubted = cache.doubted().find(|(_, known)| known.proposal.keys().any(&is_wanted));
+                let mut proposals = cache.view.state.proposals.iter();
+                let doubted = proposals.find(|(_, known)| cache.doubts(known) && known.proposal.keys().any(&is_wanted));
                 let Some((key, known)) = doubted.map(|(key, known)| (key.clone(), known.clone())) else {
                     return Ok(cache);
                 };
@@ -319,9 +331,33 @@ impl CatalogClient {
             let name = key.strip_prefix(record::NAMES).or(key.strip_prefix(record::VALUES)).unwrap_or(&key);
             let waits =
                 |cause| Error::Unreachable(format!("\"{name}\" was being changed when nodes were lost: {cause}"));
-            Box::pin(self.enact(&key, known, Vec::new())).await.map_err(waits)?;
-            Box::pin(self.refresh()).await?;
+            let settling = async {
+                tokio::select! {
+                    biased;
+                    () = self.find_witness_since(known.stamp) => Ok(()),
+                    enacted = self.enact(&key, known.clone(), Vec::new()) => {
+                        enacted.map_err(waits)?;
+                        self.refresh().await.map(drop)
+                    }
+                }
+            };
+            Box::pin(settling).await?;
         }
+    }
+
+    /// Returns if another node has watched the catalog since before this revision, which ends this one's doubts of it.
+    async fn find_witness_since(&self, revision: Revision) {
+        let watched_from = self.cache.lock().watched_from;
+        if let Some(audience) = self.audience.upgrade()
+            && audience.vouches_for(&self.view(), revision).await
+        {
+            let mut cache = self.cache.lock();
+            if cache.watched_from <= watched_from {
+                cache.watched_from = cache.watched_from.min(revision - 1);
+            }
+            return;
+        }
+        std::future::pending().await
     }
 
     pub async fn keep_lease(self: Arc<Self>) {
@@ -343,10 +379,10 @@ impl CatalogClient {
     pub async fn refresh(&self) -> Result<View> {
         let begun_before = self.heartbeats_begun.load(Ordering::SeqCst);
         self.with_catalog(async {
-            let mut succeeded = self.renewing.lock().await;
+            let (succeeded, tenure) = &mut *self.renewing.lock().await;
             if *succeeded <= begun_before {
                 let number = self.heartbeats_begun.fetch_add(1, Ordering::SeqCst) + 1;
-                self.heartbeat().await?;
+                self.heartbeat(number, tenure).await?;
                 *succeeded = number;
             }
             Ok(self.view())
@@ -354,8 +390,9 @@ impl CatalogClient {
         .await
     }
 
-    async fn heartbeat(&self) -> Result<()> {
-        let began = Instant::now();
+    async fn heartbeat(&self, number: u64, tenure: &mut Tenure) -> Result<()> {
+        let began = self.now();
+        let Settings { incarnation, folder_lock, authority, .. } = self.context.settings;
         let old = self.view();
         let superseded = old.state.superseded.iter().map(|(_, _, superseded)| superseded.manifest);
         let fitness = self.cache.lock().fitness;
@@ -369,28 +406,26 @@ impl CatalogClient {
             pinned: superseded.filter(|manifest| self.pins.is_pinned(manifest)).collect(),
             writes: self.running_writes.lock().clone().into_iter().collect(),
             standing: *self.context.standing.lock(),
+            process: Some(Process { incarnation, folder_lock, authority }),
+            number,
         };
-        let key = format!("{}{}", record::HEARTBEATS, self.context.settings.address);
-        let mut transaction = Transaction::default().put(&key, &heartbeat);
-        if fitness != Fitness::Fit {
-            self.cache.lock().is_waived = true;
-            // A late copy of the waiver must not have the node marked down when it has a lease again.
-            let before = self.backend.transact(&Transaction::default().read(Read::Stamp, &key)).await?;
-            transaction = transaction.expect(&key, before.stamp(&key));
-        }
+        self.cache.lock().is_waived |= fitness != Fitness::Fit;
         let (mut with_state, mut with_map) = (false, false);
         // Until one transaction has read all that differs from the old view. It takes three at most.
         let outcome = loop {
-            transaction = transaction
+            let mut reads = Transaction::default()
                 .read(Read::Key, record::CONTROLLER)
                 .read(Read::Stamp, record::STATE_STAMP)
                 .read(if with_map { Read::Key } else { Read::Stamp }, record::MAP);
             if with_state {
-                transaction = transaction.read(Read::Prefix, record::STATE);
+                reads = reads.read(Read::Prefix, record::STATE);
             }
-            let outcome = self.backend.transact(&std::mem::take(&mut transaction)).await?;
             let read = (with_state, with_map);
-            let may_be_forgotten = self.cache.lock().remembered_until().is_none();
+            let outcome = match read {
+                (false, false) => self.send_heartbeat(tenure, &heartbeat, &reads).await?,
+                _ => self.ask(&reads).await?,
+            };
+            let may_be_forgotten = self.cache.lock().remembered_until(self.now()).is_none();
             with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
             with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
             if read == (with_state, with_map) {
@@ -403,7 +438,6 @@ impl CatalogClient {
         }
         if with_map && let Some(map) = outcome.get(record::MAP)? {
             view.map = Arc::new(map);
-            self.context.settings.cluster.get_or_init(|| view.map.cluster);
             view.me = view.map.find(&self.context.settings.address);
             self.backend.follow(&view.map);
         }
@@ -420,7 +454,7 @@ impl CatalogClient {
         Ok(())
     }
 
-    fn adopt(&self, view: View, began: Instant, outcome: &Outcome) -> Result<()> {
+    fn adopt(&self, view: View, began: Moment, outcome: &Outcome) -> Result<()> {
         let address = outcome.get(record::CONTROLLER)?;
         let stamp = outcome.stamp(record::CONTROLLER);
         let now = Instant::now();
@@ -431,8 +465,9 @@ impl CatalogClient {
         let first = cache.controller.as_ref().filter(|seen| seen.stamp == stamp).map_or(now, |seen| seen.first);
         cache.controller = Some(ControllerSeen { address, stamp, first, last: now });
         // Revisions alone would not do, since a catalog that has forgotten gives them out again.
-        cache.notices.retain(|_, noticed| noticed.revision > view.revision && noticed.at >= began);
-        if cache.remembered_until().is_none() {
+        cache.notices.retain(|_, noticed| noticed.revision > view.revision && noticed.at >= began.instant);
+        cache.warnings.retain(|warning| warning.stamp > view.revision && warning.at >= began.instant);
+        if cache.remembered_until(self.now()).is_none() {
             cache.watched_from = view.revision;
         }
         cache.renewed = Some(began);
@@ -442,7 +477,12 @@ impl CatalogClient {
         Ok(())
     }
 
-    pub fn take_notice(&self, Notice { revision, keys, names_digest, secured }: Notice) -> Result<()> {
+    /// Tells whether the notice can be confirmed in the name of whoever holds this node's lease.
+    pub fn take_notice(
+        &self,
+        Notice { revision, keys, names_digest, proposed, progress, secured }: Notice,
+    ) -> Result<bool> {
+        self.note_seen(progress);
         self.backend.witness(secured);
         let mut noticed = Vec::new();
         for (key, stored) in keys {
@@ -457,7 +497,13 @@ impl CatalogClient {
             cache.apply_notices();
             self.changed.notify_one();
         }
-        Ok(())
+        if !proposed.is_empty()
+            && revision > cache.view.revision
+            && cache.warnings.iter().all(|it| it.stamp != revision)
+        {
+            cache.warnings.push(Warning { stamp: revision, proposed, at: Instant::now() });
+        }
+        Ok(cache.is_recent(self.now()))
     }
 }
 

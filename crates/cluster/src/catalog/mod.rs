@@ -5,12 +5,18 @@
 //!
 //! `record` lists the keys. Each node caches them as a `view`, which its `lease` lets it answer from, and changes those
 //! that readers see by a `proposal`. The keys are kept by etcd or, on a node that runs alone, by an `embedded` file.
+//! `trust` decides whether those are believed.
 
+mod clock;
 pub(crate) mod embedded;
 pub(crate) mod lease;
+pub(crate) mod ledger;
+pub(crate) mod notice;
 mod proposal;
 pub(crate) mod record;
 pub(crate) mod snapshot;
+mod tenure;
+pub(crate) mod trust;
 pub(crate) mod view;
 
 use std::collections::BTreeMap;
@@ -41,7 +47,15 @@ pub(crate) trait Catalog: Send + Sync {
     /// beaten by itself, and only what it reads can tell what happened.
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome>;
 
-    /// How many conditions, or changes and reads together, one transaction may have.
+    /// Has the next transaction go to another voter than the one that answered last.
+    fn ask_another_voter(&self) {}
+
+    /// How many conditions a transaction may have beside all the changes that `operations_max` allows.
+    fn conditions_max(&self) -> usize {
+        OPERATIONS_MAX
+    }
+
+    /// How many changes and reads together one transaction may have.
     fn operations_max(&self) -> usize {
         OPERATIONS_MAX
     }
@@ -85,8 +99,12 @@ pub(crate) struct Voting {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Transaction {
     pub expected: Vec<(String, Revision)>,
+    /// A key that must exist too, whatever its stamp.
+    pub required: Option<String>,
     pub changes: Vec<(String, Option<Bytes>)>,
     pub reads: Vec<Read>,
+    /// What its changes do to the digest of names and values.
+    pub ledger_entry: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +121,10 @@ impl Transaction {
         self
     }
 
+    pub fn require(self, key: &str) -> Transaction {
+        Transaction { required: Some(key.into()), ..self }
+    }
+
     pub fn put(self, key: &str, value: &impl Serialize) -> Transaction {
         self.set(key, Some(encode(value)))
     }
@@ -110,7 +132,8 @@ impl Transaction {
     /// A change to the state also stamps [`record::STATE_STAMP`], which is all that an idle node reads.
     pub fn set(mut self, key: &str, value: Option<Bytes>) -> Transaction {
         if key.starts_with(record::STATE) && !self.changes.iter().any(|(key, _)| key == record::STATE_STAMP) {
-            self.changes.push((record::STATE_STAMP.into(), Some(Bytes::new())));
+            self.changes
+                .extend([record::STATE_STAMP, record::LEDGER_STAMP].map(|key| (key.into(), Some(Bytes::new()))));
         }
         self.changes.push((key.into(), value));
         self
@@ -122,15 +145,23 @@ impl Transaction {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stored {
     pub value: Bytes,
     pub created: Revision,
     /// The revision of the last change.
     pub stamp: Revision,
+    /// How often the key has been written.
+    #[serde(default = "uncounted")]
+    pub version: u64,
 }
 
-#[derive(Debug)]
+/// A lone node of version 0.2 does not count. This is far from any count, so that its writes show.
+fn uncounted() -> u64 {
+    1 << 48
+}
+
+#[derive(Clone, Debug)]
 pub(crate) struct Outcome {
     pub revision: Revision,
     pub found: BTreeMap<String, Stored>,
@@ -154,14 +185,15 @@ pub(crate) trait Keys {
 
     fn run(&mut self, transaction: &Transaction) -> Result<Outcome> {
         let revision = self.get(record::TICK)?.map_or(0, |tick| tick.stamp) + 1;
-        self.set(record::TICK, Some(Stored { value: Bytes::new(), created: 1, stamp: revision }))?;
-        let mut applied = true;
+        self.set(record::TICK, Some(Stored { value: Bytes::new(), created: 1, stamp: revision, version: revision }))?;
+        let mut applied = transaction.required.as_ref().map_or(Ok(true), |key| self.get(key).map(|it| it.is_some()))?;
         for (key, stamp) in &transaction.expected {
             applied &= self.get(key)?.map_or(0, |stored| stored.stamp) == *stamp;
         }
         for (key, value) in transaction.changes.iter().filter(|_| applied) {
-            let created = self.get(key)?.map_or(revision, |stored| stored.created);
-            self.set(key, value.clone().map(|value| Stored { value, created, stamp: revision }))?;
+            let (created, version) =
+                self.get(key)?.map_or((revision, 1), |stored| (stored.created, stored.version + 1));
+            self.set(key, value.clone().map(|value| Stored { value, created, stamp: revision, version }))?;
         }
         let mut found = BTreeMap::new();
         for read in &transaction.reads {

@@ -7,6 +7,7 @@
 //! ```text
 //! propose    the catalog has the change, but its keys are as they were; whatever else would change one must wait
 //! margin     four voters have the proposal
+//! warn       no node answers for those keys from its cache (`notice`)
 //! enact      the change is made, and the proposal removed
 //! ```
 //!
@@ -16,15 +17,17 @@
 //! Readers answer the old way while a proposal waits, which they must if two nodes are down. That would be wrong beside
 //! a forgotten enactment. But unless all three disks that knew are spoilt, the catalog forgets only after
 //! [`FORGETS_AFTER`] without a leader. So a node *doubts* just those proposals that it finds on starting or after such
-//! a gap, and has them enacted before it answers for their keys.
+//! a gap, and has them enacted before it answers for their keys, unless another node saw no gap.
 //!
 //! Five nodes with two down could not do that. So a proposal that waits for voters is *suspended*, by a node that has
 //! no doubt of it. It has then never been enacted, and is not until four voters know that it is suspended no more.
+//! One that waits for a dead node's lease is suspended too, so that no reader waits with it.
 //!
 //! [`FORGETS_AFTER`]: crate::catalog::FORGETS_AFTER
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,7 +35,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::lease::{CatalogClient, catalog_is_unreachable};
-use super::record::Proposal;
+use super::record::{Proposal, is_binding};
 use super::view::KnownProposal;
 use super::{Outcome, Read, Transaction, record};
 use crate::context::RETRY_AFTER;
@@ -48,12 +51,15 @@ const TEND_FOR: Duration = Duration::from_secs(3);
 /// What the voters' leader may take to give a voter up and let a learner catch up.
 const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
 /// What a step adds to a proposal's own changes and reads, with some to spare.
-const OPERATIONS_OF_A_STEP: usize = 8;
+const OPERATIONS_OF_A_STEP: usize = 16;
 /// A third of what etcd takes in one request, which also has the locks and the conditions.
 const PROPOSAL_BYTES_MAX: usize = 512 << 10;
 
+/// How often a proposal with too many conditions may be overtaken by other changes.
+const CONDENSED_TRIES_MAX: usize = 200;
+
 enum Waited {
-    ForMargin,
+    Enough,
     InVain { suspend_by: Instant },
 }
 
@@ -62,7 +68,9 @@ impl CatalogClient {
     ///
     /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.
     pub async fn swap(&self, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
-        let Transaction { expected, mut changes, reads } = swap;
+        let Transaction { expected, mut changes, reads, ledger_entry, .. } = swap;
+        let entry = format!("{:x}-{}", self.context.settings.incarnation, self.swaps_begun.fetch_add(1, Relaxed));
+        changes.push((format!("{}{entry}", record::LEDGER_ENTRIES), Some(encode(&ledger_entry))));
         let keys: BTreeSet<_> = changes.iter().map(|(key, _)| key.clone()).filter(|key| is_binding(key)).collect();
         let first = keys.first().expect("a swap changes a name or a value");
         let mut propose = Transaction { expected, reads: reads.clone(), ..meanwhile };
@@ -77,13 +85,32 @@ impl CatalogClient {
             return Err(Error::TooLarge(format!("the catalog cannot change {} names at once", keys.len())));
         }
         let propose = propose.set(&proposal_key(first), Some(proposal));
-        let outcome = self.transact(&propose.read(Read::Prefix, record::PROPOSALS)).await?;
+        let propose = propose.read(Read::Prefix, record::PROPOSALS).read(Read::Stamp, record::MAP);
+        let fits = propose.expected.len() + OPERATIONS_OF_A_STEP <= self.backend.conditions_max();
+        let outcome = if fits { self.transact(&propose).await? } else { self.transact_condensed(propose).await? };
         for (key, stored) in &outcome.found {
             let Some(key) = key.strip_prefix(record::PROPOSALS) else { continue };
-            let known = KnownProposal::read(stored)?;
+            let known = KnownProposal::read(stored, &outcome)?;
             if known.proposal.keys().any(|key| keys.contains(key)) {
                 return self.enact(key, known, reads).await;
             }
+        }
+        Ok(outcome)
+    }
+
+    /// Runs a transaction with more conditions than the catalog takes, all on the state or on locks. They are checked
+    /// here, and it expects only that the state has not changed since.
+    async fn transact_condensed(&self, transaction: Transaction) -> Result<Outcome> {
+        let Transaction { expected, changes, reads, .. } = transaction;
+        let look = Transaction { reads, ..Transaction::default() };
+        let look = look.read(Read::Prefix, record::STATE).read(Read::Prefix, record::LOCKS);
+        let mut outcome = self.transact(&look).await?;
+        for _ in 0..CONDENSED_TRIES_MAX {
+            if expected.iter().any(|(key, stamp)| outcome.stamp(key) != *stamp) {
+                break;
+            }
+            let condensed = Transaction { changes: changes.clone(), ..look.clone() };
+            outcome = self.transact(&condensed.expect(record::STATE_STAMP, outcome.stamp(record::STATE_STAMP))).await?;
         }
         Ok(outcome)
     }
@@ -93,36 +120,46 @@ impl CatalogClient {
         let key = proposal_key(key);
         loop {
             let step = Transaction { reads: reads.clone(), ..Transaction::default() };
-            let step = step.expect(&key, known.stamp).read(Read::Key, &key);
-            let outcome = match (self.await_margin_for(&known).await?, known.proposal) {
+            let step = step.expect(&key, known.stamp).read(Read::Key, &key).read(Read::Stamp, record::MAP);
+            let outcome = match (self.await_next_step(&known).await?, known.proposal.clone()) {
                 (Waited::InVain { suspend_by }, proposal) => {
                     let suspend = step.put(&key, &Proposal { is_suspended: true, ..proposal });
                     timeout_at(suspend_by, self.transact(&suspend)).await.map_err(|_| catalog_is_unreachable())??
                 }
-                (Waited::ForMargin, Proposal { is_suspended: true, changes, .. }) => {
+                (Waited::Enough, Proposal { is_suspended: true, changes, .. }) => {
                     let resumed = Proposal { is_suspended: false, changes, was_resumed: true };
                     self.transact(&step.put(&key, &resumed)).await?
                 }
-                (Waited::ForMargin, Proposal { changes, .. }) => {
+                (Waited::Enough, Proposal { changes, .. }) => {
                     self.transact(&Transaction { changes, ..step }.set(&key, None)).await?
                 }
             };
             match outcome.found.get(&key).filter(|stored| stored.created == known.created) {
-                Some(stored) => known = KnownProposal::read(stored)?,
+                Some(stored) => known = KnownProposal::read(stored, &outcome)?,
                 None => return Ok(outcome),
             }
         }
     }
 
-    async fn await_margin_for(&self, known: &KnownProposal) -> Result<Waited> {
-        let in_vain = async {
-            sleep(if known.proposal.was_resumed { SUSPEND_AGAIN_AFTER } else { SUSPEND_AFTER }).await;
-            self.vouches_until(known.stamp).filter(|_| !known.proposal.is_suspended)
+    /// Waits until a proposal has its margin and all nodes know of it as it is, or until it had better be suspended.
+    async fn await_next_step(&self, known: &KnownProposal) -> Result<Waited> {
+        let Proposal { is_suspended, was_resumed, .. } = known.proposal;
+        let in_vain = async |after, may_suspend: bool| {
+            sleep(after).await;
+            self.vouches_until(known.stamp).filter(|_| may_suspend && !is_suspended)
         };
         tokio::select! {
             biased;
-            margin = self.await_margin() => margin.map(|()| Waited::ForMargin),
-            Some(suspend_by) = in_vain => Ok(Waited::InVain { suspend_by }),
+            margin = self.await_margin() => margin?,
+            Some(suspend_by) = in_vain(if was_resumed { SUSPEND_AGAIN_AFTER } else { SUSPEND_AFTER }, true) => {
+                return Ok(Waited::InVain { suspend_by });
+            }
+        }
+        // Only once, or a node that hears of things late would have it suspended for ever.
+        tokio::select! {
+            biased;
+            () = self.warn_of(known) => Ok(Waited::Enough),
+            Some(suspend_by) = in_vain(SUSPEND_AFTER, !was_resumed) => Ok(Waited::InVain { suspend_by }),
         }
     }
 
@@ -134,7 +171,7 @@ impl CatalogClient {
                 let state = self.view().state;
                 let enactments = state.proposals.iter().map(|(key, known)| self.enact(key, known.clone(), Vec::new()));
                 if !matches!(timeout(TEND_FOR, try_join_all(enactments)).await, Ok(Ok(_))) {
-                    tracing::warn!("a change is waiting for the catalog's voters");
+                    tracing::warn!("a change is waiting for the catalog's voters, or for a lease to run out");
                 }
             }
         }
@@ -173,8 +210,4 @@ impl CatalogClient {
 
 fn proposal_key(key: &str) -> String {
     format!("{}{key}", record::PROPOSALS)
-}
-
-fn is_binding(key: &str) -> bool {
-    key.starts_with(record::NAMES) || key.starts_with(record::VALUES)
 }

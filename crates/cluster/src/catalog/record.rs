@@ -12,12 +12,13 @@ pub type Revision = u64;
 
 /// The [`crate::placement::Map`].
 pub const MAP: &str = "map";
+/// Under the cluster's id, the digest of its credentials' authority, as an `Option<u64>`.
+pub const CLUSTERS: &str = "clusters/";
 /// The controller's address, stamped again at each of its rounds.
 pub const CONTROLLER: &str = "controller";
 /// Written by every transaction.
 pub const TICK: &str = "tick";
 /// A `u64`, absent for 0, that an operator raises to have the nodes accept a catalog that is behind what they saw.
-#[allow(dead_code)]
 pub const EPOCH: &str = "epoch";
 /// Stamped by each retirement, so that two cannot each count on the other's node staying.
 pub const LAST_RETIREMENT: &str = "last-retirement";
@@ -26,6 +27,9 @@ pub const HEARTBEATS: &str = "heartbeats/";
 
 /// An empty value, under the full key of each name or value that a [`Proposal`] would change.
 pub const LOCKS: &str = "locks/";
+
+/// Empty values, one of which is stamped whenever one of the [`VALUES`] is removed. See [`removal_key`].
+pub const REMOVALS: &str = "removals/";
 
 /// Changes with any key under [`STATE`].
 pub const STATE_STAMP: &str = "stamp";
@@ -42,9 +46,52 @@ pub const WRITES: &str = "state/writes/";
 pub const SUPERSEDED: &str = "state/superseded/";
 /// An empty value for each address that is to leave.
 pub const RETIRING: &str = "state/retiring/";
+/// The [`Ledger`].
+pub const LEDGER: &str = "state/ledger";
+/// For each enacted change that the [`Ledger`] does not count yet, what it does to the digest.
+pub const LEDGER_ENTRIES: &str = "state/ledger/";
+/// Changes with [`STATE_STAMP`], unless version 0.2 makes the change.
+pub const LEDGER_STAMP: &str = "state/stamp";
+/// The [`Progress`] that a node had seen when it found the catalog behind that.
+pub const SEEN: &str = "state/seen";
 
 pub fn name_key(name: &str) -> String {
     format!("{NAMES}{name}")
+}
+
+pub fn heartbeat_key(address: &str) -> String {
+    format!("{HEARTBEATS}{address}")
+}
+
+pub fn cluster_key(cluster: u64) -> String {
+    format!("{CLUSTERS}{cluster:016x}")
+}
+
+/// An absent key has the stamp 0 both before it is made and after it is removed. This one's stamp tells the two apart.
+/// Many values share it, so that there are no more than 256.
+pub fn removal_key(value_key: &str) -> String {
+    format!("{REMOVALS}{}", super::ledger::checksum(value_key, &[]) as u8)
+}
+
+/// Whether a key is that of a name or a value.
+pub fn is_binding(key: &str) -> bool {
+    key.starts_with(NAMES) || key.starts_with(VALUES)
+}
+
+/// What the names and values must add up to, with the [`LEDGER_ENTRIES`]. A new catalog has the default.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub changes: u64,
+    pub digest: u64,
+    /// How many changes version 0.2 had made to the state when the digest was taken.
+    pub unrecorded: u64,
+}
+
+/// What a node's folder remembers of the catalog.
+#[derive(Serialize, Deserialize)]
+pub struct Seen {
+    pub cluster: u64,
+    pub progress: Progress,
 }
 
 /// How far a catalog has come. Unlike its revision, this does not grow while nothing happens.
@@ -74,6 +121,19 @@ pub struct Heartbeat {
     pub writes: Vec<(String, f32)>,
     #[serde(default)]
     pub standing: Standing,
+    /// Version 0.2 does not say.
+    pub process: Option<Process>,
+    /// Counts the process's heartbeats.
+    #[serde(default)]
+    pub number: u64,
+}
+
+/// Who sends a heartbeat. See [`crate::context::Settings`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Process {
+    pub incarnation: u64,
+    pub folder_lock: Option<u64>,
+    pub authority: u64,
 }
 
 /// What a node says of its process and its disk, from which the controller tells whether copies are safe with it.
@@ -126,6 +186,11 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// What it would make of names and values, by their full keys.
+    pub fn bindings(&self) -> impl Iterator<Item = &(String, Option<Bytes>)> {
+        self.changes.iter().filter(|(key, _)| is_binding(key))
+    }
+
     /// The names and values that it would change, by their full keys.
     pub fn keys(&self) -> impl Iterator<Item = &str> {
         self.changes.iter().filter_map(|(key, _)| key.strip_prefix(LOCKS))

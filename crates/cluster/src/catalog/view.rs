@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::ledger::Audit;
 use super::record::{Proposal, Revision, Superseded, WriteRecord, WriteState};
 use super::snapshot::{Pin, Pins};
 use super::{Outcome, Stored, record};
@@ -41,10 +42,13 @@ pub(crate) struct State {
     pub bindings: Arc<Bindings>,
     /// By the first key that they would change.
     pub proposals: BTreeMap<String, KnownProposal>,
+    /// What each of them would make of names and values.
+    pub proposed: BTreeMap<String, BTreeMap<String, Option<Binding>>>,
     pub writes: BTreeMap<String, KnownWrite>,
     /// Oldest first.
     pub superseded: Vec<(Revision, String, Superseded)>,
     pub retiring: BTreeSet<String>,
+    pub audit: Audit,
 }
 
 /// By their full keys.
@@ -70,11 +74,14 @@ pub(crate) struct KnownProposal {
     pub created: Revision,
     pub stamp: Revision,
     pub proposal: Proposal,
+    /// That of the map which was found with it.
+    pub map_stamp: Revision,
 }
 
 impl KnownProposal {
-    pub fn read(stored: &Stored) -> Result<KnownProposal> {
-        Ok(KnownProposal { created: stored.created, stamp: stored.stamp, proposal: decode(&stored.value)? })
+    pub fn read(stored: &Stored, outcome: &Outcome) -> Result<KnownProposal> {
+        let map_stamp = outcome.stamp(record::MAP);
+        Ok(KnownProposal { created: stored.created, stamp: stored.stamp, proposal: decode(&stored.value)?, map_stamp })
     }
 }
 
@@ -86,14 +93,20 @@ pub(crate) struct KnownWrite {
 
 impl State {
     pub fn read(outcome: &Outcome, pins: &Pins) -> Result<State> {
-        let mut state = State { stamp: outcome.stamp(record::STATE_STAMP), ..State::default() };
+        let mut state =
+            State { stamp: outcome.stamp(record::STATE_STAMP), audit: Audit::of(outcome)?, ..State::default() };
         for (key, stored) in &outcome.found {
             let (key, stamp, value) = (key.clone(), stored.stamp, &stored.value);
-            if key.starts_with(record::NAMES) || key.starts_with(record::VALUES) {
+            if record::is_binding(&key) {
                 let binding = Binding::new(&key, stamp, value.clone(), pins)?;
                 Arc::make_mut(&mut state.bindings).insert(key, binding);
             } else if let Some(changed) = key.strip_prefix(record::PROPOSALS) {
-                state.proposals.insert(changed.into(), KnownProposal::read(stored)?);
+                let known = KnownProposal::read(stored, outcome)?;
+                for (key, value) in known.proposal.bindings() {
+                    let binding = value.clone().map(|value| Binding::new(key, stamp, value, pins)).transpose()?;
+                    state.proposed.entry(changed.into()).or_default().insert(key.clone(), binding);
+                }
+                state.proposals.insert(changed.into(), known);
             } else if key.starts_with(record::WRITES) {
                 state.writes.insert(key, KnownWrite { id: WriteId(stored.created), stamp, record: decode(value)? });
             } else if key.starts_with(record::SUPERSEDED) {
@@ -106,9 +119,10 @@ impl State {
         Ok(state)
     }
 
-    /// The writes whose segments a name may yet take up. A proposal counts by itself, whatever became of its record.
+    /// The writes whose segments a name may yet take up. Of a proposal and its write's record, either is enough.
     pub fn open_writes(&self) -> Result<BTreeSet<WriteId>> {
-        let running = self.writes.values().filter(|write| write.record.state == WriteState::Running);
+        let is_open = |write: &&KnownWrite| matches!(write.record.state, WriteState::Running | WriteState::Proposed);
+        let running = self.writes.values().filter(is_open);
         let proposed = self.proposed_manifests()?.into_iter().map(|manifest| manifest.write());
         Ok(running.map(|write| write.id).chain(proposed).collect())
     }

@@ -105,7 +105,8 @@ impl Swap<'_> {
             let superseded = Superseded { name: name.into(), manifest, carried };
             transaction = transaction.put(&format!("{}{}/{name}", record::SUPERSEDED, old.stamp), &superseded);
         }
-        Ok(Swap { transaction: transaction.set(&key, new.map(|new| encode(&new.id()))), ..self })
+        let transaction = transaction.bind(&key, old.map(|old| &old.value), new.map(|new| encode(&new.id())));
+        Ok(Swap { transaction, ..self })
     }
 
     /// Makes the transaction depend on the source being live.

@@ -5,19 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
-use tokio::time::{sleep, timeout};
 
-use crate::catalog::lease::{CatalogClient, Notice};
+use crate::catalog::lease::CatalogClient;
+use crate::catalog::notice::Notice;
 use crate::catalog::record::{Heartbeat, WriteRecord, WriteState};
 use crate::catalog::snapshot::{Manifest, Snapshot};
-use crate::catalog::{Outcome, Read, Transaction, record};
-use crate::context::{Context, RETRY_AFTER};
+use crate::catalog::{Read, Transaction, record};
+use crate::context::Context;
 use crate::encoding::encode;
 use crate::replication::copies::Replicator;
 use crate::replication::manifests::Manifests;
-use crate::transport::latency::PingTimeout;
-use crate::transport::message::{Reply, Request};
-use crate::transport::peers::Peers;
 use crate::{Error, Place, Result, WriteId};
 
 /// How often a swap may lose to other writers of the same name.
@@ -44,7 +41,6 @@ pub struct WriteStatus {
 pub(crate) struct Committer {
     pub(super) context: Arc<Context>,
     pub(super) catalog: Arc<CatalogClient>,
-    pub(super) peers: Arc<Peers>,
     pub(super) manifests: Arc<Manifests>,
     pub(super) replicator: Arc<Replicator>,
     pub(super) begun: AtomicU64,
@@ -56,14 +52,12 @@ impl Committer {
     pub fn new(
         context: &Arc<Context>,
         catalog: &Arc<CatalogClient>,
-        peers: &Arc<Peers>,
         manifests: &Arc<Manifests>,
         replicator: &Arc<Replicator>,
     ) -> Arc<Committer> {
         Arc::new(Committer {
             context: context.clone(),
             catalog: catalog.clone(),
-            peers: peers.clone(),
             manifests: manifests.clone(),
             replicator: replicator.clone(),
             begun: AtomicU64::default(),
@@ -73,32 +67,6 @@ impl Committer {
 
     pub(super) fn turn(&self, name: &str) -> &tokio::sync::Mutex<()> {
         &self.turns[name.bytes().map(usize::from).sum::<usize>() % TURNS]
-    }
-
-    /// Returns once no node can answer with older values of these keys than a transaction found. The transaction must
-    /// have read them, and what [`Notice::prepare`] adds.
-    pub async fn announce(&self, keys: &[String], outcome: &Outcome) {
-        let notice = Notice { secured: self.catalog.backend.secured(), ..Notice::of(keys, outcome) };
-        let everyone_knows = async {
-            while self.catalog.view().map_stamp < outcome.stamp(record::MAP) && self.catalog.refresh().await.is_err() {
-                sleep(RETRY_AFTER).await;
-            }
-            let mut unaware: Vec<_> = self.catalog.view().map.up().collect();
-            loop {
-                let view = self.catalog.view();
-                unaware.retain(|node| view.map.members.get(node).is_some_and(|member| member.is_up()));
-                let notices = unaware.iter().map(|&node| (node, Request::Notice(notice.clone())));
-                let replies = self.peers.broadcast(&view, notices.collect(), PingTimeout::Ordinary.duration()).await;
-                unaware.retain(|node| !matches!(replies.get(node), Some(Reply::Done)));
-                if unaware.is_empty() {
-                    return;
-                }
-                sleep(RETRY_AFTER).await;
-            }
-        };
-        if timeout(self.catalog.view().map.lease(), everyone_knows).await.is_err() {
-            tracing::info!(?keys, "a change had to wait until a lease had run out");
-        }
     }
 
     /// Gives a manifest its copies. No name stands for it yet.
@@ -114,23 +82,34 @@ impl Committer {
         decide: &(dyn Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync),
     ) -> Result<()> {
         let full_key = format!("{}{key}", record::VALUES);
-        let binding = self.catalog.fresh_binding(&full_key).await?;
-        let mut stamp = binding.as_ref().map_or(0, |binding| binding.stamp);
-        let mut value = decide(binding.as_ref().map(|binding| &binding.value))?;
+        let removal = record::removal_key(&full_key);
+        // Once no doubt is left about the value, it is read together with what tells its absences apart.
+        self.catalog.fresh_binding(&full_key).await?;
+        let look = Notice::prepare(Transaction::default().read(Read::Stamp, &removal));
+        let mut outcome = self.catalog.transact(&look).await?;
         for swaps in 0..SWAPS_MAX {
-            check_size(key, value.as_deref().unwrap_or_default())?;
-            // The condition keeps a delayed copy of this transaction from undoing a later one.
-            let swap = Transaction::default().expect(&full_key, stamp).set(&full_key, value.clone());
-            let swap = Notice::prepare(swap.read(Read::Key, &full_key));
-            self.catalog.await_margin().await.map_err(|error| if swaps > 0 { unknown(error) } else { error })?;
-            let outcome = self.catalog.swap(swap, Transaction::default()).await.map_err(unknown)?;
-            if outcome.found.get(&full_key).map(|stored| &stored.value) == value.as_ref() {
-                self.announce(&[full_key], &outcome).await;
+            // A swap that seems lost may have been made, and overwritten since.
+            let perhaps_made = |error| if swaps > 0 { unknown(error) } else { error };
+            let old = outcome.found.get(&full_key).map(|stored| &stored.value);
+            let new = decide(old).map_err(perhaps_made)?;
+            if swaps == 0 && new.as_ref() == old {
+                return Ok(());
+            }
+            check_size(key, new.as_deref().unwrap_or_default())?;
+            // The conditions keep a delayed copy of this transaction from undoing a later one.
+            let mut swap = look.clone().expect(&full_key, outcome.stamp(&full_key)).bind(&full_key, old, new.clone());
+            if old.is_none() {
+                swap = swap.expect(&removal, outcome.stamp(&removal));
+            }
+            if new.is_none() {
+                swap = swap.set(&removal, Some(Bytes::new()));
+            }
+            self.catalog.await_margin().await.map_err(perhaps_made)?;
+            outcome = self.catalog.swap(swap, Transaction::default()).await.map_err(unknown)?;
+            if outcome.found.get(&full_key).map(|stored| &stored.value) == new.as_ref() {
+                self.catalog.announce(&[full_key], &outcome).await;
                 return self.catalog.await_margin().await.map_err(unknown);
             }
-            stamp = outcome.stamp(&full_key);
-            // A swap that seems lost may have been made, and overwritten since.
-            value = decide(outcome.found.get(&full_key).map(|stored| &stored.value)).map_err(unknown)?;
         }
         Err(unknown(contended(key)))
     }
@@ -145,7 +124,7 @@ impl Committer {
             running.map(|(_, write)| &write.record.coordinator).filter(|at| **at != self.context.settings.address);
         let mut progress = BTreeMap::new();
         for coordinator in elsewhere.collect::<BTreeSet<_>>() {
-            let key = format!("{}{coordinator}", record::HEARTBEATS);
+            let key = record::heartbeat_key(coordinator);
             let heartbeat: Option<Heartbeat> =
                 self.catalog.transact(&Transaction::default().read(Read::Key, &key)).await?.get(&key)?;
             progress.extend(heartbeat.into_iter().flat_map(|heartbeat| heartbeat.writes));

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::change::Swap;
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
-use crate::catalog::lease::Notice;
+use crate::catalog::notice::Notice;
 use crate::catalog::record::{WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
@@ -97,7 +97,7 @@ impl Write {
             }
         };
         step("commit::swapped");
-        self.committer.announce(&swapped.keys, &outcome).await;
+        self.committer.catalog.announce(&swapped.keys, &outcome).await;
         step("commit::announced");
         // The segments survive two more losses from now on, and so should the catalog that names them.
         if timeout(self.timeout, self.committer.catalog.backend.at_strength()).await.is_err() {

@@ -5,6 +5,7 @@
 //! node takes the role when the controller's stamp stops changing. Everything that it does is a compare-and-swap
 //! on what it has read, so two nodes that both think they are controller do no harm.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::catalog::lease::{CatalogClient, ControllerSeen};
 use crate::catalog::record::{Fitness, Heartbeat, Revision, Standing, WriteRecord, WriteState};
-use crate::catalog::view::View;
+use crate::catalog::view::{KnownWrite, View};
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::encoding::decode;
@@ -30,7 +31,10 @@ const LOST_IN_OUTAGE_AFTER: Duration = Duration::from_secs(600);
 /// Work is levelled when the median node has been busy for so many heartbeats, since each tells its time only at a
 /// heartbeat.
 const LEVEL_AFTER_HEARTBEATS: u32 = 8;
+/// How many failed writes are listed of one sort, and in all.
 const FAILURES_KEPT: usize = 64;
+const FAILURES_KEPT_IN_ALL: usize = 512;
+const INTERRUPTED: &str = "it was interrupted on its coordinator";
 /// Keeps a transaction under etcd's limit of 128 operations.
 const BATCH_MAX: usize = 100;
 /// The same for the nodes that are struck off at once, which take two each.
@@ -133,6 +137,10 @@ impl Controller<'_> {
             let fresh = unchanged.is_none() && !before.is_empty();
             // It is from a node of another format, which is never let in.
             let Ok(heartbeat) = decode::<Heartbeat>(&stored.value) else { continue };
+            let is_stranger = heartbeat.process.is_some_and(|process| process.authority != self.settings.authority);
+            if is_stranger && self.catalog.view().map.find(address).is_none() {
+                continue;
+            }
             let was_busy_for =
                 before.get(address).map_or(heartbeat.busy_for, |heard| heard.was_busy_for.min(heartbeat.busy_for));
             let heard = Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for };
@@ -147,6 +155,9 @@ impl Controller<'_> {
             self.settle_writes(&view).await?;
             self.release_manifests(&view).await?;
             self.redraw_map(&view).await?;
+            if let Some(tidying) = view.state.audit.tidying() {
+                self.catalog.transact(&tidying).await?;
+            }
         }
         Ok(true)
     }
@@ -155,6 +166,9 @@ impl Controller<'_> {
         let map = if view.map_stamp == 0 { self.found() } else { Some(Map::clone(&view.map)) };
         let Some(mut map) = map else { return Ok(()) };
         let mut change = Transaction::default().expect(record::MAP, view.map_stamp);
+        if view.map_stamp == 0 {
+            change = change.put(&record::cluster_key(map.cluster), &Some(self.settings.authority));
+        }
         let mut moves_shards = self.mark_liveness(view, &mut map, &mut change);
         moves_shards |= self.mark_ailing(&mut map);
         moves_shards |= self.admit(view, &mut map);
@@ -172,7 +186,8 @@ impl Controller<'_> {
         Ok(())
     }
 
-    /// A new cluster's map, without members, once all its founders and voters are there.
+    /// A new cluster's map, without members, once all its founders and voters are there. A node that has known a cluster
+    /// never comes here, since it does not believe a catalog without one.
     fn found(&self) -> Option<Map> {
         let settings = self.settings;
         let lacks_voters = self.catalog.backend.voting().is_some_and(|voting| {
@@ -185,7 +200,9 @@ impl Controller<'_> {
 
     /// Marks members up, down, lost and retiring. Tells whether shards must move.
     fn mark_liveness(&self, view: &View, map: &mut Map, change: &mut Transaction) -> bool {
-        let lost_after = lost_after(map, map.members.values().filter(|it| it.liveness == Liveness::Down).count());
+        // One that has retired is down for good, and is no sign of an outage.
+        let down = map.members.values().filter(|member| member.liveness == Liveness::Down && !member.retiring);
+        let lost_after = lost_after(map, down.count());
         let lease = map.lease();
         let mut moves_shards = false;
         let mut is_first_to_limp = true;
@@ -337,18 +354,16 @@ impl Controller<'_> {
             };
             match write.record.state {
                 WriteState::Running if abandoned => {
-                    let state =
-                        WriteState::Failed(format!("it was interrupted on its coordinator, node {coordinator}"));
+                    let state = WriteState::Failed(format!("{INTERRUPTED}, node {coordinator}"));
                     let fence = Transaction::default().expect(key, write.stamp);
                     self.catalog.transact(&fence.put(key, &WriteRecord { state, ..write.record.clone() })).await?;
                 }
                 WriteState::Committed if abandoned && seen_by_all >= write.stamp => forgotten.push(key),
-                WriteState::Failed(_) => failures.push((write.stamp, key)),
+                WriteState::Failed(_) => failures.push((key, write)),
                 _ => {}
             }
         }
-        failures.sort_unstable();
-        forgotten.extend(failures.iter().rev().skip(FAILURES_KEPT).map(|(_, key)| key));
+        forgotten.extend(surplus_failures(failures));
         self.forget(&forgotten).await
     }
 
@@ -381,4 +396,23 @@ impl Controller<'_> {
         }
         Ok(())
     }
+}
+
+/// The keys of the failed writes that need not be listed any more.
+///
+/// A failure is pushed out only by later ones of its own sort: with the same note, which tells what was written and by
+/// whom, and interrupted or not. The client of one that was interrupted has no other way to learn of it.
+fn surplus_failures<'a>(mut failures: Vec<(&'a String, &KnownWrite)>) -> Vec<&'a String> {
+    failures.sort_by_key(|(_, write)| Reverse(write.stamp));
+    let mut counts = BTreeMap::<_, usize>::new();
+    let mut ranked = Vec::new();
+    for (key, KnownWrite { record, .. }) in failures {
+        let was_interrupted = matches!(&record.state, WriteState::Failed(reason) if reason.starts_with(INTERRUPTED));
+        let later = counts.entry((&record.note, was_interrupted)).or_default();
+        ranked.push((*later, key));
+        *later += 1;
+    }
+    ranked.sort_by_key(|(later, _)| *later);
+    let kept = ranked.partition_point(|(later, _)| *later < FAILURES_KEPT).min(FAILURES_KEPT_IN_ALL);
+    ranked[kept..].iter().map(|(_, key)| *key).collect()
 }

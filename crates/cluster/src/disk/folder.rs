@@ -2,8 +2,6 @@
 //!
 //! What else a node must remember of itself is a small record in a file of its own, which an older folder simply lacks.
 
-#![allow(dead_code)]
-
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
@@ -30,7 +30,13 @@ pub(super) const ROOT: &str = "whatif/";
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
 /// etcd's `--max-txn-ops`.
 const OPERATIONS_MAX_BY_DEFAULT: usize = 128;
-const RESPONSE_BYTES_MAX: usize = 256 << 20;
+/// A transaction within another may have as many operations as the outer one leaves of that limit. So changes go in
+/// batches when there are too many, and the outer one keeps to the other half.
+const OPERATIONS_NESTED_MAX: usize = OPERATIONS_MAX_BY_DEFAULT / 2;
+const BATCHES_MAX: usize = 48;
+pub(super) const RESPONSE_BYTES_MAX: usize = 256 << 20;
+const QUOTA_IS_FULL: &str = "database space exceeded";
+const TURNS_BETWEEN_WARNINGS: usize = 64;
 
 /// Whose etcd it is.
 pub(crate) enum Endpoints {
@@ -69,12 +75,7 @@ impl Etcd {
         let mut found = BTreeMap::new();
         for response in response.op_responses() {
             let TxnOpResponse::Get(mut range) = response else { continue };
-            for pair in range.take_kvs() {
-                let (created, stamp) = (pair.create_revision() as Revision, pair.mod_revision() as Revision);
-                let (key, value) = pair.into_key_value();
-                let key = String::from_utf8_lossy(&key[ROOT.len()..]).into_owned();
-                found.insert(key, Stored { value: value.into(), created, stamp });
-            }
+            found.extend(range.take_kvs().into_iter().map(unrooted));
         }
         let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
         Ok(Outcome { revision: header.revision() as Revision, found })
@@ -84,7 +85,8 @@ impl Etcd {
 #[async_trait]
 impl Catalog for Etcd {
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
-        let (txn, mut sent) = (translate(transaction), FuturesUnordered::new());
+        let (txn, mut sent) =
+            (translate(transaction, matches!(self.endpoints, Endpoints::Given(_))), FuturesUnordered::new());
         for turn in self.favourite.load(Relaxed).. {
             sent.push(self.send(turn, txn.clone()));
             // The more are out, the likelier that etcd is just slow, and more would make it slower.
@@ -92,6 +94,9 @@ impl Catalog for Etcd {
             match timeout_at(began + wait, sent.next()).await {
                 Ok(Some(Ok(outcome))) => return Ok(outcome),
                 Ok(Some(Err(error))) => {
+                    if error.to_string().contains(QUOTA_IS_FULL) && turn.is_multiple_of(TURNS_BETWEEN_WARNINGS) {
+                        tracing::warn!(%error, "etcd must be compacted and defragmented, and its alarm disarmed");
+                    }
                     tracing::debug!(%error, "the catalog failed to answer");
                     tokio::time::sleep_until(began + self.send_again_after / 8).await;
                 }
@@ -104,10 +109,21 @@ impl Catalog for Etcd {
         unreachable!("the turns do not run out")
     }
 
+    fn ask_another_voter(&self) {
+        self.favourite.fetch_add(1, Relaxed);
+    }
+
+    fn conditions_max(&self) -> usize {
+        match &self.endpoints {
+            Endpoints::Voters(_) => OPERATIONS_MAX,
+            Endpoints::Given(_) => OPERATIONS_NESTED_MAX,
+        }
+    }
+
     fn operations_max(&self) -> usize {
         match &self.endpoints {
             Endpoints::Voters(_) => OPERATIONS_MAX,
-            Endpoints::Given(_) => OPERATIONS_MAX_BY_DEFAULT,
+            Endpoints::Given(_) => BATCHES_MAX * OPERATIONS_NESTED_MAX,
         }
     }
 
@@ -170,7 +186,14 @@ impl Catalog for Etcd {
     }
 }
 
-fn translate(transaction: &Transaction) -> Txn {
+pub(super) fn unrooted(pair: KeyValue) -> (String, Stored) {
+    let [created, stamp, version] = [pair.create_revision(), pair.mod_revision(), pair.version()].map(|it| it as u64);
+    let (key, value) = pair.into_key_value();
+    let key = String::from_utf8_lossy(key.strip_prefix(ROOT.as_bytes()).unwrap_or(&key)).into_owned();
+    (key, Stored { value: value.into(), created, stamp, version })
+}
+
+fn translate(transaction: &Transaction, has_default_limit: bool) -> Txn {
     let rooted = |key: &str| format!("{ROOT}{key}");
     let expect =
         |(key, stamp): &(String, Revision)| Compare::mod_revision(rooted(key), CompareOp::Equal, *stamp as i64);
@@ -185,8 +208,13 @@ fn translate(transaction: &Transaction) -> Txn {
     });
     // With a write in it, a transaction goes through the log, and so cannot read what is stale.
     let always: Vec<_> = [TxnOp::put(rooted(record::TICK), "", None)].into_iter().chain(reads).collect();
+    let mut changes: Vec<_> = changes.collect();
+    if has_default_limit && changes.len() + always.len() > OPERATIONS_MAX_BY_DEFAULT {
+        changes = changes.chunks(OPERATIONS_NESTED_MAX).map(|batch| TxnOp::txn(Txn::new().and_then(batch))).collect();
+    }
+    let required = transaction.required.iter().map(|key| Compare::mod_revision(rooted(key), CompareOp::Greater, 0));
     Txn::new()
-        .when(transaction.expected.iter().map(expect).collect::<Vec<_>>())
-        .and_then(changes.chain(always.clone()).collect::<Vec<_>>())
+        .when(transaction.expected.iter().map(expect).chain(required).collect::<Vec<_>>())
+        .and_then([changes, always.clone()].concat())
         .or_else(always)
 }

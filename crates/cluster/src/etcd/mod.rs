@@ -24,5 +24,6 @@ pub(crate) mod recover;
 mod resume;
 mod succession;
 mod supervise;
+mod upkeep;
 pub(crate) mod voter;
 mod witness;

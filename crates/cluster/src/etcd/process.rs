@@ -35,6 +35,7 @@ const FLAGS: [&str; 9] = [
     // The check refuses every change while a voter is away, which is when we make them. `leader` keeps the quorum.
     "--strict-reconfig-check=false",
     "--snapshot-count=10000",
+    // etcd does this only every five minutes, so `upkeep` does it too.
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=1000",
     "--logger=zap",

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 
 use super::fetch::Fetcher;
@@ -50,7 +51,7 @@ impl Manifests {
 
     pub async fn load(&self, pin: Arc<Pin>) -> Result<Snapshot> {
         let id = pin.id;
-        pin.load(|| self.fetcher.read(id)).await.map_err(|error| match error {
+        pin.load(|| self.fetcher.read(id).boxed()).await.map_err(|error| match error {
             Error::Unreachable(_) if self.catalog.view().map.members.len() == 1 => {
                 Error::Lost(format!("its manifest, {id}, is damaged or missing"))
             }

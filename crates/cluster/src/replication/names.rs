@@ -1,6 +1,6 @@
 //! All names, as they stood at one instant.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use super::manifests::Manifests;
@@ -44,18 +44,25 @@ fn on_keys(is_wanted: impl Fn(&str) -> bool) -> impl Fn(&str) -> bool {
 
 impl Names {
     /// What a name stood for. No I/O, unless this node has yet to read the manifest, or the name was in doubt. Then it
-    /// waits for that to be settled, and fails with [`Error::Aborted`] if these names turn out to be too old.
+    /// waits for that to be settled. A change that turns out to be made counts as made before this instant: others may
+    /// have seen it by then, and no later change can have depended on what it replaces.
     pub async fn get(&self, name: &str) -> Result<Option<Snapshot>> {
         if self.narrowed_to.as_ref().is_some_and(|only| only != name) {
             return Err(Error::Invalid(format!("\"{name}\" was looked up after it had been let go")));
         }
         let key = record::name_key(name);
-        let binding = self.keys.bindings.get(&key).cloned();
         let getting = async {
-            if self.keys.doubted.contains(&key) {
-                let settled = Box::pin(self.manifests.catalog.fresh_binding(&key)).await?;
-                if settled.map(|it| it.value) != binding.as_ref().map(|it| it.value.clone()) {
-                    return Err(Error::Aborted(format!("\"{name}\" was being changed when nodes were lost")));
+            let mut binding = self.keys.bindings.get(&key).cloned();
+            let value = |binding: &Option<Binding>| binding.as_ref().map(|it| it.value.clone());
+            if let Some((proposed, Some(is_made))) = self.proposal_for(&key)
+                && value(proposed) != value(&binding)
+            {
+                if is_made.get().is_none() {
+                    let settled = Box::pin(self.manifests.catalog.fresh_binding(&key)).await?;
+                    is_made.get_or_init(|| value(&settled) != value(&binding));
+                }
+                if is_made.get() == Some(&true) {
+                    binding = proposed.clone();
                 }
             }
             self.manifests.snapshot_of(binding).await
@@ -63,15 +70,54 @@ impl Names {
         UNREACHABLE_TIMEOUT.scope(self.timeout, getting).await
     }
 
+    /// What a waiting proposal would make of a key, and its doubt.
+    fn proposal_for(&self, key: &str) -> Option<(&Option<Binding>, Option<&OnceLock<bool>>)> {
+        self.keys.proposed.iter().find_map(|proposed| Some((proposed.bindings.get(key)?, proposed.doubt.as_deref())))
+    }
+
+    /// The names for which [`Names::get`] may have to wait. It may find one that stood for nothing as far as is known.
+    pub fn in_doubt(&self) -> impl Iterator<Item = &str> {
+        let doubted = self.keys.proposed.iter().filter(|proposed| proposed.doubt.is_some());
+        doubted.flat_map(|proposed| proposed.bindings.keys()).filter_map(|key| key.strip_prefix(record::NAMES))
+    }
+
+    /// The same names for a listing, which waits for none that is in doubt: those are as the catalog has them.
+    pub fn without_doubts(&self) -> Names {
+        let mut names = self.clone();
+        names.keys.proposed.iter_mut().for_each(|proposed| proposed.doubt = None);
+        names
+    }
+
+    /// Whether a name that was not wanted may lack a change that another node has shown, but nobody has acknowledged.
+    pub fn may_lag(&self) -> bool {
+        self.keys.may_lag
+    }
+
+    /// Whether a write to the name was under way, which may yet take effect whatever its client was told.
+    pub fn is_pending(&self, name: &str) -> bool {
+        self.keys.being_written.contains(name) || self.proposal_for(&record::name_key(name)).is_some()
+    }
+
+    /// What the names that stood for nothing will stand for, once the changes that were waiting are made.
+    pub async fn pending_creations(&self) -> Result<Vec<(&str, Snapshot)>> {
+        let mut snapshots = Vec::new();
+        for (key, binding) in self.keys.proposed.iter().flat_map(|proposed| &proposed.bindings) {
+            if let Some(name) = key.strip_prefix(record::NAMES).filter(|name| !self.contains(name)) {
+                let loading = self.manifests.snapshot_of(binding.clone());
+                snapshots
+                    .extend(UNREACHABLE_TIMEOUT.scope(self.timeout, loading).await?.map(|snapshot| (name, snapshot)));
+            }
+        }
+        Ok(snapshots)
+    }
+
     /// Lets go of all names but this one, so that what they list can be collected. To get another is then an error.
     pub fn only(&self, name: &str) -> Names {
         let kept = self.keys.bindings.get_key_value(&record::name_key(name));
         let bindings = Arc::new(kept.into_iter().map(|(key, binding)| (key.clone(), binding.clone())).collect());
-        Names {
-            keys: Consistent { bindings, doubted: self.keys.doubted.clone() },
-            narrowed_to: Some(name.to_owned()),
-            ..self.clone()
-        }
+        let mut keys = Consistent { bindings, ..self.keys.clone() };
+        keys.proposed.retain(|proposed| proposed.bindings.contains_key(&record::name_key(name)));
+        Names { keys, narrowed_to: Some(name.to_owned()), ..self.clone() }
     }
 
     /// Whether the name stood for anything.

@@ -155,6 +155,9 @@ impl Repair {
         let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
         let ended = here.iter().chain(&quarantined).copied().filter(|segment| !is_open(segment.write()));
         let garbage = if has_read_all { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
+        if garbage.as_ref().is_some_and(|garbage| !garbage.is_empty()) {
+            self.catalog.save_seen().await;
+        }
         for segment in garbage.iter().flatten() {
             self.disk.remove(*segment).await?;
         }

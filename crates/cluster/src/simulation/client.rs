@@ -139,7 +139,7 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
         assert!(began.elapsed() - held < Duration::from_secs(2), "a read took {:?}", began.elapsed() - held);
     }
     let numbers = answer.ok()?;
-    world.history.lock().reads.push(Read { name, began, numbers: numbers.clone() });
+    world.history.lock().reads.push(Read { name, began, ended: Instant::now(), numbers: numbers.clone() });
     Some(numbers)
 }
 

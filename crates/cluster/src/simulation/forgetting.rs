@@ -107,3 +107,28 @@ fn a_bare_quorum_goes_on_answering_after_a_later_outage() {
         });
     }
 }
+
+#[test]
+fn a_snapshot_that_was_taken_in_doubt_can_be_read_once_that_is_settled() {
+    let sees_the_write = async |seed| {
+        let world = interrupted_write(seed, true).await;
+        let was_seen = answers(&world).await.into_iter().flatten().any(|numbers| !numbers.is_empty());
+        world.cut_from_catalog(&world.nodes());
+        sleep(FORGETS_AFTER).await;
+        let remembered = world.laggards.lock().clone().unwrap();
+        *world.catalog.lock() = remembered;
+        world.mend();
+        let Ok(names) = world.serving(WRITER + 1).unwrap().manifests.names(|_| false).await else { return false };
+        assert!(names.without_doubts().get(TABLE).await.is_ok(), "seed {seed}: a listing waits");
+        *world.laggards.lock() = None;
+        let Some(doubted) = names.in_doubt().next() else { return false };
+        assert!(names.is_pending(doubted), "seed {seed}");
+        let table = names.get(TABLE).await.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert!(table.is_some() || !was_seen, "seed {seed}: what was read is gone");
+        table.is_some()
+    };
+    assert!(
+        (0..100).filter(|seed| paused_runtime().block_on(sees_the_write(*seed))).count() > 0,
+        "no name was in doubt"
+    );
+}

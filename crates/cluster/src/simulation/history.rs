@@ -32,6 +32,7 @@ struct Write {
 pub struct Read {
     pub name: &'static str,
     pub began: Instant,
+    pub ended: Instant,
     /// Those of the writes that it saw; none if the name did not exist.
     pub numbers: Vec<u64>,
 }
@@ -67,6 +68,9 @@ impl History {
             let of_name = || (0..).zip(&self.writes).filter(|(_, write)| write.name == read.name);
             let due = || of_name().filter(|(_, write)| write.was_acknowledged_before(read.began));
             if read.name == NAMES[0] {
+                let mut earlier = self.reads.iter().filter(|it| it.name == read.name && it.ended < read.began);
+                let vanished = earlier.find(|earlier| earlier.numbers.len() > read.numbers.len());
+                assert!(vanished.is_none(), "{read:?} lacks an append that {vanished:?} saw");
                 assert!(due().all(|(number, _)| read.numbers.contains(&number)), "{read:?} lacks an append");
                 continue;
             }

@@ -28,7 +28,7 @@ pub struct Port {
 }
 
 impl Port {
-    fn world(&self) -> Arc<World> {
+    pub fn world(&self) -> Arc<World> {
         self.world.upgrade().expect("the world outlives the run")
     }
 

@@ -9,11 +9,13 @@
 //!
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
+mod catalogs;
 mod client;
 mod forgetting;
 mod gathering;
 mod history;
 mod keeping;
+mod leases;
 mod machines;
 mod stepping_aside;
 mod transactions;

@@ -42,6 +42,8 @@ pub struct Machine {
     pub disk: BTreeMap<Segment, Bytes>,
     pub folder: SmallFiles,
     pub is_paused: bool,
+    /// For how long its monotonic clock has stood still.
+    pub slept: Duration,
     pub is_full: bool,
     pub is_stalled: bool,
     pub has_failed_disk: bool,
@@ -166,6 +168,13 @@ impl World {
         self.start(node);
     }
 
+    /// A machine that is none of the nodes.
+    pub fn unlisted_machine(self: &Arc<Self>) -> Arc<Port> {
+        let mut machines = self.machines.lock();
+        machines.push(Machine { has_left: true, ..Machine::default() });
+        Arc::new(Port { world: Arc::downgrade(self), node: machines.len() - 1 })
+    }
+
     pub async fn retire_one(&self) {
         if let Some(node) = self.serving(self.any_node()).filter(|node| node.catalog.view().map.node_count() > 5) {
             drop(retire(&node.catalog, &address(self.any_node())).await);
@@ -178,16 +187,21 @@ impl World {
         let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
         let claim = self.machines.lock()[index].folder.claim;
         let is_respelt = self.machines.lock()[index].is_respelt;
+        let folder_lock = (index as u64) << 32 | self.machines.lock()[index].losses;
+        let clock = port.clone();
         let settings = Settings {
             address: if is_respelt { format!("0{index}") } else { address(index) },
             label: String::new(),
             incarnation: self.draw(0..u64::MAX),
+            folder_lock: Some(folder_lock),
+            authority: 0,
             folder: port.clone(),
             cluster: Arc::new(claim.map_or_else(OnceLock::new, OnceLock::from)),
             founders: self.founders,
             shard_count: if self.founders > 8 { 16 } else { 6 },
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),
+            other_clocks: Arc::new(move || [clock.world().machines.lock()[index].slept; 2]),
         };
         let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
         self.machines.lock()[index].node = Some(node.clone());
@@ -201,6 +215,7 @@ impl World {
                     world.machines.lock()[index].is_serving = true;
                     node.retired().await;
                 }
+                Err(_) if node.catalog.refusal().is_some() => return world.kill(index),
                 Err(error) => assert_eq!(error, retired()),
             }
             // A retired node's disk is thrown away, which must lose nothing.

@@ -77,6 +77,11 @@ impl Tls {
         Ok(Some(Tls { authority: authority?, certificate: certificate?, key: key? }))
     }
 
+    /// Tells one cluster's credentials from another's, whatever has become of the file's line ends.
+    pub fn authority_digest(&self) -> u64 {
+        crate::catalog::ledger::checksum(&String::from_iter(self.authority.split_whitespace()), &[])
+    }
+
     /// The handshake is bounded, since every later call to that peer queues behind it.
     pub fn client(&self) -> ClientTlsConfig {
         let client = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.authority));

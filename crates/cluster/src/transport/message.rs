@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::latency::LatencyClass;
-use crate::catalog::lease::Notice;
+use crate::catalog::notice::Notice;
 use crate::catalog::record::Revision;
 use crate::statement::StatementId;
 use crate::{Error, NodeId, Result, Segment, Shard, WriteId};
@@ -42,6 +42,8 @@ pub(crate) enum Request {
     Ping,
     /// A key has changed.
     Notice(Notice),
+    /// Whether the catalog has forgotten nothing since it made this revision.
+    Vouch(Revision),
     /// Pass each of these on to its address, and answer with `Relayed`.
     Relay {
         requests: Vec<(String, Request)>,

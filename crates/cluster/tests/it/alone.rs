@@ -107,3 +107,28 @@ async fn a_damaged_segment_is_refused_and_shows_in_health() {
     assert!(matches!(sum(&cluster, "numbers").await, Err(Error::Unreachable(reason)) if reason.contains("shard 3")));
     assert_eq!(cluster.health().await.unwrap().under_replicated, 1);
 }
+
+#[tokio::test]
+async fn a_catalog_that_is_damaged_old_or_gone_is_refused_and_no_file_is_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let catalog = folder.path().join("catalog.redb");
+    let mut versions = Vec::new();
+    for name in ["first", "second"] {
+        let cluster = open(folder.path()).await;
+        append(&cluster, name, 7).await.unwrap();
+        cluster.close().await;
+        versions.push(std::fs::read(&catalog).unwrap());
+    }
+    let key = b"state/names/second";
+    let mut damaged = versions[1].clone();
+    for (place, _) in versions[1].windows(key.len()).enumerate().filter(|(_, bytes)| bytes == key) {
+        damaged[place + "state/name".len()] ^= 1;
+    }
+    for (content, cause) in [(Some(&damaged), "damaged"), (Some(&versions[0]), "back in time"), (None, "empty")] {
+        content.map_or_else(|| std::fs::remove_file(&catalog), |content| std::fs::write(&catalog, content)).unwrap();
+        let refusal = Cluster::open(Config::alone(folder.path())).await.err().expect(cause).to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    std::fs::remove_file(&catalog).and_then(|()| std::fs::write(&catalog, &versions[1])).unwrap();
+    assert_eq!(sum(&open(folder.path()).await, "second").await, Ok(7));
+}

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{
-    AnyTask, Cluster, Config, Error, Handler, LatencyClass, PEER_PORTS, Peering, Place, Result, Shard, Task,
+    AnyTask, Change, Cluster, Config, Decision, Error, Handler, LatencyClass, PEER_PORTS, Peering, Place, Result,
+    Shard, Task,
 };
 use futures::future::try_join_all;
 use tempfile::TempDir;
@@ -23,6 +24,7 @@ const NODES: usize = 3;
 struct Together {
     nodes: Vec<Cluster>,
     etcd: Child,
+    etcd_url: String,
     folder: TempDir,
 }
 
@@ -42,7 +44,7 @@ async fn start(handler: impl Fn(&Cluster) -> Arc<dyn Handler>) -> Together {
     let mut etcd = Command::new("etcd");
     etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients, "--listen-peer-urls", &raft]);
     let etcd = etcd.current_dir(folder.path()).stderr(Stdio::null()).spawn().unwrap();
-    let mut together = Together { nodes: Vec::new(), etcd, folder };
+    let mut together = Together { nodes: Vec::new(), etcd, etcd_url: clients.clone(), folder };
     let open = |address: String| {
         let (data, etcd) = (together.folder.path().join(&address), vec![clients.clone()]);
         let peering = Peering { address, seeds: Vec::new(), founders: NODES, is_fresh: true, credentials: None, etcd };
@@ -170,4 +172,34 @@ async fn large_results_errors_and_cancellation_cross_the_network() {
         () = all_hang => {}
     }
     drop(hanging.acquire_many(shards.len() as u32).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_commit_changes_more_names_than_etcd_takes_operations() {
+    let together = start(|node| Arc::new(Sums(node.clone()))).await;
+    let node = &together.nodes[0];
+    append(node, "numbers", 7).await.unwrap();
+    let version = node.lookup("numbers").await.unwrap().unwrap();
+    for (change, names) in [(Change::Alias(version), 301), (Change::Remove, 1)] {
+        let changes = || (0..300).map(|number| (format!("pin {number}"), change.clone())).collect();
+        let decide = async |_| Ok(Decision { changes: changes(), staged: Vec::new() });
+        node.begin("numbers", Bytes::new()).await.unwrap().commit(Vec::new(), decide).await.unwrap();
+        assert_eq!(together.nodes[1].list().await.unwrap().len(), names);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_other_credentials_is_turned_away() {
+    let together = start(|node| Arc::new(Sums(node.clone()))).await;
+    let credentials = together.folder.path().join("credentials");
+    cluster::make_credentials(&credentials, &[]).unwrap();
+    // It takes no calls, so any port will do, and no other test uses this address.
+    let address = together.nodes[0].address().replace("127.0.0.1", "127.0.0.77");
+    let etcd = vec![together.etcd_url.clone()];
+    let peering =
+        Peering { address, seeds: Vec::new(), founders: 1, credentials: Some(credentials), etcd, is_fresh: false };
+    let config = Config { peering: Some(peering), ..Config::alone(together.folder.path().join("stranger")) };
+    let refusal = Cluster::open(config).await.err().expect("it was let in").to_string();
+    assert!(refusal.contains("other credentials"), "{refusal}");
+    assert_eq!(together.nodes[0].health().await.unwrap().nodes, NODES as u64);
 }

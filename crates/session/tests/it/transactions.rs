@@ -220,3 +220,13 @@ async fn a_stream_of_inserts_does_not_starve_a_slower_commit() {
     let fed: u64 = futures::future::try_join_all(feeders).await.unwrap().into_iter().sum();
     assert_eq!(bob.run("SELECT sum(seconds) FROM calls").await, (999 + fed).to_string());
 }
+
+#[tokio::test]
+async fn a_table_is_pending_while_a_write_to_it_may_yet_take_effect() {
+    let (_node, mut ann, mut bob) = start().await;
+    let look = "SELECT rows, pending FROM whatif.tables";
+    ann.run("BEGIN; INSERT INTO t VALUES (2)").await;
+    assert_eq!(bob.run(look).await, "1|t");
+    ann.run("COMMIT").await;
+    assert_eq!(bob.run(look).await, "2|f");
+}

@@ -1,0 +1,279 @@
+//! No answer of the catalog is believed until it has proved to be of this cluster, whole, and not behind.
+//!
+//! To a catalog that is empty, another cluster's, damaged or old, a node's files look like garbage. So every
+//! transaction goes through [`CatalogClient::ask`], and nothing else yields an [`Outcome`]. To have a view is then the
+//! proof that collection needs.
+//!
+//! - **Of this cluster.** Each transaction requires the key that bears the cluster's id, and so changes nothing in any
+//!   other catalog. A node that knows no cluster yet requires that there is none.
+//! - **Whole.** See `ledger`.
+//! - **Not behind.** The folder remembers how many changes the node has seen enacted. The catalog may forget an
+//!   enactment, but then has its proposal again (`proposal`), so proposals count too. A node that finds it behind
+//!   writes that into it, so that those who saw less do not build on it either.
+//!
+//! After an answer that fails, the node asks another voter, and only reads until one passes. Meanwhile its lease runs
+//! out, it deletes nothing, and its statements get the [`Refusal`] as their error.
+
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::lease::CatalogClient;
+use super::ledger::{Audit, strip_checksums, with_checksums};
+use super::record::{self, Progress, Seen};
+use super::{Outcome, Read, Transaction};
+use crate::context::RETRY_AFTER;
+use crate::placement::Map;
+use crate::{Error, Result};
+
+const SEEN_FILE: &str = "seen";
+/// So many answers in a row are not those of one damaged voter.
+const REFUSALS_TO_BE_SURE: u32 = 8;
+
+/// Why the catalog is not believed.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Refusal {
+    Empty,
+    Foreign,
+    OtherCredentials,
+    Damaged(String),
+    Behind { has: Progress, seen: Progress },
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const LOST: &str = "this node's folder holds the data of another cluster, or of one whose catalog is lost";
+        const REMEDY: &str = "bring its own catalog back, or else use an empty folder";
+        match self {
+            Refusal::Empty => write!(f, "the catalog is empty, so {LOST}; {REMEDY}"),
+            Refusal::Foreign => write!(f, "the catalog bears another id, so {LOST}; {REMEDY}"),
+            Refusal::OtherCredentials => write!(
+                f,
+                "the catalog is that of a cluster with other credentials; give this node that cluster's credentials, \
+                 or an etcd of its own"
+            ),
+            Refusal::Damaged(how) => write!(f, "the catalog is damaged: {how}; restore it from a backup"),
+            Refusal::Behind { has, seen } => write!(
+                f,
+                "the catalog has gone back in time: it has {} changes of epoch {}, and {} of epoch {} were seen; bring \
+                 the newer one back, or give up what it lacks with `whatif cluster recover`",
+                has.changes, has.epoch, seen.changes, seen.epoch
+            ),
+        }
+    }
+}
+
+/// What a node holds the catalog to, and what it last made of it.
+#[derive(Default)]
+pub(super) struct Trust {
+    verdict: Mutex<Verdict>,
+    highest_seen: Mutex<Progress>,
+    has_risen: Notify,
+    /// What the folder has. Held while that is written.
+    saved: tokio::sync::Mutex<Option<Progress>>,
+}
+
+#[derive(Default)]
+enum Verdict {
+    #[default]
+    Unexamined,
+    Believed,
+    Refused {
+        refusal: Refusal,
+        times: u32,
+    },
+}
+
+impl CatalogClient {
+    /// Runs a transaction until it has an outcome that can be believed. The caller bounds the time.
+    pub(super) async fn ask(&self, transaction: &Transaction) -> Result<Outcome> {
+        loop {
+            if !matches!(*self.trust.verdict.lock(), Verdict::Believed) {
+                if let Err(refusal) = Box::pin(self.examine()).await? {
+                    self.refuse(refusal);
+                    sleep(RETRY_AFTER).await;
+                    continue;
+                }
+                *self.trust.verdict.lock() = Verdict::Believed;
+            }
+            let cluster = self.context.cluster().map(record::cluster_key);
+            let guarded = match &cluster {
+                Some(key) => transaction.clone().require(key).read(Read::Stamp, key),
+                None => transaction.clone().expect(record::MAP, 0).read(Read::Stamp, record::MAP),
+            };
+            match self.send(guarded).await? {
+                Ok(outcome) if cluster.map_or(outcome.stamp(record::MAP) == 0, |key| outcome.stamp(&key) > 0) => {
+                    return Ok(outcome);
+                }
+                Ok(_) => *self.trust.verdict.lock() = Verdict::Unexamined,
+                Err(refusal) => self.refuse(refusal),
+            }
+        }
+    }
+
+    /// Looks at the whole catalog, and changes nothing in it unless it is this cluster's.
+    async fn examine(&self) -> Result<Result<(), Refusal>> {
+        let settings = &self.context.settings;
+        let look = Transaction::default().read(Read::Key, record::MAP).read(Read::Prefix, record::CLUSTERS);
+        let outcome = match self.send(look).await? {
+            Ok(outcome) => outcome,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let cluster = match (outcome.get::<Map>(record::MAP), self.context.cluster()) {
+            (Err(error), _) => return Ok(Err(Refusal::Damaged(error.to_string()))),
+            (Ok(None), None) => return Ok(Ok(())),
+            (Ok(None), Some(_)) => return Ok(Err(Refusal::Empty)),
+            (Ok(Some(map)), Some(ours)) if map.cluster != ours => return Ok(Err(Refusal::Foreign)),
+            (Ok(Some(map)), _) => map.cluster,
+        };
+        // A folder of the cluster proves membership too, so the credentials can be replaced on all nodes together.
+        let key = record::cluster_key(cluster);
+        let recorded: Option<Option<u64>> = outcome.get(&key)?;
+        let authority = self.context.cluster().map(|_| settings.authority).or(recorded.flatten());
+        if authority.is_some_and(|authority| authority != settings.authority) {
+            return Ok(Err(Refusal::OtherCredentials));
+        }
+        let mut audit = Transaction::default().read(Read::Prefix, record::STATE);
+        if recorded != Some(authority) {
+            audit = audit.expect(record::MAP, outcome.stamp(record::MAP)).expect(&key, outcome.stamp(&key));
+            audit = audit.put(&key, &authority);
+        }
+        settings.cluster.get_or_init(|| cluster);
+        let audited = self.send(audit).await?;
+        if let Err(Refusal::Behind { seen, .. }) = &audited {
+            self.mark_as_behind(&key, *seen).await?;
+        }
+        Ok(audited.map(drop))
+    }
+
+    async fn mark_as_behind(&self, cluster_key: &str, seen: Progress) -> Result<()> {
+        let look = Transaction::default().read(Read::Key, record::SEEN);
+        let Ok(outcome) = self.send(look).await? else { return Ok(()) };
+        if outcome.get(record::SEEN)? < Some(seen) {
+            let mark = Transaction::default().require(cluster_key).expect(record::SEEN, outcome.stamp(record::SEEN));
+            drop(self.send(mark.put(record::SEEN, &seen)).await?);
+        }
+        Ok(())
+    }
+
+    /// One transaction, whose outcome is checked as far as what it has read allows.
+    async fn send(&self, mut transaction: Transaction) -> Result<Result<Outcome, Refusal>> {
+        let reads_state =
+            transaction.reads.iter().any(|read| matches!(read, Read::Prefix(key) if key == record::STATE));
+        if reads_state {
+            transaction = transaction.read(Read::Stamp, record::STATE_STAMP).read(Read::Key, record::EPOCH);
+        }
+        // As of now, since an answer to a later question may overtake this one.
+        let seen = self.highest_seen();
+        let required = transaction.required.clone();
+        let mut outcome = self.backend.transact(&with_checksums(transaction)).await?;
+        let is_ours = required.is_none_or(|key| outcome.stamp(&key) > 0);
+        let checked = strip_checksums(&mut outcome).map_err(Refusal::Damaged);
+        Ok(match checked.and_then(|()| (reads_state && is_ours).then(|| check_state(&outcome, seen)).transpose()) {
+            Ok(progress) => {
+                self.note_seen(progress.unwrap_or_default());
+                Ok(outcome)
+            }
+            Err(refusal) => Err(refusal),
+        })
+    }
+
+    fn refuse(&self, refusal: Refusal) {
+        self.backend.ask_another_voter();
+        let mut verdict = self.trust.verdict.lock();
+        let times = match &*verdict {
+            Verdict::Refused { refusal: before, times } if *before == refusal => times.saturating_add(1),
+            _ => {
+                tracing::error!(%refusal, "the catalog is not believed, and no file is deleted on its word");
+                1
+            }
+        };
+        *verdict = Verdict::Refused { refusal, times };
+    }
+
+    /// Why the catalog's last answer was not believed, and whether that is more than one voter's doing.
+    pub fn refusal(&self) -> Option<(Refusal, bool)> {
+        match &*self.trust.verdict.lock() {
+            Verdict::Refused { refusal, times } => Some((refusal.clone(), *times >= REFUSALS_TO_BE_SURE)),
+            _ => None,
+        }
+    }
+
+    /// Returns if a node that is starting should exit, rather than wait for a better catalog.
+    pub async fn reason_not_to_start(&self) -> Error {
+        loop {
+            match (self.refusal(), self.context.failure.get()) {
+                (_, Some(failure)) => return failure.clone(),
+                // It may be this node's voter that the others need to mend it.
+                (Some((Refusal::Damaged(_) | Refusal::Behind { .. }, _)), _) if self.backend.voting().is_some() => {}
+                (Some((refusal, true)), _) => return Error::Invalid(refusal.to_string()),
+                _ => {}
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// The furthest that this node has seen the catalog come.
+    pub fn highest_seen(&self) -> Progress {
+        *self.trust.highest_seen.lock()
+    }
+
+    pub(super) fn note_seen(&self, progress: Progress) {
+        let mut highest = self.trust.highest_seen.lock();
+        if progress > *highest {
+            *highest = progress;
+            self.trust.has_risen.notify_one();
+        }
+    }
+
+    /// Takes up what earlier processes on this folder saw. That also names the cluster, if the folder's claim is damaged.
+    pub async fn recall_seen(&self) -> Result<()> {
+        let settings = &self.context.settings;
+        if let Some(Seen { cluster, progress }) = settings.folder.recall(SEEN_FILE).await?.found()
+            && cluster == *settings.cluster.get_or_init(|| cluster)
+        {
+            *self.trust.saved.lock().await = Some(progress);
+            self.note_seen(progress);
+        }
+        Ok(())
+    }
+
+    /// Has the folder remember what was seen, if it can: on a full disk, files must be deleted all the same.
+    pub async fn save_seen(&self) {
+        let mut saved = self.trust.saved.lock().await;
+        let progress = self.highest_seen();
+        let Some(cluster) = self.context.cluster().filter(|_| *saved != Some(progress)) else { return };
+        match self.context.settings.folder.remember(SEEN_FILE, &Seen { cluster, progress }).await {
+            Ok(()) => *saved = Some(progress),
+            Err(error) => tracing::debug!(%error, "the folder could not remember how far the catalog has come"),
+        }
+    }
+
+    pub async fn keep_saving_seen(self: Arc<Self>) {
+        loop {
+            self.save_seen().await;
+            sleep(RETRY_AFTER).await;
+            self.trust.has_risen.notified().await;
+        }
+    }
+}
+
+/// How far the catalog has come, if it is whole and not behind.
+fn check_state(outcome: &Outcome, seen: Progress) -> Result<Progress, Refusal> {
+    let unreadable = |error: Error| Refusal::Damaged(error.to_string());
+    let audit = Audit::of(outcome).map_err(unreadable)?;
+    if !audit.is_whole() {
+        return Err(Refusal::Damaged("its names do not match their digest".into()));
+    }
+    let seen = seen.max(outcome.get(record::SEEN).map_err(unreadable)?.unwrap_or_default());
+    let proposals = outcome.found.keys().filter(|key| key.starts_with(record::PROPOSALS)).count() as u64;
+    let has = audit.progress();
+    if (Progress { changes: has.changes + proposals, ..has }) < seen {
+        Err(Refusal::Behind { has, seen })
+    } else {
+        Ok(has)
+    }
+}

@@ -1,0 +1,223 @@
+//! Catalogs that must not be believed: emptied, another cluster's, damaged, or old.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use tokio::time::{sleep, timeout};
+
+use super::client::{self, NAMES, read, write};
+use super::world::World;
+use super::{HEALS_WITHIN, await_tidy, healthy, paused_runtime};
+use crate::catalog::record::{self, WriteRecord, WriteState};
+use crate::catalog::{Keys, Stored, Transaction};
+use crate::encoding::{decode, encode};
+use crate::{Error, Segment};
+
+const TABLE: &str = NAMES[0];
+
+type Contents = BTreeMap<String, Stored>;
+
+#[derive(Clone, Copy, Debug)]
+enum Mishap {
+    Emptied,
+    KeysDeleted,
+    Foreign,
+    Old,
+    NameMissing,
+    NameAsBefore,
+    MapAltered,
+}
+
+const MISHAPS: [Mishap; 7] = {
+    use Mishap::*;
+    [Emptied, KeysDeleted, Foreign, Old, NameMissing, NameAsBefore, MapAltered]
+};
+
+async fn five_nodes(seed: u64) -> Arc<World> {
+    World::found_with(SeedableRng::seed_from_u64(seed), 5, false).await
+}
+
+/// Five nodes whose table has had two appends, and their catalog as it was between the two.
+async fn after_two_appends(seed: u64) -> (Arc<World>, Contents) {
+    let world = five_nodes(seed).await;
+    write(&world, 0, TABLE).await;
+    await_tidy(&world).await;
+    let old = world.catalog.lock().clone();
+    write(&world, 1, TABLE).await;
+    await_tidy(&world).await;
+    (world, old)
+}
+
+async fn spoil(mut catalog: Contents, old: &Contents, mishap: Mishap) -> Contents {
+    let name = record::name_key(TABLE);
+    match mishap {
+        Mishap::Emptied => catalog.clear(),
+        Mishap::KeysDeleted => catalog.retain(|key, _| key == record::TICK),
+        Mishap::Foreign => {
+            let other = five_nodes(u64::MAX).await;
+            other.nodes().into_iter().for_each(|node| other.kill(node));
+            catalog = other.catalog.lock().clone();
+        }
+        Mishap::Old => catalog = old.clone(),
+        Mishap::NameMissing => drop(catalog.remove(&name)),
+        Mishap::NameAsBefore => drop(catalog.insert(name.clone(), old[&name].clone())),
+        Mishap::MapAltered => {
+            let map = catalog.get_mut(record::MAP).unwrap();
+            let mut value = map.value.to_vec();
+            value[map.value.len() / 2] ^= 1;
+            (map.value, map.stamp) = (value.into(), map.stamp + 1);
+        }
+    }
+    // Any write makes the nodes read the state again.
+    if catalog.contains_key(record::MAP) && !matches!(mishap, Mishap::Foreign | Mishap::Old) {
+        catalog.run(&Transaction::default().set(&format!("{}nothing", record::SUPERSEDED), None)).unwrap();
+    }
+    catalog
+}
+
+fn files(world: &World) -> Vec<BTreeSet<Segment>> {
+    world.nodes().into_iter().map(|node| world.segments_on(node)).collect()
+}
+
+fn restart_all(world: &Arc<World>) {
+    world.nodes().into_iter().for_each(|node| world.kill(node));
+    world.mend();
+}
+
+async fn await_two_appends(world: &Arc<World>) {
+    world.mend();
+    assert!(timeout(HEALS_WITHIN, healthy(world)).await.is_ok(), "the cluster did not heal");
+    for node in world.nodes() {
+        assert_eq!(read(world, node, TABLE, Duration::ZERO).await.map(|numbers| numbers.len()), Some(2));
+    }
+}
+
+#[test]
+fn nothing_is_deleted_or_answered_by_a_false_catalog_and_the_true_one_brings_all_back() {
+    for (seed, mishap) in (0..).zip(MISHAPS.repeat(4)) {
+        println!("seed {seed}: {mishap:?}");
+        paused_runtime().block_on(async {
+            let (world, old) = after_two_appends(seed).await;
+            let (true_one, before) = (world.catalog.lock().clone(), files(&world));
+            let mut false_one = spoil(true_one.clone(), &old, mishap).await;
+            *world.catalog.lock() = false_one.clone();
+            if seed.is_multiple_of(2) {
+                restart_all(&world);
+            }
+            sleep(Duration::from_secs(120)).await;
+            assert_eq!(files(&world), before);
+            for node in world.nodes().into_iter().filter_map(|node| world.serving(node)) {
+                let answer = node.manifests.lookup(TABLE).await.map(drop);
+                assert!(matches!(&answer, Err(Error::Unreachable(why)) if why.contains("; ")), "{answer:?}");
+            }
+            let mut now = std::mem::replace(&mut *world.catalog.lock(), true_one);
+            if matches!(mishap, Mishap::Emptied | Mishap::KeysDeleted | Mishap::Foreign) {
+                drop([&mut now, &mut false_one].map(|catalog| catalog.remove(record::TICK)));
+                assert!(now == false_one, "a catalog that is not the cluster's was written to");
+            }
+            await_two_appends(&world).await;
+        });
+    }
+}
+
+#[test]
+fn the_promises_hold_under_load_while_the_catalog_is_false() {
+    for (seed, mishap) in (0..).zip(MISHAPS.repeat(3)) {
+        println!("seed {seed}: {mishap:?}");
+        paused_runtime().block_on(async {
+            let world = World::found_with(SeedableRng::seed_from_u64(seed), 5, true).await;
+            while !world.catalog.lock().contains_key(&record::name_key(TABLE)) {
+                write(&world, 0, TABLE).await;
+            }
+            let old = world.catalog.lock().clone();
+            let clients = client::start(&world);
+            world.pass_time(20_000..40_000).await;
+            let spoilt = world.catalog.lock().clone();
+            let false_one = spoil(spoilt, &old, mishap).await;
+            let true_one = std::mem::replace(&mut *world.catalog.lock(), false_one);
+            world.pass_time(0..30_000).await;
+            world.kill(world.any_node());
+            world.mend();
+            sleep(Duration::from_secs(30)).await;
+            *world.catalog.lock() = true_one;
+            sleep(Duration::from_secs(5)).await;
+            world.mend();
+            assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "the cluster did not heal");
+            clients.stop().await;
+            await_tidy(&world).await;
+            client::read_everywhere(&world).await;
+            world.history.lock().check();
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_saw_less_does_not_build_on_an_old_catalog_until_its_epoch_is_raised() {
+    let (world, old) = after_two_appends(0).await;
+    *world.catalog.lock() = old;
+    world.wipe(4);
+    sleep(Duration::from_secs(5)).await;
+    world.mend();
+    sleep(Duration::from_secs(60)).await;
+    assert!(world.serving(4).is_none());
+
+    world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &1u64)).unwrap();
+    world.mend();
+    sleep(Duration::from_secs(60)).await;
+    for node in world.nodes() {
+        assert!(world.serving(node).unwrap().catalog.binding(&record::name_key(TABLE)).await.is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
+    let world = five_nodes(0).await;
+    let node = world.serving(0).unwrap();
+    for number in 0..100 {
+        node.committer.update_value("key", &|_| Ok(Some(encode(&number)))).await.unwrap();
+    }
+    let key = format!("{}other", record::VALUES);
+    let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
+    world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
+    assert_eq!(node.catalog.highest_seen().changes, 100);
+    assert!(world.catalog.lock().starting_with(record::LEDGER_ENTRIES).unwrap().is_empty());
+
+    world.catalog.lock().run(&Transaction::default().set(&key, None)).unwrap();
+    assert!(node.catalog.fresh_binding(&key).await.is_err());
+}
+
+/// In a wild run transactions come twice and late.
+#[test]
+fn a_late_copy_brings_no_removed_value_back() {
+    paused_runtime().block_on(async {
+        let world = World::found_with(SeedableRng::seed_from_u64(0), 5, true).await;
+        let node = world.serving(0).unwrap();
+        for key in (0..200).map(|number| number.to_string()) {
+            node.committer.update_value(&key, &|_| Ok(Some("secret".into()))).await.unwrap();
+            node.committer.update_value(&key, &|_| Ok(None)).await.unwrap();
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(node.catalog.bindings(record::VALUES).await.unwrap().len(), 0);
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_write_stays_listed_however_many_others_fail() {
+    let world = five_nodes(0).await;
+    let committer = world.serving(0).unwrap().committer.clone();
+    drop(committer.begin("interrupted", "a capture".into()).await.unwrap());
+    sleep(Duration::from_secs(10)).await;
+    for note in ["a table", "a capture"].repeat(100) {
+        committer.begin("refused", note.into()).await.unwrap().fail("a conflict").await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    let records = world.catalog.lock().starting_with(record::WRITES).unwrap();
+    let records: Vec<WriteRecord> = records.iter().map(|(_, stored)| decode(&stored.value).unwrap()).collect();
+    assert!(records.iter().any(|it| it.name == "interrupted" && matches!(it.state, WriteState::Failed(_))));
+    assert_eq!(records.len(), 1 + 2 * 64);
+}
