@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -47,6 +47,7 @@ struct Folders {
     /// When each file in quarantine was last read again.
     reexamined: Mutex<HashMap<SegmentId, Instant>>,
     synced_segments: AtomicU64,
+    is_failing: AtomicBool,
 }
 
 /// Changes when a file is replaced or written to.
@@ -99,6 +100,7 @@ impl Store {
             readers: Arc::default(),
             reexamined: Mutex::default(),
             synced_segments: AtomicU64::default(),
+            is_failing: AtomicBool::default(),
         };
         Ok(Store(Arc::new(folders)))
     }
@@ -143,9 +145,9 @@ impl Store {
         Ok(content.map(|content| SegmentReader::new(self.clone(), *id, content)))
     }
 
-    /// Reads the whole file again and tells whether it is intact. If it is damaged, it is moved aside.
+    /// Reads the whole file again and tells whether it is intact and synced. If it is damaged, it is moved aside.
     pub fn scrub(&self, id: &SegmentId) -> io::Result<bool> {
-        Ok(self.verify(id, |_| ())?.is_some())
+        Ok(self.verify(id, |_| ())?.is_some() && self.is_verified(id))
     }
 
     fn checksums(&self, id: &SegmentId) -> io::Result<Option<Checksums>> {
@@ -170,9 +172,10 @@ impl Store {
             Ok(hasher) => hasher,
             Err(flaw) => return self.distrust(id, &file, flaw).map(|()| None),
         };
-        if self.0.verified.lock().get(id) != Some(&stamp) {
-            // Its writer may not have synced the name yet, and a verified copy is counted on as durable.
-            self.sync_names()?;
+        // Its writer may not have synced the name yet, and a verified copy is counted on as durable. One on a disk that
+        // can no longer sync is still read, since it may be the last.
+        let is_known = self.0.verified.lock().get(id) == Some(&stamp);
+        if !is_known && self.sync_names().is_ok() {
             self.0.verified.lock().insert(*id, stamp);
         }
         self.keep_checksums(id, &hasher);
@@ -217,16 +220,22 @@ impl Store {
     }
 
     /// Writes and syncs a small file as a segment would be, and reads it back. A full disk has not failed.
+    /// When a disk begins to fail, no file counts as a good copy until it has been read again.
     pub fn probe(&self) -> io::Result<()> {
-        let probed = self.writer().and_then(|mut writer| {
+        let written = self.writer().and_then(|mut writer| {
             writer.write_all(PROBE_CONTENT)?;
             writer.read_back()
         });
-        match probed {
-            Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {}
-            probed => probed?,
+        let is_full =
+            |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let probed = match written {
+            Err(error) if !is_full(&error) => Err(error),
+            _ => fs::read_dir(&self.0.segments).map(drop),
+        };
+        if !self.0.is_failing.swap(probed.is_err(), Ordering::Relaxed) && probed.is_err() {
+            self.0.verified.lock().clear();
         }
-        fs::read_dir(&self.0.segments).map(drop)
+        probed
     }
 
     /// How many segments this process has synced. While that grows, the disk is at worst slow.

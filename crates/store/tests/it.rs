@@ -118,6 +118,18 @@ fn files_leave_quarantine_only_when_they_read_well_or_are_replaced_or_removed() 
     assert_eq!(fs::read_dir(&quarantine).unwrap().count(), 0);
 }
 
+#[test]
+fn a_disk_that_fails_its_probe_must_prove_its_files_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    let id = put(&store, b"rows");
+    assert!(store.probe().is_ok() && store.is_verified(&id));
+    fs::remove_dir(folder.path().join("unfinished")).unwrap();
+    assert!(store.probe().is_err() && !store.is_verified(&id));
+    assert!(store.scrub(&id).unwrap());
+    assert!(store.probe().is_err() && store.is_verified(&id));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

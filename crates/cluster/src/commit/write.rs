@@ -38,10 +38,6 @@ struct Sent {
     manifests: Vec<Snapshot>,
 }
 
-fn depended_on(manifests: &[Snapshot]) -> BTreeSet<Segment> {
-    manifests.iter().flat_map(|manifest| manifest.segments().iter().copied().chain([manifest.id()])).collect()
-}
-
 impl Write {
     /// What segments are staged under.
     pub fn id(&self) -> WriteId {
@@ -108,7 +104,7 @@ impl Write {
         self.tidy(&committed.set(&self.key, None)).await;
         margin.map_err(unknown)?;
         // Last of all, since a node that held a copy may be the very one that all this has waited for.
-        let segments = Vec::from_iter(depended_on(&swapped.manifests));
+        let segments = Vec::from_iter(self.depended_on(&swapped.manifests));
         let secured = Box::pin(self.committer.replicator.secure_at_once(&segments));
         UNREACHABLE_TIMEOUT.scope(self.timeout, secured).await.map_err(unknown)
     }
@@ -144,7 +140,7 @@ impl Write {
                 swap = swap.add(&name, change).await?;
             }
             // What it borrows or pins too, for repair may take hours to get to that.
-            let unsecured = depended_on(&swap.manifests).into_iter().filter(|segment| secured.insert(*segment));
+            let unsecured = self.depended_on(&swap.manifests).into_iter().filter(|segment| secured.insert(*segment));
             committer.replicator.secure(&Vec::from_iter(unsecured)).await?;
             step("commit::manifest");
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
@@ -162,6 +158,13 @@ impl Write {
             }
         }
         Err(contended(&self.record.name))
+    }
+
+    /// The segments that must have their copies. A node that runs alone can do nothing for those of earlier writes.
+    fn depended_on(&self, manifests: &[Snapshot]) -> BTreeSet<Segment> {
+        let is_alone = self.committer.catalog.view().map.members.len() == 1;
+        let listed = manifests.iter().flat_map(|manifest| manifest.segments().iter().copied().chain([manifest.id()]));
+        listed.filter(|segment| !is_alone || segment.write() == self.id).collect()
     }
 
     fn leave_running(&self, state: WriteState) -> Transaction {

@@ -106,6 +106,7 @@ async fn a_damaged_segment_is_refused_and_shows_in_health() {
     std::fs::write(of_shard_3.unwrap().path(), "damaged").unwrap();
     assert!(matches!(sum(&cluster, "numbers").await, Err(Error::Unreachable(reason)) if reason.contains("shard 3")));
     assert_eq!(cluster.health().await.unwrap().under_replicated, 1);
+    append(&cluster, "numbers", 2).await.unwrap();
 }
 
 #[tokio::test]
