@@ -23,10 +23,21 @@ pub(crate) const MAX_CHOSEN_SCALE: i32 = 1000;
 pub(crate) const QUOTIENT_DIGITS: i32 = 16;
 
 /// `digits` × 10^-`scale`, shown with `scale` places.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Numeric {
     pub digits: BigInt,
     pub scale: u16,
+}
+
+/// A number can take 60 KB, and is not shared as a text is. So any loop that copies a long one can be stopped.
+impl Clone for Numeric {
+    #[inline]
+    fn clone(&self) -> Numeric {
+        if self.digits.bits() > u128::BITS.into() {
+            governor::checkpoint();
+        }
+        Numeric { digits: self.digits.clone(), scale: self.scale }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -20,6 +20,8 @@ use term_executor::Batch;
 const ROW_GROUP_ROWS: usize = 64 << 10;
 /// However far the thresholds are shrunk.
 const ROW_GROUP_ROWS_MIN: usize = 16;
+/// Likewise, and roughly. Whoever reads a file holds the statistics of all its row groups.
+const ROW_GROUPS_MAX: usize = 256;
 /// A column with more distinct values than fit is stored plainly, and the sooner that is known the better.
 const DICTIONARY_BYTES: usize = 128 << 10;
 /// Rates and discounts take few values, far apart. Other amounts are packed as differences.
@@ -29,7 +31,9 @@ const AMOUNTS_DICTIONARY_BYTES: usize = 4 << 10;
 /// [`tables::Entry::appended_since`] relies on.
 pub(crate) fn encode(batches: Vec<Batch>, thresholds: Thresholds) -> Result<Vec<u8>> {
     let schema = table_executor::schema(batches[0].columns.iter().map(|column| column.ty));
-    let groups = row_groups(batches, thresholds.shrink(ROW_GROUP_ROWS).max(ROW_GROUP_ROWS_MIN));
+    let rows: usize = batches.iter().map(|batch| batch.rows).sum();
+    let group_rows_min = ROW_GROUP_ROWS_MIN.max(rows / ROW_GROUPS_MAX);
+    let groups = row_groups(batches, thresholds.shrink(ROW_GROUP_ROWS).max(group_rows_min));
     write(schema, groups).map_err(Error::internal)
 }
 

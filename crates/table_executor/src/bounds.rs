@@ -17,8 +17,8 @@ use exact::Result;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use crate::Batches;
 use crate::step::{Operator, Step, StepExec};
+use crate::{Batches, batch, compact};
 
 /// What the texts and long numbers of a batch may take together, unless it has a single row.
 pub const BATCH_BYTES_MAX: usize = 8 << 20;
@@ -28,7 +28,8 @@ pub(crate) fn bounded(batches: Batches) -> Batches {
     batches.map_ok(|batch| stream::iter(pieces(batch))).try_flatten().boxed()
 }
 
-fn pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+/// The same for one batch.
+pub(crate) fn pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
     let mut stack = vec![batch];
     std::iter::from_fn(move || {
         governor::checkpoint();
@@ -73,6 +74,26 @@ impl Step for Pause {
             rows
         };
         Ok(inputs.remove(0).then(pause).boxed())
+    }
+}
+
+/// Stands below a sort, which counts against its memory all the text that each batch keeps alive. The slices of one large
+/// batch would each count all of it.
+#[derive(Debug)]
+pub(crate) struct Compact;
+
+impl Compact {
+    pub fn after(operator: Operator) -> Operator {
+        let schema = operator.schema();
+        StepExec::operator(Arc::new(Compact), vec![operator], schema)
+    }
+}
+
+impl Step for Compact {
+    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
+        let compacted =
+            |rows: RecordBatch| batch(&rows.schema(), rows.columns().iter().map(compact).collect(), rows.num_rows());
+        Ok(inputs.remove(0).map(move |rows| compacted(rows?)).boxed())
     }
 }
 

@@ -9,6 +9,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use exact::{Column, Result};
 
+use crate::bounds::Compact;
 use crate::lower::{Demand, Lowering, Rows, among, canonical, one_partition, reference};
 use crate::step::Operator;
 
@@ -24,6 +25,7 @@ impl Lowering<'_> {
         let Some(ordering) = self.ordering(&mut rows, &mut columns, keys) else { return Ok(rows) };
         let top_rows = demand.first_rows.filter(|rows| *rows <= self.options.thresholds.shrink(TOP_ROWS_MAX));
         let unsorted = rows.finish(&columns);
+        let unsorted = if top_rows.is_some() { unsorted } else { Compact::after(unsorted) };
         if self.partitions_for(self.estimate(input).rows) == 1 {
             let sorted = SortExec::new(ordering, one_partition(unsorted)).with_fetch(top_rows);
             return Ok(Rows::new(Arc::new(sorted), columns));
@@ -47,7 +49,8 @@ impl Lowering<'_> {
         let ordering = self.ordering(&mut rows, &mut with_keys, keys);
         let mut rows = self.bring_together(rows, with_keys, together, self.estimate(input).rows)?;
         if let Some(ordering) = ordering {
-            rows.operator = Arc::new(SortExec::new(ordering, rows.operator).with_preserve_partitioning(true));
+            rows.operator =
+                Arc::new(SortExec::new(ordering, Compact::after(rows.operator)).with_preserve_partitioning(true));
         }
         Ok(rows.finish(columns))
     }

@@ -225,11 +225,7 @@ impl WindowCall {
                 totals.cast(self.ty)?
             }
             Fold(fold) => fold::fold(fold, &self.frame.of(rows)?, &arguments[0], self.ty)?,
-            StringAgg => {
-                let frames = self.frame.of(rows)?;
-                let joined = |row| ordered_set::joined(frames.rows(row), &arguments[0], &arguments[1]);
-                Vector::from_values(&(0..rows.len()).map(joined).collect::<Result<Vec<_>>>()?, self.ty)
-            }
+            StringAgg => string_agg(&self.frame.of(rows)?, &arguments[0], &arguments[1], self.ty)?,
             OrderedSet(aggregate) => aggregate.evaluate(rows, &arguments, self.ty)?,
         })
     }
@@ -239,6 +235,19 @@ impl WindowCall {
 fn pick(values: &Vector, rows: impl Iterator<Item = Option<u32>>) -> Vector {
     let (rows, found): (Vec<u32>, Vec<bool>) = rows.map(|row| (row.unwrap_or(0), row.is_some())).unzip();
     values.take(&rows).masked(Some(&found.into()))
+}
+
+/// Neighbours with the same frame share one text.
+fn string_agg(frames: &Frames, texts: &Vector, separators: &Vector, ty: Type) -> Result<Vector> {
+    let (mut results, mut places) = (vec![], Vec::with_capacity(texts.len));
+    for row in 0..texts.len {
+        governor::checkpoint();
+        if row == 0 || frames.pieces.iter().any(|piece| piece[row] != piece[row - 1]) {
+            results.push(ordered_set::joined(frames.rows(row), texts, separators)?);
+        }
+        places.push(results.len() as u32 - 1);
+    }
+    Ok(Vector::from_values(&results, ty).take(&places))
 }
 
 fn integer_at(integers: &Vector, row: u32) -> Option<i64> {

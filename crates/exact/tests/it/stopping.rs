@@ -18,7 +18,11 @@ fn a_call_that_would_take_hours_is_stopped_midway() {
     let text = || repeated("a", 10_000_000);
     let late_match = |last: &str| Expr::Literal(Value::Text(("b".repeat(10_000_000) + last).into()), Type::Text);
     let pattern = Expr::Literal(Value::Text(format!("%{}b%", "_".repeat(1_000_000)).into()), Type::Text);
+    let noise = (0..4_000_000_u64)
+        .map(|n| if n.wrapping_mul(n).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 63 == 0 { 'a' } else { 'b' });
+    let noise = Expr::Literal(Value::Text(String::from_iter(noise).into()), Type::Text);
     for (function, args) in [
+        (Function::RegexLike, vec![noise, repeated("a([ab]{250}){10}[^ab]", 1)]),
         (Function::Translate, vec![text(), late_match("c"), repeated("c", 1)]),
         (Function::Trim, vec![text(), late_match("a")]),
         (Function::Like, vec![text(), pattern]),
@@ -31,6 +35,12 @@ fn a_call_that_would_take_hours_is_stopped_midway() {
             assert!(call.join().unwrap().is_err());
         });
     }
+}
+
+#[test]
+fn a_replacement_searches_once_however_many_groups_it_names() {
+    let args = vec![repeated("a", 1_000_000), repeated("(b*)(a*)", 1), repeated(r"\1", 1_000_000)];
+    assert_eq!(fold(Function::RegexReplace, args).unwrap().literal(), Some(&Value::Text("".into())));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
-use arrow::array::{StringViewArray, StringViewBuilder};
+use arrow::array::{Array, ArrayBuilder, AsArray, StringViewArray, StringViewBuilder, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use exact::lanes::test;
 use exact::{Data, Numeric, Type, Value, Vector};
@@ -27,6 +27,9 @@ const ODD: i64 = 2;
 
 /// About what an odd value takes, with its digits and its entry in the map.
 const ODD_VALUE_BYTES: usize = 160;
+
+/// A batch in which each row has its own copy of a text this long is still small.
+const COPIED_BYTES_MAX: usize = 256;
 
 /// The size of the cache that spares most rows of a batch the dictionary.
 const RECENT_VIEWS: usize = 512;
@@ -119,11 +122,7 @@ impl Digits {
                 return Vector::from_values(&(0..len).map(value).collect::<Vec<_>>(), self.ty);
             }
             Type::Bool => Data::Bool(test(&low, |value| value != 0)),
-            Type::Text | Type::Json => {
-                let mut texts = StringViewBuilder::with_capacity(len);
-                low.iter().for_each(|code| texts.append_value(self.texts.text(*code as u32)));
-                Data::Text(texts.finish())
-            }
+            Type::Text | Type::Json => Data::Text(self.texts.array(&low)),
             _ if narrow => return Vector::narrow(low.into(), self.ty, nulls),
             _ => Data::Wide(low.iter().zip(high).map(|(low, high)| join(*low, high)).collect()),
         };
@@ -171,6 +170,26 @@ impl Texts {
 
     fn text(&self, code: u32) -> &str {
         text(&self.all, &self.ends, code)
+    }
+
+    /// The texts of these codes. Thousands of groups may have one long text, which is copied only once.
+    fn array(&self, codes: &[i64]) -> StringViewArray {
+        let mut copies = StringViewBuilder::with_capacity(codes.len());
+        let mut long_places = HashMap::<i64, u32, RandomState>::default();
+        let place = |code: &i64| {
+            let (text, next) = (self.text(*code as u32), copies.len() as u32);
+            let place = if text.len() > COPIED_BYTES_MAX { *long_places.entry(*code).or_insert(next) } else { next };
+            if place == next {
+                copies.append_value(text);
+            }
+            place
+        };
+        let places = UInt32Array::from_iter_values(codes.iter().map(place));
+        let copies = copies.finish();
+        if copies.len() == codes.len() {
+            return copies;
+        }
+        arrow::compute::take(&copies, &places, None).expect("each place has a text").as_string_view().clone()
     }
 
     fn code(&mut self, wanted: &str) -> u32 {

@@ -27,6 +27,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use self::numbering::Numbering;
 use self::parted::Parted;
 use self::spill::Spill;
+use crate::bounds::pieces;
 use crate::compute::Chain;
 use crate::frame::Frame;
 use crate::step::Step;
@@ -135,7 +136,7 @@ impl Run {
             }
             let spill = self.spill.get_or_insert_with(|| Spill::new(&self.group, &self.context));
             for rows in groups {
-                spill.write(&rows?)?;
+                pieces(rows?).try_for_each(|rows| spill.write(&rows?))?;
                 tokio::task::yield_now().await;
             }
         }

@@ -39,6 +39,8 @@ use crate::step::Operator;
 
 /// How many files' footers are read at once.
 const FOOTERS_AT_ONCE: usize = 8;
+/// Of one file. Each lists all the file's row groups, so one for each of those would take their number squared.
+const MORSELS_MAX: usize = 64;
 
 /// Some columns of some files.
 pub(crate) struct TableScan<'a> {
@@ -82,7 +84,8 @@ impl TableScan<'_> {
             row_groups.iter().for_each(|row_group| access.scan(*row_group));
             file.partitioned().with_extension(access).with_partition_values(constants.clone())
         };
-        let row_groups_a_morsel = if self.partitions == 1 { usize::MAX } else { 1 };
+        let row_groups_a_morsel =
+            if self.partitions == 1 { usize::MAX } else { row_groups.len().div_ceil(MORSELS_MAX).max(1) };
         Ok(row_groups.chunks(row_groups_a_morsel).map(morsel).collect())
     }
 

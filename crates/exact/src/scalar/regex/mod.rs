@@ -4,24 +4,31 @@
 //! POSIX says, and the engine the first alternative, as Perl does. So a match's end is found by a second search, which
 //! goes on as long as it can. Groups are read only from a pattern without choices, in which both rules come to the same.
 
+mod stoppable;
 mod translate;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
 use regex_automata::meta::Regex;
+use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, MatchKind};
 
+use self::stoppable::Stoppable;
 use self::translate::{Translation, invalid, refusal};
 use super::mistyped;
 use super::text::allowed;
-use crate::{Error, Function, Result, Value};
+use crate::{Code, Error, Function, Result, Value};
 
 /// How many compiled patterns each thread keeps.
 const PATTERNS_KEPT: usize = 8;
 /// The most that an automaton may take, and so its table of states too.
 const AUTOMATON_BYTES: usize = 256 << 10;
+/// A text's bytes times its pattern's, for which the engine's own search is over in a fraction of a second at worst.
+const QUICK_SEARCH_MAX: usize = 1 << 30;
+/// A match's bytes times its pattern's states, likewise. Reading its groups cannot be stopped.
+const GROUP_STEPS_MAX: usize = 1 << 28;
 
 thread_local! {
     static RECENT: RefCell<Vec<Rc<Pattern>>> = const { RefCell::new(Vec::new()) };
@@ -33,6 +40,8 @@ struct Pattern {
     translation: Translation,
     first: Regex,
     longest: Regex,
+    bytes: usize,
+    stoppable: OnceCell<Result<Stoppable>>,
 }
 
 /// One of the functions that take a text and then a pattern.
@@ -42,16 +51,20 @@ pub(crate) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
     let part = |text: &str, span: Option<Range<usize>>| span.map_or(Value::Null, |span| Value::Text(text[span].into()));
     Ok(match (function, &texts[..]) {
         (Function::RegexLike, [text, pattern, flags @ ..]) => {
-            Value::Bool(Pattern::compiled(pattern, has_flag(flags, 'i', "i")?)?.first.is_match(text))
+            Value::Bool(Pattern::compiled(pattern, has_flag(flags, 'i', "i")?)?.is_match(text)?)
         }
         (Function::RegexMatch, [text, pattern]) => {
-            part(text, Pattern::compiled(pattern, false)?.for_parts(false)?.find(text, 0))
+            part(text, Pattern::compiled(pattern, false)?.for_parts(false)?.find(text, 0)?)
         }
         (Function::RegexGroup, [text, pattern]) => {
             let pattern = Pattern::compiled(pattern, false)?;
             let has_group = pattern.translation.has_group;
-            let whole = pattern.for_parts(has_group)?.find(text, 0);
-            part(text, whole.and_then(|whole| if has_group { pattern.group(text, &whole, 1) } else { Some(whole) }))
+            match pattern.for_parts(has_group)?.find(text, 0)? {
+                Some(whole) if has_group => {
+                    part(text, pattern.groups(text, &whole)?.get_group(1).map(|span| span.range()))
+                }
+                whole => part(text, whole),
+            }
         }
         (Function::RegexReplace, [text, pattern, replacement, flags @ ..]) => {
             let pattern = Pattern::compiled(pattern, has_flag(flags, 'i', "gi")?)?;
@@ -87,7 +100,15 @@ impl Pattern {
             };
             let first = build(MatchKind::LeftmostFirst)?;
             let longest = build(MatchKind::All)?;
-            let pattern = Rc::new(Pattern { written: written.to_owned(), ignores_case, translation, first, longest });
+            let pattern = Rc::new(Pattern {
+                written: written.to_owned(),
+                ignores_case,
+                translation,
+                bytes: first.memory_usage(),
+                first,
+                longest,
+                stoppable: OnceCell::new(),
+            });
             recent.truncate(PATTERNS_KEPT - 1);
             recent.insert(0, pattern.clone());
             Ok(pattern)
@@ -105,29 +126,58 @@ impl Pattern {
         }
     }
 
-    fn find(&self, text: &str, from: usize) -> Option<Range<usize>> {
-        let first = self.first.search(&Input::new(text).range(from..))?;
-        if !self.translation.has_choices {
-            return Some(first.range());
+    /// For a text of so many bytes, unless the engine's own search is sure to be quick.
+    fn stoppable(&self, text_bytes: usize) -> Result<Option<&Stoppable>> {
+        if text_bytes.saturating_mul(self.bytes) <= QUICK_SEARCH_MAX {
+            return Ok(None);
         }
-        let longest = self.longest.search_half(&Input::new(text).range(first.start()..).anchored(Anchored::Yes))?;
-        Some(first.start()..longest.offset())
+        self.stoppable.get_or_init(|| Stoppable::new(&self.translation.text)).as_ref().map(Some).map_err(Clone::clone)
     }
 
-    fn group(&self, text: &str, whole: &Range<usize>, number: usize) -> Option<Range<usize>> {
+    fn is_match(&self, text: &str) -> Result<bool> {
+        Ok(match self.stoppable(text.len())? {
+            Some(stoppable) => stoppable.find(text, 0)?.is_some(),
+            None => self.first.is_match(text),
+        })
+    }
+
+    fn find(&self, text: &str, from: usize) -> Result<Option<Range<usize>>> {
+        if let Some(stoppable) = self.stoppable(text.len() - from)? {
+            return stoppable.find(text, from);
+        }
+        let Some(first) = self.first.search(&Input::new(text).range(from..)) else { return Ok(None) };
+        if !self.translation.has_choices {
+            return Ok(Some(first.range()));
+        }
+        let longest = self.longest.search_half(&Input::new(text).range(first.start()..).anchored(Anchored::Yes));
+        Ok(longest.map(|longest| first.start()..longest.offset()))
+    }
+
+    fn groups(&self, text: &str, whole: &Range<usize>) -> Result<Captures> {
+        if self.stoppable(whole.len())?.is_some_and(|stoppable| whole.len() * stoppable.states() > GROUP_STEPS_MAX) {
+            return Err(Error::new(
+                Code::new(b"54000"),
+                "the match is too long for the groups of such a regular expression",
+            ));
+        }
         let mut groups = self.first.create_captures();
         self.first.search_captures(&Input::new(text).range(whole.clone()).anchored(Anchored::Yes), &mut groups);
-        groups.get_group(number).map(|span| span.range())
+        Ok(groups)
     }
 
     fn replace(&self, text: &str, replacement: &str, is_global: bool) -> Result<String> {
         let reads_groups = replacement.as_bytes().windows(2).any(|pair| matches!(pair, [b'\\', b'1'..=b'9']));
         self.for_parts(reads_groups)?;
         let (mut out, mut copied, mut from) = (String::new(), 0, Some(0));
-        while let Some(whole) = from.and_then(|from| self.find(text, from)) {
+        while let Some(whole) = from.map_or(Ok(None), |from| self.find(text, from))? {
             governor::checkpoint();
             out += &text[copied..whole.start];
-            self.write_replacement(text, &whole, replacement, &mut out)?;
+            let groups = reads_groups.then(|| self.groups(text, &whole)).transpose()?;
+            let group = |number| match number {
+                0 => &text[whole.clone()],
+                _ => groups.as_ref().and_then(|groups| groups.get_group(number)).map_or("", |span| &text[span]),
+            };
+            write_replacement(replacement, group, &mut out)?;
             copied = whole.end;
             // After an empty match the search moves on by a character.
             let step = if whole.is_empty() { text[copied..].chars().next().map(char::len_utf8) } else { Some(0) };
@@ -135,17 +185,18 @@ impl Pattern {
         }
         Ok(out + &text[copied..])
     }
+}
 
-    fn write_replacement(&self, text: &str, whole: &Range<usize>, replacement: &str, out: &mut String) -> Result<()> {
-        let mut chars = replacement.chars().peekable();
-        while let Some(c) = chars.next() {
-            match chars.next_if(|next| c == '\\' && matches!(next, '\\' | '&' | '1'..='9')) {
-                None | Some('\\') => out.push(c),
-                Some('&') => *out += &text[whole.clone()],
-                Some(digit) => *out += &text[self.group(text, whole, digit as usize - '0' as usize).unwrap_or(0..0)],
-            }
-            allowed(1, out.len())?;
+/// Group 0 is the whole match.
+fn write_replacement<'a>(replacement: &str, group: impl Fn(usize) -> &'a str, out: &mut String) -> Result<()> {
+    let mut chars = replacement.chars().peekable();
+    while let Some(c) = chars.next() {
+        match chars.next_if(|next| c == '\\' && matches!(next, '\\' | '&' | '1'..='9')) {
+            None | Some('\\') => out.push(c),
+            Some('&') => *out += group(0),
+            Some(digit) => *out += group(digit as usize - '0' as usize),
         }
-        Ok(())
+        allowed(1, out.len())?;
     }
+    Ok(())
 }
