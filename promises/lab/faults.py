@@ -123,7 +123,7 @@ def voter_alone(cluster, node, rng):
 
 
 def worker_panic(cluster, node, rng):
-    return _armed(node, rng.choice(["gather::task=3%panic", "store::write=3%panic"]))
+    return _armed(node, rng.choice(["gather::task=3%return", "store::write=3%panic"]))
 
 
 def crash_in_commit(cluster, node, rng):

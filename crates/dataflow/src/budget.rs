@@ -1,32 +1,102 @@
 //! Rows in memory, counted against a node's limit for them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use exact::{Code, Error, Result};
+use parking_lot::Mutex;
+use scheduler::Account;
 use term_executor::{Batch, Part, Terms};
 
-/// Results up to this size may use the last part of the budget, so that large ones cannot crowd out a scenario's.
+/// What a statement may hold and still be small, as an everyday scenario is.
 const SMALL_BYTES: usize = 1 << 20;
-const RESERVED_ONE_IN: usize = 8;
 
+/// The limit is soft. The largest holder is refused first and small ones last, so that if something must fail it is the largest.
 pub struct Budget {
     limit_bytes: usize,
-    used_bytes: AtomicUsize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    used_bytes: usize,
+    /// By their accounts' ids.
+    holders: HashMap<u64, Holder>,
+}
+
+struct Holder {
+    account: Arc<Account>,
+    bytes: usize,
 }
 
 impl Budget {
     pub fn new(limit_bytes: usize) -> Arc<Budget> {
-        Arc::new(Budget { limit_bytes, used_bytes: AtomicUsize::new(0) })
+        Arc::new(Budget { limit_bytes, state: Mutex::default() })
     }
 
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes
     }
 
+    /// For rows of the [current](Account::current) statement.
     pub fn hold(self: &Arc<Budget>) -> Held {
-        Held { batches: vec![], segments: vec![], bytes: 0, budget: Some(self.clone()) }
+        let claim = Claim { budget: self.clone(), account: Account::current(), bytes: 0 };
+        Held { batches: vec![], segments: vec![], claim: Some(claim) }
+    }
+
+    /// Whether the statement may keep what it holds. Others that their clients hold up do not count.
+    fn check(&self, account: &Account) -> Result<()> {
+        let eighths = |count: usize| self.limit_bytes / 8 * count;
+        let state = self.state.lock();
+        if state.used_bytes <= eighths(7) {
+            return Ok(());
+        }
+        let own_bytes = state.holders.get(&account.id()).map_or(0, |holder| holder.bytes);
+        let is_rival = |holder: &&Holder| holder.account.id() != account.id() && !holder.account.is_held_up_by_client();
+        let rivals: Vec<_> = state.holders.values().filter(is_rival).map(|holder| holder.bytes).collect();
+        let rivals_bytes: usize = rivals.iter().sum();
+        let ceiling_bytes = match own_bytes {
+            ..=SMALL_BYTES => eighths(10),
+            _ if rivals.iter().any(|bytes| *bytes > own_bytes) => eighths(9),
+            _ => eighths(7),
+        };
+        if own_bytes + rivals_bytes <= ceiling_bytes {
+            return Ok(());
+        }
+        if own_bytes <= eighths(7) && rivals_bytes > SMALL_BYTES {
+            return Err(Error::crowded_out());
+        }
+        let message = format!("out of memory: intermediate results pass {} MiB", self.limit_bytes >> 20);
+        Err(Error::new(Code::OUT_OF_MEMORY, message)
+            .with_hint("Join and group large tables on their distribution key, or ask for fewer rows."))
+    }
+}
+
+/// A statement's bytes in a budget, until this is dropped.
+struct Claim {
+    budget: Arc<Budget>,
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+impl Claim {
+    fn resize(&mut self, bytes: usize) {
+        let mut state = self.budget.state.lock();
+        state.used_bytes = state.used_bytes + bytes - self.bytes;
+        let id = self.account.id();
+        let holder = state.holders.entry(id).or_insert_with(|| Holder { account: self.account.clone(), bytes: 0 });
+        holder.bytes = holder.bytes + bytes - self.bytes;
+        if holder.bytes == 0 {
+            state.holders.remove(&id);
+        }
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.resize(0);
     }
 }
 
@@ -35,14 +105,13 @@ pub struct Held {
     batches: Vec<Batch>,
     /// Further rows, as segments of terms.
     segments: Vec<(Bytes, Terms)>,
-    bytes: usize,
     /// Absent for rows that something else bounds, such as the size of a statement.
-    budget: Option<Arc<Budget>>,
+    claim: Option<Claim>,
 }
 
 impl Held {
     pub fn uncounted(batches: Vec<Batch>) -> Held {
-        Held { batches, segments: vec![], bytes: 0, budget: None }
+        Held { batches, segments: vec![], claim: None }
     }
 
     pub fn rows(&self) -> u64 {
@@ -85,33 +154,38 @@ impl Held {
         Ok(())
     }
 
-    /// Fails rather than waits: statements that each hold a part and wait for more would wait for ever.
+    /// Fails rather than waits (see `crowding`).
     pub fn count(&mut self, bytes: usize) -> Result<()> {
-        if let Some(budget) = &self.budget {
-            self.bytes += bytes;
-            let reserved_bytes = if self.bytes > SMALL_BYTES { budget.limit_bytes / RESERVED_ONE_IN } else { 0 };
-            if budget.used_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > budget.limit_bytes - reserved_bytes {
-                let message = format!("out of memory: intermediate results pass {} MiB", budget.limit_bytes >> 20);
-                return Err(Error::new(Code::OUT_OF_MEMORY, message).with_hint(
-                    "Try again when less is running, or join and group large tables on their distribution key.",
-                ));
-            }
-        }
-        Ok(())
+        let Some(claim) = &mut self.claim else { return Ok(()) };
+        claim.resize(claim.bytes + bytes);
+        claim.budget.check(&claim.account)
     }
 
     /// Takes over the rows of another that counts against the same budget.
     pub fn append(&mut self, mut other: Held) {
         self.batches.append(&mut other.batches);
         self.segments.append(&mut other.segments);
-        self.bytes += std::mem::take(&mut other.bytes);
+        let bytes = other.claim.take().map_or(0, |claim| claim.bytes);
+        if let Some(claim) = &mut self.claim {
+            claim.resize(claim.bytes + bytes);
+        }
     }
 }
 
-impl Drop for Held {
-    fn drop(&mut self) {
-        if let Some(budget) = &self.budget {
-            budget.used_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_holder_is_refused_first_and_is_told_whether_it_would_fit_alone() {
+        let budget = Budget::new(80 << 20);
+        let mut large = budget.hold();
+        let mut smaller = budget.hold();
+        large.count(65 << 20).unwrap();
+        smaller.count(10 << 20).unwrap();
+        assert!(large.count(1).unwrap_err().is_crowded_out());
+        assert!(!large.count(10 << 20).unwrap_err().is_crowded_out());
+        drop(large);
+        smaller.count(60 << 20).unwrap();
     }
 }

@@ -13,20 +13,23 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{Cluster, LatencyClass, Shard};
+use cluster::{Cluster, LatencyClass, Shard, StatementId};
 use exact::{Code, Error, Result, Type};
-use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use serde::Serialize;
+use scheduler::Account;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use table_executor::{Addressed, Ends, Shuffle, Shuffler};
 use tables::{decode, encode, from_cluster};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 
+use crate::attempts::Attempts;
 use crate::node::Dataflow;
-use crate::pools::coordinate;
-use crate::tasks::Envelope;
+use crate::pools::{Priority, Spawned, coordinate};
 
 /// Rows on their way out of a shard. The stream must not end without an error unless they are complete.
 pub type Outgoing = BoxStream<'static, Result<Addressed>>;
@@ -81,11 +84,13 @@ impl Dataflow {
         let cluster = self.cluster.with_latency_class(latency);
         let mut silences: FuturesUnordered<_> =
             holders.iter().unique().map(|address| silence(&cluster, address.clone(), latency)).collect();
+        let origin = Some(Origin { statement: StatementId(Account::current().id()), attempt: rand::random() });
+        let order = |request| encode(&Order { kind: E::KIND.into(), request, origin });
         let shuffle = Shuffle {
             types,
             holders,
-            produce: Envelope::around(E::KIND, &sending),
-            consume: Envelope::around(E::KIND, &receiving),
+            produce: order(encode(&sending)),
+            consume: order(encode(&receiving)),
             producing_max: E::SENDING_MAX,
             batch_rows: E::BATCH_ROWS,
         };
@@ -101,7 +106,8 @@ impl Dataflow {
     }
 
     pub(crate) fn shuffler(&self, exchanges: Exchanges) -> Shuffler {
-        Shuffler::new(self.node.table_executor.clone(), Arc::new(NodeEnds { cluster: self.cluster.clone(), exchanges }))
+        let ends = NodeEnds { cluster: self.cluster.clone(), exchanges, attempts: self.node.attempts.clone() };
+        Shuffler::new(self.node.table_executor.clone(), Arc::new(ends))
     }
 }
 
@@ -111,20 +117,44 @@ async fn silence(cluster: &Cluster, address: String, latency: LatencyClass) -> E
     Error::new(Code::UNREACHABLE, format!("node {address} does not answer, and a shuffle needs its shards"))
 }
 
+/// What one end of an exchange is told.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    kind: String,
+    request: Bytes,
+    /// Version 0.2 sends none.
+    origin: Option<Origin>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Origin {
+    statement: StatementId,
+    attempt: u64,
+}
+
+/// Starts one end's work on its statement's account. It mostly waits, so it is not demoted with the statement.
+fn host<T: Send + 'static>(
+    origin: Option<Origin>,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Spawned<T> {
+    let Some(Origin { statement, .. }) = origin else { return coordinate(work) };
+    let span = tracing::error_span!("statement", id = %statement);
+    Account::of(statement.0).spawn(Priority::Interactive, StatementId::attach(Some(statement), span, work))
+}
+
 /// The kinds of exchange that a node serves.
 #[derive(Default)]
-pub(crate) struct Exchanges(HashMap<&'static str, Box<dyn AnyExchange>>);
+pub(crate) struct Exchanges(HashMap<&'static str, Arc<dyn AnyExchange>>);
 
 impl Exchanges {
     pub fn add<E: Exchange>(&mut self, worker: &E::Worker) {
-        let served = Box::new(Served::<E> { worker: worker.clone(), kind: PhantomData });
+        let served = Arc::new(Served::<E> { worker: worker.clone(), kind: PhantomData });
         assert!(self.0.insert(E::KIND, served).is_none(), "each kind of exchange has a name of its own");
     }
 
-    fn open(&self, request: &Bytes) -> Result<(&dyn AnyExchange, Bytes)> {
-        let Envelope { kind, request } = decode(request)?;
+    fn get(&self, kind: &str) -> Result<Arc<dyn AnyExchange>> {
         let unknown = || Error::unsupported(format_args!("the exchange \"{kind}\" on this node's version"));
-        Ok((&**self.0.get(kind.as_str()).ok_or_else(unknown)?, request))
+        self.0.get(kind).cloned().ok_or_else(unknown)
     }
 }
 
@@ -143,8 +173,7 @@ struct Served<E: Exchange> {
 #[async_trait]
 impl<E: Exchange> AnyExchange for Served<E> {
     async fn send(&self, sending: Bytes, shard: Shard) -> Result<Outgoing> {
-        let worker = self.worker.clone();
-        coordinate(async move { E::send(worker, decode(&sending)?, shard).await }).await
+        E::send(self.worker.clone(), decode(&sending)?, shard).await
     }
 
     async fn receive(&self, receiving: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
@@ -155,21 +184,60 @@ impl<E: Exchange> AnyExchange for Served<E> {
 struct NodeEnds {
     cluster: Cluster,
     exchanges: Exchanges,
+    attempts: Arc<Attempts>,
 }
 
 #[async_trait]
 impl Ends for NodeEnds {
     async fn produce(&self, request: Bytes, shard: Shard) -> Result<Outgoing> {
-        let (exchange, sending) = self.exchanges.open(&request)?;
-        exchange.send(sending, shard).await
+        let Order { kind, request, origin } = decode(&request)?;
+        let exchange = self.exchanges.get(&kind)?;
+        let starting = host(origin, async move { exchange.send(request, shard).await });
+        let rows = stream::once(starting).try_flatten().boxed();
+        Ok(match origin {
+            Some(Origin { attempt, .. }) => until(self.attempts.failure(attempt), rows),
+            None => rows,
+        })
     }
 
     async fn consume(&self, request: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
-        let (exchange, receiving) = self.exchanges.open(&request)?;
-        exchange.receive(receiving, rows).await
+        let Order { kind, request, origin } = decode(&request)?;
+        let exchange = self.exchanges.get(&kind)?;
+        let receiving = host(origin, async move { exchange.receive(request, rows).await });
+        match origin {
+            Some(Origin { attempt, .. }) => self.attempts.receive(attempt, receiving).await,
+            None => receiving.await,
+        }
     }
 
     fn channel(&self, address: &str) -> Result<Channel> {
         self.cluster.channel(address).map_err(from_cluster)
     }
+}
+
+/// The rows, unless the failure comes first. The work behind them is then dropped, also if nobody is asking for a row.
+fn until(failure: impl Future<Output = Error> + Send + 'static, mut rows: Outgoing) -> Outgoing {
+    let (sender, receiver) = mpsc::channel(1);
+    let passing = async move {
+        while let Ok(place) = sender.reserve().await
+            && let Some(next) = rows.try_next().await?
+        {
+            place.send(next);
+        }
+        Ok(())
+    };
+    let task = AbortOnDropHandle::new(tokio::spawn(async {
+        tokio::select! {
+            biased;
+            passed = passing => passed,
+            error = failure => Err(error),
+        }
+    }));
+    let rows = stream::try_unfold((receiver, task), |(mut receiver, task)| async {
+        match receiver.recv().await {
+            Some(next) => Ok(Some((next, (receiver, task)))),
+            None => task.await.map_err(Error::internal)?.map(|()| None),
+        }
+    });
+    rows.boxed()
 }

@@ -10,6 +10,7 @@ use exact::Result;
 use futures::stream::BoxStream;
 use term_executor::Batch;
 
+use crate::attempts::Attempts;
 use crate::budget::Budget;
 use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
@@ -48,6 +49,9 @@ pub struct Node {
     pub(crate) shuffles: Queue,
     pub(crate) disk_faults: DiskFaults,
     pub(crate) stand_ins: StandIns,
+    pub(crate) attempts: Arc<Attempts>,
+    /// Held by the query whose turn it is, of those that were crowded out.
+    pub(crate) crowded_out: tokio::sync::Mutex<()>,
 }
 
 impl Node {
@@ -69,6 +73,8 @@ impl Node {
             ),
             disk_faults: DiskFaults::default(),
             stand_ins: StandIns::new(share(4)),
+            attempts: Arc::default(),
+            crowded_out: Default::default(),
         })
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cluster::StatementId;
-use exact::{Code, Error, Result};
+use exact::Result;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use scheduler::Account;
@@ -19,10 +19,8 @@ const READ_AHEAD: usize = 2;
 const MAX_WAITING_JOBS: usize = 4096;
 const MAX_WAITERS: usize = 3;
 const JOB_BYTES_MAX: usize = 256 << 20;
-/// Streams that a client has yet to read to the end. Each holds batches in every operator of its plan.
+/// Statements with streams that a client is reading. Each holds batches in every operator of its plan.
 const MAX_STREAMS: usize = 16;
-/// The wait for a stream has a limit, since the clients that hold them all may never read on.
-const MAX_STREAM_WAIT: Duration = Duration::from_secs(60);
 
 /// A node's pool for each priority.
 pub struct PriorityPools([PriorityPool; 3]);
@@ -69,12 +67,10 @@ impl PriorityPool {
         if waits_for_others { self.waiters.permit().await } else { self.jobs.permit().await }
     }
 
-    /// The right to have a stream open to a client.
+    /// The right to have streams open to a client. A statement needs only one, since it may leave some streams unread until
+    /// it has opened another.
     pub async fn stream_permit(&self) -> Result<Permit> {
-        tokio::time::timeout(MAX_STREAM_WAIT, self.streams.permit()).await.map_err(|_| {
-            Error::new(Code::OVERLOADED, "too many results on this node are waiting for their clients to read them")
-                .with_hint("Close the cursors that are not needed, or try another node.")
-        })?
+        self.streams.statement_permit().await
     }
 
     /// Runs a computation. If the caller stops waiting, the permit ends when the computation has reached a checkpoint.
@@ -131,6 +127,7 @@ pub(crate) fn coordinate<T: Send + 'static>(work: impl Future<Output = Result<T>
 
 #[cfg(test)]
 mod tests {
+    use exact::Code;
     use futures::TryStreamExt;
 
     use super::*;

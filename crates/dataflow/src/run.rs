@@ -80,6 +80,7 @@ impl Dataflow {
     }
 
     pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Staged> {
+        fail::fail_point!("statement::plan");
         algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows, self.thresholds)
     }
 

@@ -134,6 +134,7 @@ async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executo
     };
     let mut encoders = BTreeMap::new();
     while let Some(batch) = rows.try_next().await? {
+        fail::fail_point!("statement::receive");
         for (shard, share) in by_shard(&from_arrow(&batch, &types), key, shards) {
             let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::default()));
             for segment in encoder.push(&share) {

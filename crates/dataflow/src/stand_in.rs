@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use algebra::{Goal, Plan, Runs, Source, Stage};
 use exact::{Code, Error, Result};
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::crowding::with_first_batch;
 use crate::input::{Input, Inputs, gathered_statistics, statistics};
 use crate::node::Dataflow;
 use crate::run::Flow;
@@ -88,9 +88,7 @@ impl Dataflow {
     /// A last stage may do nothing until it is read, and may then gather in waves.
     async fn run_to_first_row(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
         let Flow { batches, report } = self.run_stages(stages, inputs, executor).await?;
-        let mut batches = batches.fuse();
-        let first = batches.try_next().await?;
-        Ok(Flow { batches: stream::iter(first.map(Ok)).chain(batches).boxed(), report })
+        Ok(Flow { batches: with_first_batch(batches).await?, report })
     }
 }
 

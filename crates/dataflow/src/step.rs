@@ -263,7 +263,11 @@ impl Step {
                 Some(permit) => permit.clone(),
                 None => self.pool().permit(false).await?,
             };
-            return Ok(match self.pool().compute(permit, move || term_executor::run(&plan, &inputs, limits)).await? {
+            let running = self.pool().compute(permit, move || {
+                fail::fail_point!("statement::terms");
+                term_executor::run(&plan, &inputs, limits)
+            });
+            return Ok(match running.await? {
                 Outcome::Answered(answer) => Started::Terms(answer),
                 Outcome::Declined(Remainder { plan, inputs, trace }) => {
                     tracing::debug!(%trace, "the term executor leaves some operators to the table executor");
@@ -292,7 +296,11 @@ impl Step {
         let batches = self.dataflow.node.table_executor.run(plan, inputs, self.options(shards));
         // The step keeps its inputs' segments from being collected, so it lives as long as the stream.
         let step = self.clone();
-        batches.inspect(move |_| _ = &step).boxed()
+        let passing = move |_: &_| {
+            _ = &step;
+            fail::fail_point!("statement::rows");
+        };
+        batches.inspect(passing).boxed()
     }
 
     async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {

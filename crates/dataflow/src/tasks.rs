@@ -32,20 +32,14 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 
     /// What the gather sends.
     fn to_bytes(&self) -> Bytes {
-        Envelope::around(Self::KIND, self)
+        encode(&Envelope { kind: Self::KIND.into(), request: encode(self) })
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Envelope {
-    pub kind: String,
-    pub request: Bytes,
-}
-
-impl Envelope {
-    pub fn around(kind: &str, request: &impl Serialize) -> Bytes {
-        encode(&Envelope { kind: kind.into(), request: encode(request) })
-    }
+struct Envelope {
+    kind: String,
+    request: Bytes,
 }
 
 type Resolver = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Arc<dyn AnyTask>>> + Send + Sync>;

@@ -64,7 +64,9 @@ impl Warmer {
         let (first, second) = (Vec::from_iter(of_rank(0)), Vec::from_iter(of_rank(1)));
         let mut listed: HashSet<_> = self.warm.values().flatten().copied().collect();
         for capture in &captures {
-            prepare(&*Entry::of(capture)?);
+            let entry = Entry::of(capture)?;
+            // Whatever is wrong with one capture must fail only the statements that ask it.
+            scheduler::contain_panics(async { prepare(&entry) }).await;
             listed.extend(segments(capture, &held)?);
         }
         dataflow.node.open_terms.close_others(&listed);

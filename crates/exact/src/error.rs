@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const CRASHED: &str = "internal error: the statement's work has crashed";
+const CROWDED_OUT: &str = "out of memory: other statements hold what this one needs";
+
 /// A SQLSTATE.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Code([u8; 5]);
@@ -108,6 +111,26 @@ impl Error {
 
     pub fn internal(cause: impl fmt::Display) -> Error {
         Error::new(Code::INTERNAL, cause.to_string())
+    }
+
+    /// For work that has panicked. The log of the node where it ran has the cause.
+    pub fn crashed() -> Error {
+        Error::internal(CRASHED).with_hint("This is a bug in whatif. The nodes' logs have its details.")
+    }
+
+    /// Whether it is [`Error::crashed`], from whichever node.
+    pub fn is_crash(&self) -> bool {
+        self.code == Code::INTERNAL && self.message.contains(CRASHED)
+    }
+
+    /// For want of memory that other statements hold. The statement may well succeed once they are done.
+    pub fn crowded_out() -> Error {
+        Error::new(Code::OUT_OF_MEMORY, CROWDED_OUT).with_hint("Nothing was changed. Try again when less is running.")
+    }
+
+    /// Whether it is [`Error::crowded_out`], from whichever node.
+    pub fn is_crowded_out(&self) -> bool {
+        self.code == Code::OUT_OF_MEMORY && self.message.contains(CROWDED_OUT)
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Error {

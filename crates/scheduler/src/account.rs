@@ -1,8 +1,8 @@
 //! What a statement has used of this node, and what can stop it.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::Priority;
+use crate::client::Waits;
 use crate::job::Job;
+use crate::restart::Restarts;
 
 static ACCOUNTS: LazyLock<Mutex<HashMap<u64, Weak<Account>>>> = LazyLock::new(Mutex::default);
 
@@ -22,13 +24,25 @@ pub struct Account {
     pub(crate) meter: Arc<Meter>,
     cpu_us: AtomicU64,
     /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
-    is_committing: Mutex<bool>,
+    phase: Mutex<Phase>,
     stop_reason: OnceLock<Error>,
     /// What is made of any reason to stop, once a part of the statement has taken effect.
     reword: OnceLock<fn(Error) -> Error>,
     pub(crate) stopped: CancellationToken,
     deadline: Mutex<Option<Instant>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    pub(crate) client_waits: Mutex<Waits>,
+    pub(crate) restarts: Restarts,
+    is_written_off: AtomicBool,
+    has_panicked: AtomicBool,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Stoppable,
+    /// With the first reason to stop that has come meanwhile.
+    Committing(Option<Error>),
 }
 
 impl Account {
@@ -42,12 +56,16 @@ impl Account {
             id,
             meter: Arc::default(),
             cpu_us: AtomicU64::new(0),
-            is_committing: Mutex::default(),
+            phase: Mutex::default(),
             stop_reason: OnceLock::new(),
             reword: OnceLock::new(),
             stopped: CancellationToken::new(),
             deadline: Mutex::default(),
             has_client_left: OnceLock::new(),
+            client_waits: Mutex::default(),
+            restarts: Restarts::default(),
+            is_written_off: AtomicBool::new(false),
+            has_panicked: AtomicBool::new(false),
         });
         accounts.insert(id, Arc::downgrade(&account));
         account
@@ -99,27 +117,35 @@ impl Account {
 
     /// Ends all the statement's work on this node with this error, unless it has begun to commit.
     pub fn stop(&self, reason: Error) {
-        let is_committing = self.is_committing.lock();
-        if !*is_committing {
-            self.stop_reason
-                .get_or_init(|| self.reword.get().into_iter().fold(reason, |reason, reword| reword(reason)));
-            drop(is_committing);
-            self.meter.stop();
-            self.stopped.cancel();
+        let mut phase = self.phase.lock();
+        if let Phase::Committing(deferred) = &mut *phase {
+            deferred.get_or_insert(reason);
+            return;
         }
+        self.stop_reason.get_or_init(|| self.reword.get().into_iter().fold(reason, |reason, reword| reword(reason)));
+        drop(phase);
+        self.meter.stop();
+        self.stopped.cancel();
     }
 
     /// To be called before a write takes effect. An error means that a write takes none, so from here on nothing stops it.
     pub fn begin_commit(&self) -> Result<()> {
         self.stop_if_late();
-        let mut is_committing = self.is_committing.lock();
-        *is_committing = self.stop_reason().is_none();
-        self.stop_reason().cloned().map_or(Ok(()), Err)
+        self.stop_if_panicked();
+        let mut phase = self.phase.lock();
+        self.stop_reason().cloned().map_or(Ok(()), Err)?;
+        if let Phase::Stoppable = *phase {
+            *phase = Phase::Committing(None);
+        }
+        Ok(())
     }
 
-    /// The write is known to have taken no effect, so the statement can be stopped again.
+    /// The commit is over and the statement is not, so it can be stopped again. A stop that came meanwhile takes effect now.
     pub fn abandon_commit(&self) {
-        *self.is_committing.lock() = false;
+        let phase = std::mem::take(&mut *self.phase.lock());
+        if let Phase::Committing(Some(reason)) = phase {
+            self.stop(reason);
+        }
     }
 
     /// A part of the statement has taken effect, so from now on the error of a stop has to say so.
@@ -129,7 +155,17 @@ impl Account {
 
     /// What it has allocated on this node and is still held.
     pub fn bytes(&self) -> usize {
-        self.meter.bytes()
+        if self.is_written_off.load(Relaxed) { 0 } else { self.meter.bytes() }
+    }
+
+    /// It has been stopped, and has let go of everything. Its meter misses the small blocks that were freed since.
+    pub(crate) fn write_off(&self) {
+        self.is_written_off.store(true, Relaxed);
+    }
+
+    /// Whether it waits long or often for its client. What it holds then counts against no other statement.
+    pub fn is_held_up_by_client(&self) -> bool {
+        self.client_waits.lock().are_long()
     }
 
     /// The processor time that it has used on this node, as sampled by the watchdog.
@@ -150,8 +186,8 @@ impl Account {
         self.stop_reason.get()
     }
 
-    pub(crate) fn can_be_stopped(&self) -> bool {
-        self.stop_reason().is_none() && !*self.is_committing.lock()
+    pub(crate) fn is_committing(&self) -> bool {
+        matches!(*self.phase.lock(), Phase::Committing(_))
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -162,6 +198,20 @@ impl Account {
         if self.deadline().is_some_and(|deadline| Instant::now() >= deadline) {
             self.stop(canceled("statement timeout"));
         }
+    }
+
+    /// Called before the panic unwinds, when the thread may hold any lock. So the stop itself is left for later.
+    pub(crate) fn note_panic(&self) {
+        self.has_panicked.store(true, SeqCst);
+    }
+
+    /// Tells whether it has.
+    pub(crate) fn stop_if_panicked(&self) -> bool {
+        let has_panicked = self.has_panicked.load(SeqCst);
+        if has_panicked {
+            self.stop(Error::crashed());
+        }
+        has_panicked && self.stop_reason().is_some()
     }
 
     pub(crate) fn stop_if_client_has_left(&self) {

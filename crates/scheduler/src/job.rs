@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::panic::AssertUnwindSafe;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -14,7 +14,7 @@ use exact::{Code, Error, Result};
 use futures::FutureExt;
 use governor::{Scope, Stopped};
 
-use crate::contain::{contain_panics, is_containing};
+use crate::contain::{contain_panics, fail_on_panic, is_containing};
 use crate::{Account, Priority, pool};
 
 thread_local! {
@@ -56,19 +56,27 @@ impl Job {
             self.account.stop_if_late();
             poll_fn(|context| match self.enter(|| work.as_mut().poll(context)) {
                 Ok(Poll::Ready(output)) => Poll::Ready(Ok(output)),
+                Err(error) => Poll::Ready(Err(error)),
                 Ok(Poll::Pending) if stopped.as_mut().poll(context).is_pending() => {
                     pool::resume_no_higher_than(self.ceiling());
                     Poll::Pending
                 }
-                Ok(Poll::Pending) | Err(Stopped) => Poll::Ready(Err(self.stop_reason())),
+                Ok(Poll::Pending) => Poll::Ready(Err(self.stop_reason())),
             })
             .await
         }
     }
 
-    fn enter<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> Result<T, Stopped> {
+    /// Whatever the work gives after a panic in any of the statement's jobs counts for nothing.
+    fn enter<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> Result<T> {
         let _outer = Outer(make_current(Some(self.clone())));
-        self.scope.run(work)
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.scope.run(work)));
+        match outcome {
+            _ if self.account.stop_if_panicked() => Err(self.stop_reason()),
+            Ok(Ok(output)) => Ok(output),
+            Ok(Err(Stopped)) => Err(self.stop_reason()),
+            Err(_) => Err(Error::crashed()),
+        }
     }
 
     fn stop_reason(&self) -> Error {
@@ -117,18 +125,15 @@ impl Account {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Spawned<T> {
         let job = Job::new(self);
-        let outcome = AssertUnwindSafe(job.clone().run(work)).catch_unwind();
-        Spawned { task: pool::start(priority, outcome.map(|outcome| outcome.map_err(|_| crashed())??)), job }
+        // The work's destructors run outside the job, and can panic too.
+        let outcome = fail_on_panic(job.clone().run(work).map(Result::flatten));
+        Spawned { task: pool::start(priority, outcome), job }
     }
 }
 
-fn crashed() -> Error {
-    Error::internal("a job has crashed")
-}
-
-/// Starts a task that is no statement itself but [governs](Account::govern) them, such as a client's connection.
+/// Starts a task that is no statement itself but [governs](Account::govern) them, such as a client's connection. A panic ends it.
 pub fn spawn_detached(work: impl Future<Output = ()> + Send + 'static) {
-    pool::start(Priority::Interactive, work).detach();
+    pool::start(Priority::Interactive, AssertUnwindSafe(work).catch_unwind()).detach();
 }
 
 /// For a future that a library is about to give to Tokio. It becomes a job like the caller's instead, and Tokio only waits
@@ -140,8 +145,9 @@ pub fn adopt<T: Send + 'static>(
         return work.map(Ok).left_future();
     }
     let is_contained = is_containing();
-    let work =
-        async move { if is_contained { contain_panics(work).await.ok_or_else(crashed) } else { Ok(work.await) } };
+    let work = async move {
+        if is_contained { contain_panics(work).await.ok_or_else(Error::crashed) } else { Ok(work.await) }
+    };
     spawn(pool::current_priority(), work).right_future()
 }
 

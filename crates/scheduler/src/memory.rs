@@ -4,12 +4,13 @@
 //! |---|---|
 //! | Over a half | The process turns frugal (see [`resident`]), until it is back under a quarter. |
 //! | Over three quarters | Free blocks go back to the kernel at every look. |
-//! | Over all of it even so, or with seven eighths allocated | The largest statement fails, and the others go on. |
+//! | Over all of it even so, or with seven eighths allocated | The largest statement fails or [starts again](crate::Restartable), and the others go on. |
 //!
 //! Operators that can spill have budgets of their own, and should never get that far. This is for whatever no budget foresaw.
 //!
 //! The watchdog looks at each tick, and so does any statement that has made the process grow by a step since the last look.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -66,22 +67,48 @@ fn shrink(limit_bytes: usize) -> usize {
     measure()
 }
 
-/// Unless those that are stopping already will free enough.
+/// Unless those that are stopping already will free enough. All that their clients hold up count as one, since any number
+/// of those may be open.
 fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
     let accounts = Account::all();
-    let stopping = accounts.iter().filter(|account| account.stop_reason().is_some());
-    if stopping.map(|account| account.bytes()).sum::<usize>() > excess_bytes {
+    let is_leaving = |account: &&Arc<Account>| {
+        account.stop_reason().is_some() || (account.restarts.is_letting_go() && is_modest(account, limit_bytes))
+    };
+    let (leaving, staying): (Vec<_>, Vec<_>) = accounts.iter().partition(is_leaving);
+    let bytes_of = |accounts: &[&Arc<Account>]| accounts.iter().map(|account| account.bytes()).sum::<usize>();
+    if bytes_of(&leaving) > excess_bytes {
         return;
     }
-    let largest = accounts.iter().filter(|account| account.can_be_stopped()).max_by_key(|account| account.bytes());
-    if let Some(largest) = largest.filter(|account| account.bytes() >= limit_bytes / VICTIM_ONE_IN_MIN) {
-        let message = format!(
-            "out of memory: a node is near its limit of {} MiB, and this statement is its largest, with {} MiB",
-            limit_bytes >> 20,
-            largest.bytes() >> 20
-        );
-        let hint = "Nothing was changed. Try again when less is running, or ask for fewer or shorter values.";
-        largest.stop(Error::new(Code::OUT_OF_MEMORY, message).with_hint(hint));
-        metrics::counter!("whatif_out_of_memory_total").increment(1);
+    let stoppable = staying.into_iter().filter(|account| !account.is_committing());
+    let (held_up, working): (Vec<_>, Vec<_>) = stoppable.partition(|account| account.is_held_up_by_client());
+    let held_up_bytes = bytes_of(&held_up);
+    let working_bytes_max = working.iter().map(|account| account.bytes()).max().unwrap_or(0);
+    if held_up_bytes.max(working_bytes_max) < limit_bytes / VICTIM_ONE_IN_MIN {
+        return;
     }
+    let is_for_clients = held_up_bytes > working_bytes_max;
+    let candidates = if is_for_clients { held_up } else { working };
+    let Some(largest) = candidates.into_iter().max_by_key(|account| account.bytes()) else { return };
+    let too_large = |blame: &str, bytes: usize, hint: &str| {
+        let near = format!("out of memory: a node is near its limit of {} MiB", limit_bytes >> 20);
+        Error::new(Code::OUT_OF_MEMORY, format!("{near}, and {blame} {} MiB", bytes >> 20))
+            .with_hint(format!("Nothing was changed. {hint}"))
+    };
+    let error = if is_for_clients {
+        let hint = "Read or send rows without pauses, and close the cursors that are not needed.";
+        too_large("this statement is the largest of those that wait for their clients with", held_up_bytes, hint)
+    } else if !is_modest(largest, limit_bytes) {
+        too_large("this statement is its largest, with", largest.bytes(), "Ask for fewer or shorter values.")
+    } else if largest.restarts.order() {
+        return;
+    } else {
+        Error::crowded_out()
+    };
+    largest.stop(error);
+    metrics::counter!("whatif_out_of_memory_total").increment(1);
+}
+
+/// Whether it is sure to fit beside what the node keeps for itself, if it had no rivals.
+fn is_modest(account: &Account, limit_bytes: usize) -> bool {
+    account.bytes() <= limit_bytes / 3
 }

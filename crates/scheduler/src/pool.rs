@@ -115,6 +115,11 @@ pub(crate) fn current_priority() -> Priority {
     RESUMES_AT.get()
 }
 
+/// Whether the caller is on a thread of one of the pools.
+pub(crate) fn is_own_thread() -> bool {
+    WORKER.with(|worker| worker.get().is_some())
+}
+
 /// Says whose work this thread does from now on.
 pub(crate) fn show_to_watchdog(job: Option<Arc<Job>>) {
     WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().job, job)));

@@ -6,9 +6,9 @@
 //!   so on. So a newcomer waits for one job of each other statement, and not for all their shards.
 //! - **A permit that has been used for a whole quantum is overdue.** It still counts against its own statement, but no
 //!   longer against others, whose jobs then share the cores with it. Jobs of the usual length never get that far, so they
-//!   run one after another, in little memory.
+//!   run one after another, in little memory. A permit is also overdue while its statement is held up by its client.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use exact::{Code, Error, Result};
@@ -19,6 +19,7 @@ use crate::Account;
 
 /// How often in a quantum a queue with waiters looks for overdue permits.
 const LOOKS_A_QUANTUM: u32 = 4;
+const LOOK_EVERY_MAX: Duration = Duration::from_millis(100);
 
 /// Lets some jobs in, keeps some waiting, and turns the rest away.
 #[derive(Clone)]
@@ -45,6 +46,7 @@ struct State {
 
 struct Holder {
     number: u64,
+    lease: Weak<Lease>,
     account: Arc<Account>,
     since: Instant,
     cpu_time_before: Duration,
@@ -53,6 +55,8 @@ struct Holder {
 struct Waiter {
     account: Arc<Account>,
     round: u64,
+    /// Whether a permit that its statement has already will do.
+    shares: bool,
     permit: oneshot::Sender<Permit>,
 }
 
@@ -76,7 +80,16 @@ impl Queue {
 
     /// Waits for the [current](Account::current) statement's turn.
     pub async fn permit(&self) -> Result<Permit> {
-        let permit = self.join(Account::current())?;
+        self.wait(false).await
+    }
+
+    /// The same, but all of a statement's jobs share one permit. So they may wait for each other while they hold it.
+    pub async fn statement_permit(&self) -> Result<Permit> {
+        self.wait(true).await
+    }
+
+    async fn wait(&self, shares: bool) -> Result<Permit> {
+        let permit = self.join(Account::current(), shares)?;
         self.admit();
         tokio::select! {
             biased;
@@ -85,7 +98,7 @@ impl Queue {
         }
     }
 
-    fn join(&self, account: Arc<Account>) -> Result<oneshot::Receiver<Permit>> {
+    fn join(&self, account: Arc<Account>, shares: bool) -> Result<oneshot::Receiver<Permit>> {
         let mut state = self.0.state.lock();
         state.waiters.retain(|waiter| !waiter.permit.is_closed());
         if state.waiters.len() >= self.0.waiting_max {
@@ -96,14 +109,14 @@ impl Queue {
         let round = own_last.map_or(state.round, |waiter| waiter.round) + 1;
         let place = state.waiters.partition_point(|waiter| waiter.round <= round);
         let (sender, receiver) = oneshot::channel();
-        state.waiters.insert(place, Waiter { account, round, permit: sender });
+        state.waiters.insert(place, Waiter { account, round, shares, permit: sender });
         Ok(receiver)
     }
 
     async fn look_out<T>(&self) -> T {
         let _lookout = self.0.lookout.lock().await;
         loop {
-            tokio::time::sleep(self.0.quantum / LOOKS_A_QUANTUM).await;
+            tokio::time::sleep(LOOK_EVERY_MAX.min(self.0.quantum / LOOKS_A_QUANTUM)).await;
             self.admit();
         }
     }
@@ -120,6 +133,9 @@ impl Queue {
         let mut state = self.0.state.lock();
         state.waiters.retain(|waiter| !waiter.permit.is_closed());
         state.waiters.first()?;
+        if let Some((place, lease)) = state.next_to_share() {
+            return Some((state.waiters.remove(place), Permit { _lease: lease }));
+        }
         let overdue: Vec<_> = state.holders.iter().filter(|holder| holder.is_overdue(self.0.quantum)).collect();
         let free = self.0.running_max.checked_sub(state.holders.len() - overdue.len()).filter(|free| *free > 0)?;
         let own_overdue =
@@ -131,15 +147,33 @@ impl Queue {
         state.permits_given += 1;
         let number = state.permits_given;
         let account = waiter.account.clone();
-        state.holders.push(Holder { number, since: Instant::now(), cpu_time_before: account.cpu_time(), account });
-        Some((waiter, Permit { _lease: Arc::new(Lease { queue: self.clone(), number }) }))
+        let lease = Arc::new(Lease { queue: self.clone(), number });
+        state.holders.push(Holder {
+            number,
+            lease: Arc::downgrade(&lease),
+            since: Instant::now(),
+            cpu_time_before: account.cpu_time(),
+            account,
+        });
+        Some((waiter, Permit { _lease: lease }))
+    }
+}
+
+impl State {
+    /// The place of a waiter that can share a permit of its statement's, and that permit's lease.
+    fn next_to_share(&self) -> Option<(usize, Arc<Lease>)> {
+        self.waiters.iter().enumerate().filter(|(_, waiter)| waiter.shares).find_map(|(place, waiter)| {
+            let mut own = self.holders.iter().filter(|holder| Arc::ptr_eq(&holder.account, &waiter.account));
+            Some((place, own.find_map(|holder| holder.lease.upgrade())?))
+        })
     }
 }
 
 impl Holder {
     /// The clock alone would blame a job that is starved, and processor time alone one whose statement has many cores.
     fn is_overdue(&self, quantum: Duration) -> bool {
-        self.account.cpu_time() >= self.cpu_time_before + quantum && self.since.elapsed() >= quantum
+        let has_used_it = self.account.cpu_time() >= self.cpu_time_before + quantum && self.since.elapsed() >= quantum;
+        has_used_it || self.account.is_held_up_by_client()
     }
 }
 

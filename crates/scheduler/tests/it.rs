@@ -95,6 +95,30 @@ async fn a_full_queue_refuses_with_class_53() {
 }
 
 #[tokio::test]
+async fn jobs_that_wait_for_each_other_share_their_statements_permit() {
+    let queue = Queue::new("tests", 1, 10, NEVER);
+    let sweep = Account::current();
+    let later_point = sweep.govern(queue.statement_permit()).await.unwrap();
+    let mut other = queue.statement_permit().boxed();
+    assert!((&mut other).now_or_never().is_none());
+    let first_point = sweep.govern(queue.statement_permit()).await.unwrap();
+    drop(later_point);
+    assert!((&mut other).now_or_never().is_none());
+    drop(first_point);
+    assert!(other.await.is_ok());
+}
+
+#[tokio::test]
+async fn a_stop_during_a_commit_takes_effect_if_the_statement_goes_on() {
+    let reason = exact::Error::new(Code::CANCELED, "stop");
+    let account = Account::current();
+    account.begin_commit().unwrap();
+    account.stop(reason.clone());
+    account.abandon_commit();
+    assert_eq!(account.begin_commit(), Err(reason));
+}
+
+#[tokio::test]
 async fn statements_take_turns() {
     let queue = Queue::new("tests", 1, 10, NEVER);
     let running = queue.permit().await.unwrap();

@@ -91,11 +91,16 @@ impl Conversation {
     /// Waits for room if the text is long.
     pub async fn parse(&self, text: &str) -> Result<Parsed> {
         let parsing = async {
-            let reservation = self.server.parsed.reserve(text.len()).await?;
+            let reservation = self.server.parsed.reserve(text.len()).await?.giving_way(&self.backend.canceller);
+            fail::fail_point!("statement::parse");
             Ok(Parsed { statements: language::parse(text)?, reservation })
         };
         // A short text takes no time to speak of.
-        let parsed = if text.len() <= PARSED_BYTES_SMALL { parsing.await } else { self.govern(parsing).await };
+        let parsed = if text.len() <= PARSED_BYTES_SMALL {
+            scheduler::fail_on_panic(parsing).await
+        } else {
+            self.govern(parsing).await
+        };
         parsed.inspect_err(|error| Entry::unparsed(self.label(), error))
     }
 

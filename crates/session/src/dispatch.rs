@@ -166,6 +166,7 @@ async fn run_resolved(
     depth: usize,
 ) -> Result<Outcome> {
     let statement = resolved.statement();
+    fail::fail_point!("statement::bind");
     access::check_rights(&call.user, &statement.command)?;
     let Names { mut scope, what_if, inner, repeated, .. } = names;
     if call.settings.is_serializable() {

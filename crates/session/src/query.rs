@@ -15,10 +15,11 @@ use crate::outcome::CopyOut;
 
 /// The rows of any `SELECT`, or with `explain` how they would come about.
 pub(crate) async fn rows(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
-    let rows = match what_if.is_empty() && reads_only_tables(scope) {
-        true => plain(call, scope, select, explain).await?,
-        false => ask::select(call, scope, what_if, select, explain).boxed().await?,
+    let start = || match what_if.is_empty() && reads_only_tables(scope) {
+        true => plain(call, scope, select, explain).boxed(),
+        false => ask::select(call, scope, what_if, select, explain).boxed(),
     };
+    let rows = Rows::when_there_is_room(&call.dataflow, start).await?;
     Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
 }
 

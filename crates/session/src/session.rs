@@ -248,6 +248,8 @@ impl Session {
                     self.end_implicit_block().await?;
                 }
                 let call = self.call(settings, arguments, notices);
+                // Whatever was committed just now, on this statement's account, was the work of earlier ones.
+                call.interrupt.return_from_commit();
                 let outcome = call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;
                 self.has_committed |= outcome.is_ok() && call.is_autocommit && Writes::of(command) != Writes::Nothing;
                 return outcome;

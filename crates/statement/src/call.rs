@@ -105,7 +105,7 @@ impl Interrupt {
         self.0.begin_commit()
     }
 
-    /// The commit has certainly failed, so the statement can be stopped again.
+    /// The commit has certainly failed or was only a first step, so the statement can be stopped again.
     pub fn return_from_commit(&self) {
         self.0.abandon_commit();
     }

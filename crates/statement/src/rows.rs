@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use dataflow::{Batches, batch_of};
-use exact::{Type, Value};
-use futures::StreamExt;
+use dataflow::{Batches, Dataflow, batch_of};
+use exact::{Result, Type, Value};
+use futures::{StreamExt, TryFutureExt};
 use language::Field;
 
 /// A result, which may still be being computed.
@@ -20,6 +20,16 @@ impl Rows {
     pub fn of_values(fields: Vec<Field>, rows: &[Vec<Value>]) -> Rows {
         let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
         Rows { fields, batches: futures::stream::iter([Ok(batch_of(&types, rows))]).boxed(), tag: None }
+    }
+
+    /// The rows of a query that writes nothing, as [`Dataflow::when_there_is_room`] gives them.
+    pub async fn when_there_is_room<F>(dataflow: &Dataflow, start: impl Fn() -> F) -> Result<Rows>
+    where
+        F: Future<Output = Result<Rows>>,
+    {
+        let start = || start().map_ok(|Rows { fields, batches, tag }| ((fields, tag), batches));
+        let ((fields, tag), batches) = dataflow.when_there_is_room(start).await?;
+        Ok(Rows { fields, batches, tag })
     }
 
     /// Lines for a person, as `EXPLAIN` returns them.

@@ -6,6 +6,8 @@ use std::io::ErrorKind;
 use datafusion::error::DataFusionError;
 use exact::{Code, Error};
 
+use crate::pool::CROWDED_OUT;
+
 /// Between nodes only an error's text survives, so this one's text is all of it, in JSON.
 #[derive(Debug)]
 struct Carried(Error);
@@ -36,6 +38,7 @@ fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
     }
     match cause.downcast_ref()? {
         DataFusionError::External(carried) => serde_json::from_str(&carried.to_string()).ok(),
+        DataFusionError::ResourcesExhausted(why) if why.contains(CROWDED_OUT) => Some(Error::crowded_out()),
         DataFusionError::ResourcesExhausted(_) => Some(
             Error::new(Code::OUT_OF_MEMORY, "the statement needs more memory than the node can spare")
                 .with_hint("Retry when less is running, or join on the columns that the tables are distributed by."),

@@ -24,7 +24,7 @@ static IS_EXITING: AtomicBool = AtomicBool::new(false);
 /// Runs the program's main task. `log_filter` holds unless `WHATIF_LOG` gives another.
 pub fn run(log_filter: &str, main: impl Future<Output = Result<()>>) -> Result<()> {
     start_log(log_filter);
-    abort_on_panic();
+    watch_for_panics();
     let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
     if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max) {
         tracing::warn!(%error, "could not raise the limit on open files");
@@ -70,16 +70,17 @@ fn start_log(default_filter: &str) {
     }
 }
 
-/// A broken invariant must not pass for the clean end of a task or a stream. Other nodes take over from a dead one.
-fn abort_on_panic() {
+/// A broken invariant must not pass for the clean end of a task or a stream. It ends its statement, or else the process.
+fn watch_for_panics() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         // A job that is still running has no say in how the process ends.
         if IS_EXITING.load(Ordering::SeqCst) {
             return;
         }
-        if scheduler::is_panic_contained() {
-            return tracing::warn!(%panic, "a library panicked, and its statement fails");
+        if scheduler::contain_panic(panic.location()) {
+            let location = panic.location().map(tracing::field::display);
+            return tracing::error!(location, cause = panic.payload_as_str(), "a statement's work panicked");
         }
         // The report waits for the log's reader, and the end of the process must not.
         _ = std::thread::Builder::new().spawn(|| {

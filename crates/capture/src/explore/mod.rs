@@ -179,7 +179,7 @@ impl Subject {
             let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
             Arc::make_mut(&mut scope).views.insert(name, rows);
         }
-        ask::select(&call, &scope, what_if, select, false).await
+        Rows::when_there_is_room(&call.dataflow, || ask::select(&call, &scope, what_if, select, false)).await
     }
 
     /// Hands on those of one question's notices that no other has given, since most would give the same ones.

@@ -382,7 +382,7 @@ impl Gather<'_> {
     }
 
     pub(super) async fn run_here(&self, shards: &[Shard]) -> Result<Partial> {
-        fail::fail_point!("gather::task");
+        fail::fail_point!("gather::task", |_| std::process::abort());
         let outputs = self.task.run_any(shards).await?;
         let node = self.view.me.unwrap_or_default();
         Ok(Partial { receipts: shards.iter().map(|&shard| Receipt { shard, node }).collect(), outputs })

@@ -70,6 +70,7 @@ impl Connection {
     pub(super) fn new(server: Arc<Server>, mut socket: Socket, notices: Notices, conversation: Conversation) -> Self {
         let backend = &conversation.backend;
         socket.terminated = backend.terminated.clone();
+        socket.canceller = backend.canceller.clone();
         socket.send(BackendKeyData::new(backend.pid, SecretKey::I32(backend.secret)));
         Connection {
             socket,
@@ -110,10 +111,17 @@ impl Connection {
                 Received::Request(Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_)) => continue,
                 Received::Request(Request::Sync(_)) => {}
                 _ if self.is_skipping => continue,
-                Received::Request(request) => match self.answer(request).await {
-                    Err(Stop::Failed(error)) => self.fail(&error).await?,
-                    other => other?,
-                },
+                Received::Request(request) => {
+                    let answered = scheduler::fail_on_panic(self.answer(request)).await;
+                    self.socket.forget_message();
+                    if answered.is_err() || !self.socket.has_next_step() {
+                        self.prepared.forget_large_tree();
+                    }
+                    match answered {
+                        Err(Stop::Failed(error)) => self.fail(&error).await?,
+                        other => other?,
+                    }
+                }
                 Received::Refused { error, .. } => self.fail(&error).await?,
             }
             is_idle = ends_exchange;
@@ -170,7 +178,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.is_skipping = false;
-        self.prepared.forget_large_tree();
+        self.socket.forget_message();
         let status = match self.conversation.session.block_status() {
             BlockStatus::Idle => TransactionStatus::Idle,
             BlockStatus::Open => TransactionStatus::Transaction,
@@ -204,17 +212,24 @@ impl Connection {
         if parsed.statements.is_empty() {
             self.socket.send(EmptyQueryResponse::new());
         }
-        let formats = Formats::default();
         let is_script = parsed.statements.len() > 1;
+        let mut running = None;
         for statement in &parsed.statements {
+            self.fetch_all(running).await?;
             if is_script {
                 self.conversation.session.begin_implicit_block();
             }
-            if let Some(running) = self.start(statement, &[], &formats, Preface::Columns).await? {
-                self.fetch(running, &formats, u64::MAX).await?;
-            }
+            running = self.start(statement, &[], &Formats::default(), Preface::Columns).await?;
         }
+        // The client may take any time over the last rows, and others can have the room meanwhile.
+        drop(parsed);
+        self.fetch_all(running).await?;
         Ok(())
+    }
+
+    async fn fetch_all(&mut self, running: Option<Running>) -> Result<()> {
+        let Some(running) = running else { return Ok(()) };
+        self.fetch(running, &Formats::default(), u64::MAX).await.map(drop)
     }
 
     /// Runs a statement to its end or, if it returns rows, up to them.

@@ -18,12 +18,14 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use scheduler::Suspended;
 use session::{Description, Moment};
 
 use super::connection::{Connection, Preface, Running};
 use super::parameters::{argument, array_oid, declared_type, is_array};
-use super::rows::{Formats, write_description, write_message};
+use super::rows::{Cursor, Formats, write_description, write_message};
 use super::{Result, violation};
+use crate::audit::Entry;
 use crate::conversation::Parsed;
 use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
 
@@ -59,7 +61,7 @@ pub struct Portal {
 enum State {
     /// With what it must see, if that may not be what the session sees when it runs.
     Bound(Option<Moment>),
-    Suspended(Box<Running>),
+    Suspended(Box<(Suspended<Cursor>, Entry)>),
     Done,
 }
 
@@ -257,7 +259,11 @@ impl Connection {
                 self.conversation.session.look_from(None);
                 opened?
             }
-            State::Suspended(running) => self.conversation.session.check_not_failed().map(|()| Some(*running))?,
+            State::Suspended(suspended) => {
+                self.conversation.session.check_not_failed()?;
+                let (cursor, mut entry) = *suspended;
+                Some(Running { cursor: cursor.resume().inspect_err(|error| entry.end(Err(error)))?, entry })
+            }
             State::Done => {
                 self.socket.send(CommandComplete::new("SELECT 0".to_owned()));
                 None
@@ -265,10 +271,10 @@ impl Connection {
         };
         let limit = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
         if let Some(running) = running
-            && let Some(running) = self.fetch(running, &portal.formats, limit).await?
+            && let Some(Running { cursor, entry }) = self.fetch(running, &portal.formats, limit).await?
         {
             self.socket.send(PortalSuspended::new());
-            portal.state = State::Suspended(Box::new(running));
+            portal.state = State::Suspended(Box::new((Suspended::new(&entry.account, cursor), entry)));
         }
         self.portals.insert(name, portal);
         Ok(())
@@ -289,6 +295,7 @@ impl Connection {
         }
         let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
         if let Some(running) = &running {
+            self.prepared.forget_large_tree();
             portal.formats.check_count(running.cursor.rows.fields.len())?;
             check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;
         }

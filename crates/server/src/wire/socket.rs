@@ -8,6 +8,7 @@ use pgwire::messages::copy::CopyData;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::startup::PasswordMessageFamily;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
+use scheduler::Canceller;
 use session::Notices;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -43,13 +44,15 @@ pub struct Socket {
     pub output: Vec<u8>,
     /// Once this is cancelled, the client is no longer waited for.
     pub terminated: CancellationToken,
+    /// Stops the statement that came in the last message.
+    pub canceller: Canceller,
     /// The start of `output` that has been sent already.
     sent_bytes: usize,
     stream: Box<dyn Stream>,
     input: BytesMut,
     /// What is still to come of a `CopyData` message, which may be of any size.
     copy_bytes_left: usize,
-    /// Held for a large message until the next is asked for, by when its statement has run.
+    /// Held for a large message until it has been answered.
     reservation: Reservation,
     scratch: BytesMut,
     notices: mpsc::Receiver<String>,
@@ -67,6 +70,7 @@ impl Socket {
         let socket = Socket {
             output: vec![],
             terminated: CancellationToken::new(),
+            canceller: Canceller::default(),
             sent_bytes: 0,
             stream,
             input: BytesMut::new(),
@@ -80,12 +84,23 @@ impl Socket {
 
     /// Waits until a message has begun to arrive. Can be abandoned without loss.
     pub async fn readable(&mut self) -> Result<()> {
-        self.reservation = Reservation::default();
         self.fill(1).await
+    }
+
+    /// Gives back the room of the last message.
+    pub fn forget_message(&mut self) {
+        self.reservation = Reservation::default();
+    }
+
+    /// Whether the next message has arrived, and takes a prepared statement a step further without any wait for the client.
+    pub fn has_next_step(&self) -> bool {
+        let Some((&[tag, length @ ..], _)) = self.input.split_first_chunk::<HEADER_BYTES>() else { return false };
+        b"BDE".contains(&tag) && self.input.len() > u32::from_be_bytes(length) as usize && !self.is_full()
     }
 
     /// Waits for the next message. `COPY` data comes in pieces of bounded size.
     pub async fn receive(&mut self, server: &Server) -> Result<Received> {
+        self.forget_message();
         if self.copy_bytes_left == 0 {
             let (tag, body_bytes) = self.header().await?;
             if tag != b'd' {
@@ -102,13 +117,12 @@ impl Socket {
 
     async fn receive_whole(&mut self, server: &Server, tag: u8, body_bytes: usize) -> Result<Received> {
         let refused = |error| Ok(Received::Refused { is_simple_query: tag == b'Q', error });
-        self.reservation = Reservation::default();
-        match server.messages.reserve(body_bytes).await {
-            Ok(reservation) => self.reservation = reservation,
-            Err(error) => {
+        match self.await_body(server, body_bytes).await {
+            Err(Stop::Failed(error)) => {
                 self.skip(HEADER_BYTES + body_bytes).await?;
                 return refused(error);
             }
+            other => other?,
         }
         let frame = self.frame(body_bytes).await?;
         // The decoder would replace bad bytes in silence.
@@ -121,6 +135,18 @@ impl Socket {
             return refused(not_utf8());
         }
         decode(frame).map(Received::Request)
+    }
+
+    /// Makes room for a message, and waits for all of it. One that is slow to come is refused if others need the room.
+    async fn await_body(&mut self, server: &Server, body_bytes: usize) -> Result<()> {
+        let reservation = server.messages.reserve(body_bytes).await?;
+        tokio::select! {
+            biased;
+            filled = self.fill(HEADER_BYTES + body_bytes) => filled?,
+            error = reservation.wanted_back() => return Err(error.into()),
+        }
+        self.reservation = reservation.giving_way(&self.canceller);
+        Ok(())
     }
 
     /// Sends what is waiting, and takes the client's next step in signing in.
@@ -154,6 +180,10 @@ impl Socket {
     }
 
     async fn skip(&mut self, mut bytes: usize) -> Result<()> {
+        // The buffer may have been made large for this message.
+        let arrived_bytes = bytes.min(self.input.len());
+        self.input = BytesMut::from(&self.input[arrived_bytes..]);
+        bytes -= arrived_bytes;
         while bytes > 0 {
             let piece = bytes.min(READ_AHEAD_BYTES_MAX);
             self.fill(piece).await?;
@@ -264,7 +294,7 @@ async fn unless_terminated<T>(
 ) -> Result<T> {
     tokio::select! {
         biased;
-        done = io => Ok(done?),
+        done = scheduler::await_client(io) => Ok(done?),
         () = terminated.cancelled() => Err(Stop::Fatal(backend::terminated())),
     }
 }

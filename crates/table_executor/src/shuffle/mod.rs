@@ -94,8 +94,8 @@ impl Shuffler {
         Routes::new(wiring::worker(self.clone()).into_worker_server())
     }
 
-    /// One attempt, which gives every node's report. It waits for ever for a node that is paused; dropping it cancels it
-    /// everywhere. `WI002` means that another attempt may do better.
+    /// One attempt, which gives every node's report. It waits for ever for a node that is paused; dropping it drops every
+    /// receiver, but the [`Ends`] must stop their senders themselves. `WI002` means that another attempt may do better.
     pub async fn run(&self, shuffle: Shuffle) -> Result<Vec<Bytes>> {
         let mut nodes = shuffle.holders.clone();
         nodes.sort();
@@ -104,7 +104,7 @@ impl Shuffler {
         let plan = self.plan(shuffle, &nodes)?;
         let attempt = async { wiring::start(self, plan, &nodes, batch_rows).await?.try_collect::<Vec<_>>().await };
         let batches = attempt.await.map_err(|error| match ours(error) {
-            error if matches!(error.code, Code::INTERNAL | Code::IO) => broken(error.message),
+            error if matches!(error.code, Code::INTERNAL | Code::IO) && !error.is_crash() => broken(error.message),
             error => error,
         })?;
         let reports = batches.iter().flat_map(|batch| batch.column(0).as_binary::<i64>().iter().flatten());

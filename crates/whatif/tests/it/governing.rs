@@ -26,7 +26,7 @@ fn larkspur(nodes: usize) -> Service {
     service
 }
 
-fn connect(service: &Service, node: usize) -> Connection {
+pub fn connect(service: &Service, node: usize) -> Connection {
     let mut connection = service.connect(node).unwrap();
     connection.set_timeout(TIMEOUT).unwrap();
     connection
@@ -62,7 +62,7 @@ fn wait_until_no_job_runs(service: &Service) {
     }
 }
 
-fn scalar(connection: &mut Connection, sql: &str) -> String {
+pub fn scalar(connection: &mut Connection, sql: &str) -> String {
     connection.execute(sql).unwrap().scalar().unwrap_or_default().to_owned()
 }
 
@@ -159,4 +159,80 @@ fn a_capture_cannot_have_a_huge_definition() {
     let service = larkspur(1);
     assert_eq!(refusal(start(&service, 0, &hostile::LARGE_MANIFEST)), "53400");
     assert_eq!(scalar(&mut connect(&service, 0), "SELECT state FROM whatif.captures WHERE name = 'padded'"), "failed");
+}
+
+#[test]
+fn a_timeout_stops_a_capture_that_follows_a_write_in_its_message() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut hog = connect(&service, 0);
+    hog.execute("CREATE TABLE t AS SELECT i FROM generate_series(1, 200000) i").unwrap();
+    let capture = "CREATE CAPTURE pairs AS SELECT count(*) FROM t a, t b WHERE md5((a.i::bigint * b.i)::text) < '1'";
+    hog.send(&format!("INSERT INTO t VALUES (1); SET statement_timeout = '1s'; {capture}")).unwrap();
+    assert_eq!(refusal(hog), "57014");
+    wait_until_no_job_runs(&service);
+}
+
+#[test]
+fn a_timeout_frees_the_senders_of_a_shuffle() {
+    let service = Service::start(WHATIF, 3).unwrap();
+    let mut hog = connect(&service, 0);
+    hog.execute("CREATE TABLE t DISTRIBUTED BY (a) AS SELECT a, a * 7 AS b FROM generate_series(1, 30000) a").unwrap();
+    hog.execute("SET gather_limit_rows = 100").unwrap();
+    let slow = "SELECT count(*) FROM (
+        SELECT b, max(translate(repeat('a', 1000) || a, repeat('b', 10000000), 'c')) AS m FROM t GROUP BY 1) g WHERE m > ''";
+    assert!(hog.execute(&format!("EXPLAIN {slow}")).unwrap().golden_rows().concat().concat().contains("Shuffle"));
+    hog.send(&format!("SET statement_timeout = '1s'; {slow}")).unwrap();
+    assert_eq!(refusal(hog), "57014");
+    wait_until_no_job_runs(&service);
+}
+
+#[test]
+fn one_long_value_for_many_rows_does_not_pass_the_limit() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", "384"]).unwrap();
+    let mut client = connect(&service, 0);
+    client.execute("CREATE TABLE t AS SELECT id FROM generate_series(1, 20000) id").unwrap();
+    client.execute("CREATE TABLE long DISTRIBUTED REPLICATED AS SELECT k, repeat(k::text, 100000) AS body FROM generate_series(0, 1) k").unwrap();
+    for sql in [
+        "SELECT id, body, count(*) FROM t JOIN long ON k = id % 2 GROUP BY 1, 2 ORDER BY 3, 1 LIMIT 1",
+        "SELECT count(*) FROM (SELECT max(CASE WHEN id = 1 THEN 1e131000 END) OVER () AS z FROM t) q WHERE z > 0",
+        "SELECT count(*) FROM (SELECT sum(CASE WHEN id = 1 THEN 1e131000 END) OVER () AS z FROM t) q WHERE z > 0",
+    ] {
+        if let Err(error) = client.run(sql).unwrap() {
+            assert_eq!(error.code, "53200", "{sql}");
+        }
+        wait_until_no_job_runs(&service);
+        let resident_mib = service.process_status(0, "VmHWM").unwrap() >> 10;
+        assert!(resident_mib < 384 * 4 / 3, "{resident_mib} MiB after {sql}");
+    }
+}
+
+#[test]
+fn a_table_that_was_written_with_shrunk_thresholds_is_read_in_little_memory() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", "1536"]).unwrap();
+    let mut client = connect(&service, 0);
+    client.execute("SET shrink_thresholds = 1000000").unwrap();
+    client.execute("CREATE TABLE t DISTRIBUTED REPLICATED AS SELECT id FROM generate_series(1, 120000) id").unwrap();
+    client.execute("RESET shrink_thresholds").unwrap();
+    assert_eq!(scalar(&mut client, "SELECT sum(id) FROM t"), "7200060000");
+    assert!(service.process_status(0, "VmHWM").unwrap() >> 10 < 768);
+}
+
+#[test]
+fn windows_over_text_and_over_nulls_need_little() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", "3000"]).unwrap();
+    let mut client = connect(&service, 0);
+    let calls = "CREATE TABLE calls AS SELECT i % 3 AS kind, i % 300 AS seconds, i * 7919 % 102000 AS amount,
+        'call number ' || i AS note, NULL::text AS remark FROM generate_series(1::bigint, 300000) i";
+    client.execute(calls).unwrap();
+    let ranks = "SELECT max(note) || max(total + a + s) FROM (SELECT note, count(*) OVER (PARTITION BY kind) AS total,
+        0 * rank() OVER (PARTITION BY kind ORDER BY amount) AS a, 0 * rank() OVER (PARTITION BY kind ORDER BY seconds) AS s
+        FROM calls) ranked";
+    assert_eq!(scalar(&mut client, ranks), "call number 99999100000");
+    assert_eq!(
+        scalar(&mut client, "SELECT count(z) FROM (SELECT string_agg(remark, ',') OVER () AS z FROM calls) q"),
+        "0"
+    );
 }

@@ -19,6 +19,7 @@ mod http;
 mod load;
 mod load_files;
 mod operations;
+mod panics;
 mod protocol;
 mod provisioning;
 mod pruning;
@@ -26,6 +27,7 @@ mod raw;
 mod shuffle;
 mod tpch;
 mod voters;
+mod waiting;
 mod why_not;
 mod writes;
 

@@ -1,0 +1,102 @@
+//! Nothing that statements share is held while a client is waited for, and statements do not wait for each other in a circle.
+
+use std::net::TcpStream;
+
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+use crate::governing::{connect, scalar};
+use crate::raw::{Raw, bind, execute, message, parse, query, sync};
+
+fn node(memory_mib: u64) -> Service {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", &memory_mib.to_string()]).unwrap();
+    drop(service.connect(0).unwrap());
+    service
+}
+
+fn raw(service: &Service) -> Raw<TcpStream> {
+    Raw::connect(&service.addresses()[0])
+}
+
+/// A connection that has fetched one row from each of so many portals, as a driver with a fetch size does.
+fn half_read(service: &Service, sql: &str, portals: usize) -> Raw<TcpStream> {
+    let mut client = raw(service);
+    client.exchange(&[query("BEGIN")], b'Z');
+    for portal in (0..portals).map(|number| format!("p{number}")) {
+        let replies =
+            client.exchange(&[parse("", sql, &[]), bind(&portal, "", false, &[]), execute(&portal, 1), sync()], b'Z');
+        assert!(replies.iter().any(|reply| reply.starts_with('s')), "{portal}: {replies:?}");
+    }
+    client
+}
+
+#[test]
+fn half_read_results_keep_out_no_query() {
+    let service = node(1024);
+    let _forgetful = half_read(&service, "SELECT * FROM generate_series(1, 1000000)", 20);
+    assert_eq!(scalar(&mut connect(&service, 0), "SELECT count(*) FROM generate_series(1, 10)"), "10");
+}
+
+#[test]
+fn half_read_results_take_no_memory_from_a_query_and_are_the_first_to_lose_theirs() {
+    let service = node(256);
+    let mut honest = connect(&service, 0);
+    honest.execute("CREATE TABLE t AS SELECT g AS id, g + 0::bigint AS x FROM generate_series(1, 1000000) g").unwrap();
+    let mut forgetful: Vec<_> = (0..24).map(|_| half_read(&service, "SELECT * FROM t", 1)).collect();
+    assert_eq!(scalar(&mut honest, "SELECT count(*) FROM t GROUP BY x ORDER BY 1 LIMIT 1"), "1");
+    assert!(service.process_status(0, "RssAnon").unwrap() >> 10 < 256 * 5 / 4);
+    let next = |client: &mut Raw<_>| client.exchange(&[execute("p0", 1), sync()], b'Z').remove(0);
+    let outcomes: Vec<_> = forgetful.iter_mut().map(next).collect();
+    assert!(outcomes.iter().all(|outcome| outcome.starts_with('D') || outcome == "E 53200"), "{outcomes:?}");
+}
+
+#[test]
+fn silent_loads_keep_out_no_write() {
+    let service = node(1024);
+    let mut writer = connect(&service, 0);
+    writer.execute("CREATE TABLE t (a integer); INSERT INTO t VALUES (1)").unwrap();
+    let mut silent: Vec<_> = (0..8).map(|_| raw(&service)).collect();
+    silent.iter_mut().for_each(|client| drop(client.exchange(&[query("COPY t FROM STDIN")], b'G')));
+    writer.execute("UPDATE t SET a = 2").unwrap();
+    assert_eq!(silent[0].exchange(&[message(b'd', b"3\n"), message(b'c', b"")], b'Z')[0], "C COPY 1\\x00");
+}
+
+#[test]
+fn idle_clients_keep_out_no_long_statement() {
+    let service = node(1024);
+    let padded = |sql: &str, mib: usize| format!("{sql} --{}", "x".repeat((mib << 20) - 200));
+    let long = format!("SELECT 1 WHERE 7 IN ({})", Vec::from_iter((0..3000).map(|n| n.to_string())).join(", "));
+    let mut other = connect(&service, 0);
+    other.execute("CREATE TABLE t (a integer)").unwrap();
+    for (sql, last_reply) in
+        [("SELECT 1", b'1'), ("SELECT generate_series(1, 100000000)", b'T'), ("COPY t FROM STDIN", b'G')]
+    {
+        let _idle = [2, 1].map(|mib| {
+            let (mut client, sql) = (raw(&service), padded(sql, mib));
+            let messages =
+                if last_reply == b'1' { vec![parse("", &sql, &[]), message(b'H', b"")] } else { vec![query(&sql)] };
+            client.exchange(&messages, last_reply);
+            client
+        });
+        assert_eq!(scalar(&mut other, &long), "1");
+    }
+    let mut unfinished: Vec<_> = (0..32).map(|_| raw(&service)).collect();
+    let half = query(&padded("SELECT 1", 2))[..1000].to_vec();
+    unfinished.iter_mut().for_each(|client| client.send(std::slice::from_ref(&half)));
+    assert_eq!(scalar(&mut other, &padded("SELECT 1", 1)), "1");
+}
+
+#[test]
+fn queries_that_fit_alone_are_delayed_by_each_other_and_not_refused() {
+    let service = node(256);
+    let make = "CREATE TABLE t AS SELECT g AS id, g * 7 % 300000 AS x FROM generate_series(1, 300000) g";
+    connect(&service, 0).execute(make).unwrap();
+    let median = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x) FROM t";
+    let mut clients: Vec<Connection> = (0..16).map(|_| connect(&service, 0)).collect();
+    clients.iter_mut().for_each(|client| client.send(median).unwrap());
+    for client in &mut clients {
+        assert_eq!(client.receive().unwrap().unwrap().unwrap().scalar(), Some("149999"));
+    }
+    assert!(service.process_status(0, "RssAnon").unwrap() >> 10 < 256 * 5 / 4);
+}
