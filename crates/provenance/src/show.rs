@@ -3,13 +3,14 @@
 //! The spelling is itself a plan: the finest residual's expressions are printed with the stored columns left as gaps,
 //! and each term fills the gaps with its own values.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Debug;
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Vary};
-use exact::{Column, Expr, Function, Result, Type, Value};
+use exact::{Aggregate, Column, Expr, Function, Result, Type, Value};
 use language::{Declaration, Field};
 
-use crate::build::{name, same};
+use crate::build::{name, only_if, same};
 use crate::levels::Polynomials;
 use crate::lift::PRESENT;
 use crate::valuation::Valuation;
@@ -26,7 +27,13 @@ struct Speller<'a> {
     /// The columns that scenarios can change: how they are computed, or which variable they are.
     computed: HashMap<Column, Expr>,
     variables: HashMap<Column, Phrase>,
-    conditions: Vec<Phrase>,
+    /// Those of a term, each in its brackets.
+    conditions: Phrase,
+    /// The conditions that are no longer applied, in their order.
+    guards: Vec<Expr>,
+    /// Whether conditions are still applied, since an operator above counts the rows that pass.
+    keeps_filters: bool,
+    fresh: Fresh,
 }
 
 impl Polynomials {
@@ -35,25 +42,21 @@ impl Polynomials {
     pub fn spelled(&self, declaration: &Declaration, fields: &[Field], condition: &Expr, limit: u64) -> Result<Plan> {
         let residual = &self.levels[0].residual;
         let outputs = residual.columns();
-        let mut speller =
-            Speller { declaration, computed: HashMap::new(), variables: HashMap::new(), conditions: vec![] };
-        let mut fresh = Fresh::after([residual]);
+        let mut speller = Speller {
+            declaration,
+            computed: HashMap::new(),
+            variables: HashMap::new(),
+            conditions: vec![],
+            guards: vec![],
+            keeps_filters: false,
+            fresh: Fresh::after([residual]),
+        };
         let cell = listed(fields.iter().zip(&outputs).map(|(field, column)| named(&field.name, *column)), ", ");
         let condition = over(condition, &outputs.iter().copied().enumerate().collect());
 
         let (mut plan, values): (Plan, Vec<Phrase>) = match top_aggregate(residual) {
-            Some(Plan::Aggregate { input, keys, aggregates, .. }) => {
-                let mut terms = input.renumbered(&mut fresh);
-                let twins: HashMap<Column, Column> = input.columns().into_iter().zip(terms.columns()).collect();
-                terms = speller.open(terms)?;
-                let mut values = vec![];
-                for (_, aggregate) in aggregates {
-                    let mut argument = aggregate.argument.clone();
-                    argument.replace(&mut |part| if let Expr::Column(c) = part { Some(twins[c].into()) } else { None });
-                    let fold = format!("{:?}(", aggregate.fold).to_lowercase();
-                    values.push([vec![text(&fold)], speller.spell(&argument), vec![text(")")]].concat());
-                }
-                let on = keys.iter().map(|key| same(twins[key].into(), (*key).into())).collect();
+            Some(groups) => {
+                let (terms, on, values) = speller.terms_of(groups)?;
                 (terms.join(JoinKind::Inner, unkept(residual.clone()).filter(vec![condition]), on), values)
             }
             _ => {
@@ -61,16 +64,10 @@ impl Polynomials {
                 (rows, outputs.iter().map(|output| speller.spell(&(*output).into())).collect())
             }
         };
-        let bracketed = |condition: &Phrase| [vec![text("[")], condition.clone(), vec![text("] · ")]].concat();
-        let term = [
-            speller.conditions.iter().flat_map(bracketed).collect(),
-            vec![text("⟨")],
-            listed(values, "; "),
-            vec![text("⟩")],
-        ];
+        let term = [speller.conditions, vec![text("⟨")], listed(values, "; "), vec![text("⟩")]];
         let mut columns = vec![];
         for phrase in [cell, term.concat()] {
-            columns.push(name(&mut plan, Expr::call(Function::Concat, [vec![text("")], phrase].concat())?, &mut fresh));
+            columns.push(name(&mut plan, written(phrase)?, &mut speller.fresh));
         }
         let keys =
             columns.iter().map(|column| SortKey { column: *column, descending: false, nulls_first: false }).collect();
@@ -81,37 +78,127 @@ impl Polynomials {
 }
 
 impl Speller<'_> {
-    /// The plan's rows with all their columns, and with its conditions noted and no longer applied.
-    fn open(&mut self, plan: Plan) -> Result<Plan> {
-        Ok(match plan {
-            Plan::Keep { input, .. } => self.open(*input)?,
+    /// The plan's rows with all their columns, and with its conditions noted. Those are no longer applied, except
+    /// under an operator that counts rows.
+    fn open(&mut self, mut plan: Plan) -> Result<Plan> {
+        match plan {
+            Plan::Keep { input, .. } => return self.open(*input),
             Plan::Filter { input, conditions } => {
                 let input = self.open(*input)?;
                 self.note(&conditions);
-                input
+                if self.keeps_filters {
+                    return Ok(input.filter(conditions));
+                }
+                self.guards.extend(conditions);
+                return Ok(input);
             }
-            Plan::Extend { input, column, value } => {
-                self.computed.insert(column, value.clone());
-                self.open(*input)?.extend(column, value)
+            Plan::Aggregate { .. } | Plan::Union { .. } if !is_live(&plan) => return Ok(plan),
+            Plan::Aggregate { .. } => return self.open_groups(plan),
+            Plan::Union { inputs, columns } => return self.open_union(inputs, columns),
+            _ => {}
+        }
+        let counts_rows =
+            matches!(plan, Plan::Limit { .. } | Plan::Window { .. } | Plan::Join { kind: JoinKind::Full, .. });
+        let opened = if matches!(&plan, Plan::Join { kind, .. } if kind.is_existence_test()) { 1 } else { usize::MAX };
+        let kept_filters = self.keeps_filters;
+        self.keeps_filters |= counts_rows;
+        for input in plan.inputs_mut().into_iter().take(opened) {
+            *input = self.open(input.take())?;
+        }
+        self.keeps_filters = kept_filters;
+        match &plan {
+            Plan::Extend { column, value, .. } => _ = self.computed.insert(*column, value.clone()),
+            Plan::Vary { vary, .. } => self.name_variables(vary),
+            Plan::Join { kind, on, .. } if !kind.is_existence_test() => self.note(on),
+            Plan::Window { input, window } if is_live(input) => {
+                for (column, call) in &window.calls {
+                    let arguments = listed(call.arguments.iter().map(|argument| self.spell(argument)), ", ");
+                    let keys = listed(window.sort_keys().iter().map(|key| self.spell(&key.column.into())), ", ");
+                    let phrase = [called(&call.function, arguments), vec![text(" over (")], keys, vec![text(")")]];
+                    self.variables.insert(*column, phrase.concat());
+                }
             }
-            Plan::Vary { input, vary } => {
-                let input = Box::new(self.open(*input)?);
-                self.name_variables(&vary);
-                Plan::Vary { input, vary }
+            _ => {}
+        }
+        self.guard(&mut plan);
+        Ok(plan)
+    }
+
+    /// Keeps an operator from failing on the rows that the conditions below it would have dropped.
+    fn guard(&self, operator: &mut Plan) {
+        let available: BTreeSet<Column> = operator.inputs().into_iter().flat_map(Plan::columns).collect();
+        let guards = self.guards.iter().filter(|guard| guard.columns().is_subset(&available));
+        for expr in operator.exprs_mut().into_iter().filter(|expr| expr.can_fail() && !expr.columns().is_empty()) {
+            *expr = guards.clone().rev().fold(expr.clone(), |value, guard| only_if(guard.clone(), value));
+        }
+    }
+
+    /// An aggregate's rows, each beside each of its terms. A result is spelled as the fold of that term.
+    fn open_groups(&mut self, mut groups: Plan) -> Result<Plan> {
+        let Plan::Aggregate { additive, .. } = &mut groups else { unreachable!("it is an aggregate") };
+        *additive = false;
+        let (terms, on, folds) = self.terms_of(&groups)?;
+        self.variables.extend(groups.defines().into_iter().zip(folds));
+        for key in &on {
+            let [twin, Expr::Column(key)] = key.args() else { unreachable!("it compares a key with its twin") };
+            self.computed.insert(*key, twin.clone());
+        }
+        Ok(terms.join(JoinKind::Inner, groups, on))
+    }
+
+    /// An opened copy of an aggregate's input, the conditions that match a row with its group, and each fold of a row.
+    fn terms_of(&mut self, groups: &Plan) -> Result<(Plan, Vec<Expr>, Vec<Phrase>)> {
+        let Plan::Aggregate { input, keys, aggregates, .. } = groups else { unreachable!("it is an aggregate") };
+        let terms = input.renumbered(&mut self.fresh);
+        let twins: HashMap<Column, Column> = input.columns().into_iter().zip(terms.columns()).collect();
+        let terms = self.open(terms)?;
+        let fold = |(_, aggregate): &(Column, Aggregate)| {
+            let mut argument = aggregate.argument.clone();
+            argument.replace(&mut |part| if let Expr::Column(c) = part { Some(twins[c].into()) } else { None });
+            called(&aggregate.fold, self.spell(&argument))
+        };
+        let on = keys.iter().map(|key| same(twins[key].into(), (*key).into())).collect();
+        Ok((terms, on, aggregates.iter().map(fold).collect()))
+    }
+
+    /// Each branch spells its own conditions and values, and hands them on in further columns.
+    fn open_union(&mut self, branches: Vec<Plan>, mut columns: Vec<Column>) -> Result<Plan> {
+        let around = std::mem::take(&mut self.conditions);
+        let mut inputs = vec![];
+        for branch in branches {
+            let mut own = branch.columns();
+            let mut rows = self.open(branch)?;
+            let mut phrases: Vec<Phrase> = own.iter().map(|column| self.spell_operand(*column)).collect();
+            phrases.push(std::mem::take(&mut self.conditions));
+            for phrase in phrases {
+                own.push(name(&mut rows, written(phrase)?, &mut self.fresh));
             }
-            Plan::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, on } => {
-                let (left, right) = (self.open(*left)?, self.open(*right)?);
-                self.note(&on);
-                left.join(kind, right, on)
-            }
-            Plan::Join { kind, left, right, on } => self.open(*left)?.join(kind, *right, on),
-            other => other,
-        })
+            inputs.push(rows.keep(own));
+        }
+        let texts: Vec<Column> = (0..=columns.len()).map(|_| self.fresh.column(Type::Text)).collect();
+        self.variables.extend(columns.iter().zip(&texts).map(|(column, text)| (*column, vec![(*text).into()])));
+        self.conditions = [around, vec![texts[columns.len()].into()]].concat();
+        columns.extend(texts);
+        Ok(Plan::Union { inputs, columns })
+    }
+
+    /// A column, so that it can stand beside an operator.
+    fn spell_operand(&self, column: Column) -> Phrase {
+        let phrase = self.spell(&column.into());
+        match self.with_gaps(&column.into(), &mut vec![]) {
+            Expr::Call { .. } => [vec![text("(")], phrase, vec![text(")")]].concat(),
+            _ => phrase,
+        }
     }
 
     fn note(&mut self, conditions: &[Expr]) {
-        let spelled: Vec<Phrase> = conditions.iter().map(|condition| self.spell(condition)).collect();
-        self.conditions.extend(spelled);
+        for condition in conditions {
+            self.note_spelled(self.spell(condition));
+        }
+    }
+
+    fn note_spelled(&mut self, condition: Phrase) {
+        self.conditions.extend([vec![text("[")], condition, vec![text("] · ")]].concat());
     }
 
     /// A variable is named by its captured values: `plans(plan_id=7, rate=0.002).rate`.
@@ -129,7 +216,7 @@ impl Speller<'_> {
             self.variables.insert(*column, field(&name));
         }
         if vary.deletes {
-            self.conditions.push(field(" stays"));
+            self.note_spelled(field(" stays"));
         }
     }
 
@@ -167,6 +254,20 @@ impl Speller<'_> {
 
 fn text(text: &str) -> Expr {
     Expr::Literal(Value::Text(text.into()), Type::Text)
+}
+
+fn written(phrase: Phrase) -> Result<Expr> {
+    Expr::call(Function::Concat, [vec![text("")], phrase].concat())
+}
+
+fn called(function: &impl Debug, arguments: Phrase) -> Phrase {
+    [vec![text(&format!("{function:?}(").to_lowercase())], arguments, vec![text(")")]].concat()
+}
+
+/// Whether it has a variable or a parameter.
+fn is_live(plan: &Plan) -> bool {
+    let has_parameter = |expr: &Expr| expr.contains(&|part| matches!(part, Expr::Parameter(..)));
+    plan.contains(&|node| matches!(node, Plan::Vary { .. }) || node.exprs().into_iter().any(has_parameter))
 }
 
 fn shown(column: Column) -> Expr {

@@ -10,13 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{ColumnStatistics, Fresh, Plan, Source, Statistics};
-use exact::{Column, Expr, Result, Type};
+use exact::{Column, Expr, Fold, Result, Type};
 use language::{Action, Class, Declaration, Domain, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::build::{is_true, name};
 use crate::classes::{on_table, readable};
-use crate::levels::{Draft, Subject};
+use crate::levels::{Draft, Subject, is_aggregate};
 use crate::registry::Registry;
 use crate::sink::{TermQuery, TermSink};
 use crate::vary::{Row, fresh_row, over, positions, scan};
@@ -117,6 +117,27 @@ fn row_of(columns: &BTreeMap<Holds, Column>) -> Row {
         Holds::Scope(_) => None,
     };
     columns.iter().filter_map(value).collect()
+}
+
+/// Visits each scan, and tells whether the plan's rows are the same however often that scan repeats a row.
+fn visit_scans(
+    plan: &mut Plan,
+    ignores_repeats: bool,
+    visit: &mut impl FnMut(&mut Source, &mut Vec<(usize, Column)>, bool),
+) {
+    let below = match plan {
+        Plan::Scan { source, columns } => return visit(source, columns, ignores_repeats),
+        Plan::Join { kind, left, right, .. } => {
+            visit_scans(left, ignores_repeats, visit);
+            return visit_scans(right, ignores_repeats || kind.is_existence_test(), visit);
+        }
+        Plan::Aggregate { aggregates, .. } => aggregates
+            .iter()
+            .all(|(_, aggregate)| aggregate.distinct || matches!(aggregate.fold, Fold::Min | Fold::Max)),
+        Plan::Limit { .. } | Plan::Window { .. } => false,
+        _ => ignores_repeats,
+    };
+    plan.inputs_mut().into_iter().for_each(|input| visit_scans(input, below, visit));
 }
 
 fn all_columns(table: &Table) -> Vec<Holds> {
@@ -261,6 +282,26 @@ impl Variables {
             scopes: columns.iter().filter_map(scope).collect(),
             statistics: (self.registry.statistics(id), columns.iter().filter_map(place).collect()),
         }
+    }
+
+    /// Has a plan read a table's variables in the place of the table, wherever that gives the same rows. `source` is
+    /// what it is to call them. Gives the number of that table of variables, if there is one.
+    pub fn stand_in(&self, plan: &mut Plan, table: &Source, captured_name: &str, source: &Source) -> Option<u32> {
+        // The first has all that any class reads.
+        let id = self.tables.iter().position(|(name, _)| name == captured_name)?;
+        let is_folded = self.registry.get(id as u32).definition.contains(&is_aggregate);
+        visit_scans(plan, false, &mut |scanned, columns, ignores_repeats| {
+            let place = |(position, column): &(usize, Column)| {
+                Some((self.tables[id].1.iter().position(|holds| *holds == Holds::Value(*position))?, *column))
+            };
+            if scanned == table
+                && (ignores_repeats || !is_folded)
+                && let Some(places) = columns.iter().map(place).collect()
+            {
+                (*scanned, *columns) = (source.clone(), places);
+            }
+        });
+        Some(id as u32)
     }
 
     /// What is known of a column's captured values, if some class reads it.

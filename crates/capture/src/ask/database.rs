@@ -142,6 +142,25 @@ impl<'a> Database<'a> {
         Ok(inputs)
     }
 
+    /// The plan and what it reads. Where a version that the capture pinned is gone, it reads that table's variables if
+    /// they will do.
+    pub async fn readable(&self, mut plan: Plan) -> Result<(Plan, Inputs)> {
+        let mut stand_ins = Inputs::new();
+        for table in plan.sources() {
+            if let (Source::Named(name), Some((found, capture))) = (&table, self.captured)
+                && let Some(captured_name) = self.captured_name(name)
+                && self.input(name).await.is_err_and(|error| error.code == Code::UNDECLARED)
+            {
+                let source = Source::Named(format!("whatif.variables of {name}"));
+                plan = algebra::prune(plan);
+                let id = capture.variables.content.stand_in(&mut plan, &table, captured_name, &source);
+                stand_ins.extend(id.map(|id| (source, capture.variables.input(found, id))));
+            }
+        }
+        stand_ins.extend(self.inputs(&plan).await?);
+        Ok((plan, stand_ins))
+    }
+
     async fn input(&self, name: &str) -> Result<Option<Input>> {
         match self.captured.zip(self.captured_name(name)) {
             Some(((found, _), name)) => {
@@ -174,8 +193,7 @@ impl<'a> Database<'a> {
     }
 
     async fn count_changed(&self, edits: &Edits<'_>, place: usize) -> Result<i64> {
-        let plan = edits.count_changed(place)?;
-        let inputs = self.inputs(&plan).await?;
+        let (plan, inputs) = self.readable(edits.count_changed(place)?).await?;
         let rows =
             values(self.call, self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches).await?;
         match rows.first().and_then(|row| row.first()) {

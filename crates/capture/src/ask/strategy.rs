@@ -63,8 +63,7 @@ pub(super) async fn answer_keeping(
     database: &Database<'_>,
     keeps_plan: bool,
 ) -> Result<Answered> {
-    let plan = database.edited(plan);
-    let tables = database.inputs(&plan).await?;
+    let (plan, tables) = database.readable(database.edited(plan)).await?;
     let select = BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut most_aggressive = Strategy::QUICKEST_FIRST[0];
@@ -112,7 +111,12 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
     match asked.capture.admission(&asked.database.scenario) {
         Ok(admission) => {
             if call.settings.counts_changes() {
-                asked.database.run_changes().boxed().await?;
+                match asked.database.run_changes().boxed().await {
+                    Err(gone) if gone.code == Code::UNDECLARED => {
+                        call.notice(format!("{}, so the changed rows cannot be counted", gone.message))
+                    }
+                    counted => counted?,
+                }
             } else {
                 let changing_no_row = asked
                     .database

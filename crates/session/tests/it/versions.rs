@@ -191,3 +191,23 @@ async fn neither_a_bound_nor_a_failure_keeps_a_value_that_was_erased() {
     assert!(!manifest.body().windows(8).any(|bytes| bytes == PHONE.to_be_bytes()));
     assert_eq!(client.run("SELECT count(*) FROM t WHERE phone = 6 OR phone IS NULL").await, "2");
 }
+
+#[tokio::test]
+async fn each_statement_is_counted_once_however_it_is_asked() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    let set_up = "CREATE TABLE t (k integer, v integer); INSERT INTO t VALUES (1, 10), (2, 20);
+        CREATE CAPTURE c AS SELECT sum(v) FROM t ALLOW (UPDATE t SET v WHERE k = 1); SET count_changes = on";
+    client.script(set_up).await.unwrap();
+    for (sql, times) in [
+        ("WHAT IF (UPDATE t SET v = 0 WHERE v = 20) SELECT * FROM c", 1),
+        ("WHAT IF (UPDATE t SET v = 0 WHERE k = 1) SWEEP $x FROM 1 TO 9 SELECT sum * $x FROM c", 1),
+        (
+            "WHAT IF (UPDATE t SET v = 0 WHERE k = 1; UPDATE t SET v = 1 WHERE k = 1) COMPARE STEPWISE SELECT * FROM c",
+            2,
+        ),
+    ] {
+        let notices = client.notices_of(sql).await;
+        assert_eq!(notices.iter().filter(|notice| *notice == "UPDATE t changes 1 row").count(), times, "{sql}");
+    }
+}
