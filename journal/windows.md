@@ -16,8 +16,8 @@ PostgreSQL numbers peers in the order in which they happen to come. A capture is
 itself, so peers are put in the order of the columns that the query goes on to read. Rows that are tied still cannot be told apart.
 The fuzzer found where this first went wrong: `DISTINCT ON` took its order from a window below it, which nobody had asked for.
 
-`relaxed_sql` spells out the tie-breakers of `ORDER BY` and `DISTINCT ON`, but not those of a window or of `string_agg`. Where those have
-ties, PostgreSQL may run it to another row than ours, though ours is one that it could have given.
+`relaxed_sql` spells out the tie-breakers of `ORDER BY`, `DISTINCT ON`, windows and `string_agg`: see
+[bugs/explanation_fails_on_rerun_with_tied_window.md](bugs/explanation_fails_on_rerun_with_tied_window.md).
 
 ## Orders that are inherited
 

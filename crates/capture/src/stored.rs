@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
-use exact::Result;
-use language::{Declaration, Declared, Field, Name, Scenario};
+use exact::{Error, Result};
+use language::{Binder, CreateCapture, Declaration, Declared, Definition, Field, Name, Scenario};
 use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -25,6 +25,7 @@ pub(crate) struct Capture {
     pub declaration: Declaration,
     pub polynomials: Artefact<Polynomials>,
     pub variables: Artefact<Variables>,
+    /// Absent also where it is allowed, if its terms could not be computed.
     pub why_not: Option<WhyNot>,
 }
 
@@ -88,6 +89,16 @@ impl Capture {
             captures.extend(Capture::of(&found.entry)?.map(|capture| (name, found, capture)));
         }
         Ok(captures)
+    }
+
+    /// Its definition, bound again over the tables as they were captured, by a binder that `adjust` has prepared.
+    pub fn bound_again(&self, found: &Found, adjust: for<'b> fn(Binder<'b>) -> Binder<'b>) -> Result<Definition> {
+        let origin = found.entry.origin().expect("it is a capture");
+        let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
+        let mut binder = adjust(Binder::new(&self.declaration.tables, &origin.arguments).at_time(at));
+        let definition = CreateCapture::parse(&origin.over_tables).and_then(|create| binder.capture(&create));
+        // A position in the stored definition means nothing in the client's statement.
+        definition.map_err(|error| Error { position: None, ..error })
     }
 
     /// The classes that the scenario's text fits, or `WI001`.

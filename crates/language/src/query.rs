@@ -16,3 +16,6 @@ pub struct Query {
     pub plan: Plan,
     pub fields: Vec<Field>,
 }
+
+/// Stands before the name of a table, in a plan that is bound for tracing, where its rows feed nothing. No name has it.
+pub const FEEDS_NOTHING: char = '\0';

@@ -10,18 +10,23 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use algebra::{Fresh, JoinKind, Plan, Source, Sources};
+use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Sources};
 use exact::{Column, Expr, Function, Result, Type};
-use language::Table;
+use language::{FEEDS_NOTHING, Table};
 
 /// The rows of `table` that fed the plan's, each as often as the table has it. The result is optimised.
 ///
-/// `edited` turns a plan over the stored tables into one over the tables that are meant.
+/// The plan has been bound for tracing. `edited` turns a plan over the stored tables into one over the tables that are meant.
 pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, sources: &Sources) -> Result<Plan> {
     let source = Source::Named(table.name.clone());
     let mut fresh = Fresh::after([plan]);
     let row: Vec<_> = table.columns.iter().map(|column| fresh.column(column.ty)).collect();
     let mut tracer = Tracer { source: &source, row: &row, fresh };
+    if plan.contains(&|node| matches!(node, Plan::Limit { .. }))
+        && let Some(rows) = tracer.carried(plan)
+    {
+        return algebra::optimize(edited(rows.keep(row)), sources);
+    }
     let branches = tracer.traced(plan, &BTreeSet::new());
     let mut fresh = tracer.fresh;
 
@@ -37,7 +42,12 @@ pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, source
     let mut narrowing = vec![];
     let mut inputs = vec![];
     for branch in branches {
-        let branch = branch.keep(row.clone());
+        let mut branch = branch.keep(row.clone());
+        branch.walk_mut(&mut |node| {
+            if let Plan::Scan { source: Source::Named(name), .. } = node {
+                name.retain(|character| character != FEEDS_NOTHING);
+            }
+        });
         let mut conditions = conditions_on(&algebra::optimize(branch.clone(), &sizes)?, &row);
         conditions.rename(&to_own);
         narrowing.push(Expr::all(conditions.exprs().into_iter().cloned()));
@@ -83,6 +93,26 @@ struct Tracer<'a> {
 }
 
 impl Tracer<'_> {
+    /// The plan with the table's row beside each of its own, if each comes from just one. Only so can a limit be seen to
+    /// take one of two rows that are alike.
+    fn carried(&mut self, plan: &Plan) -> Option<Plan> {
+        let input = match plan {
+            Plan::Scan { .. } => return self.traced(plan, &BTreeSet::new()).pop(),
+            Plan::Keep { input, .. } => return self.carried(input),
+            Plan::Filter { input, .. }
+            | Plan::Extend { input, .. }
+            | Plan::Sort { input, .. }
+            | Plan::Limit { input, .. } => self.carried(input)?,
+            _ => return None,
+        };
+        let mut operator = plan.clone();
+        *operator.inputs_mut().remove(0) = input;
+        if let Plan::Sort { keys, .. } = &mut operator {
+            keys.extend(self.row.iter().copied().map(SortKey::ascending));
+        }
+        Some(operator)
+    }
+
     /// For each scan of the table, the plan's rows beside those that fed them through that scan. Each result has the
     /// traced row and those of the plan's columns that are `needed`.
     fn traced(&mut self, plan: &Plan, needed: &BTreeSet<Column>) -> Vec<Plan> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use exact::{Code, Error, Expr, Fold, Result, Type, Value};
-use language::{Field, Operator, OperatorKind, Parameter, string_literal};
+use language::{Field, Operator, OperatorKind, Parameter, Wording, string_literal};
 
 use crate::evidence::{About, Clue};
 use crate::{Findings, Relaxations, Set};
@@ -17,6 +17,10 @@ pub fn fields() -> Vec<Field> {
 /// Words the answer to one question.
 pub struct Report<'a> {
     pub relaxations: &'a Relaxations,
+    /// Of the query, just bound.
+    pub wording: &'a Wording,
+    /// Fails unless relaxed SQL is a query with these fields.
+    pub check: &'a (dyn Fn(&str) -> Result<()> + Sync),
     /// The query's.
     pub fields: &'a [Field],
     pub parameters: &'a [Parameter],
@@ -46,7 +50,8 @@ impl Report<'_> {
             self.relaxations.operators.iter().enumerate().filter(|(at, _)| set.contains(*at)).collect();
         relaxed.sort_by_key(|(_, operator)| operator.position);
         let operators: Vec<&Operator> = relaxed.iter().map(|(_, operator)| *operator).collect();
-        let sql = self.relaxations.wording.relaxed(&operators, self.parameters, self.values)?;
+        let sql = self.wording.relaxed(&operators, self.parameters, self.values)?;
+        (self.check)(&sql)?;
         let names: Vec<_> = operators.iter().map(|operator| json_string(&operator.name)).collect();
         let sentences = relaxed.iter().flat_map(|(at, operator)| match operator.kind {
             OperatorKind::Limit => vec![self.about_limit(operator, *rank)],

@@ -21,7 +21,7 @@ use super::renamed::declaration_now;
 use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
-pub(super) trait Subqueries: Sync {
+pub(crate) trait Subqueries: Sync {
     /// The rows of a plan over the tables of `database`, and over captures under `what_if`.
     fn rows<'a>(
         &'a self,
@@ -31,7 +31,7 @@ pub(super) trait Subqueries: Sync {
     ) -> futures::future::BoxFuture<'a, Result<dataflow::Batches>>;
 }
 
-pub(super) struct Database<'a> {
+pub(crate) struct Database<'a> {
     call: &'a Call,
     scope: &'a Scope,
     /// Absent for the database of the tables as they are now.

@@ -30,16 +30,18 @@ use dataflow::Batches;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use itertools::Itertools;
-use language::{Answer, Binder, Declaration, Name, Scenario, Select, Table, WhatIf};
+use language::{Answer, Binder, Declaration, Name, Select, Table, WhatIf};
 use statement::{Call, ResultShape, Rows, Scope};
 
 pub(crate) use self::compose::splice;
 pub use self::database::values;
 pub(crate) use self::fault::first_fault;
+pub(crate) use self::push_down::push_down;
+pub(crate) use self::question::Asked;
 use self::question::Asker;
 use self::renamed::declaration_now;
 pub use self::renamed::follow_renames;
-pub(crate) use self::validate::validate;
+pub(crate) use self::strategy::admit;
 use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*
@@ -83,13 +85,17 @@ pub async fn rows(
     Ok(strategy::answer_keeping(call, plan, &asked, &database, false).await?.flow.batches)
 }
 
-/// What the statements mean to the capture of this name.
-pub(crate) async fn scenario(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf) -> Result<Scenario> {
+/// The capture of this name under the scenario, whose `subqueries` are counted.
+pub(crate) async fn under<'a>(
+    call: &'a Call,
+    scope: &'a Scope,
+    name: &Name,
+    what_if: &WhatIf,
+    subqueries: &'a AtomicUsize,
+) -> Result<Asked<'a>> {
     what_if.check_parameters(&[&Capture::named(scope, name)?.1.declaration])?;
-    let subqueries = AtomicUsize::new(0);
-    let (mut asked, _) =
-        Asker::new(call, scope, &subqueries).prepare(&BTreeSet::from([name.text.clone()]), what_if).await?;
-    Ok(asked.remove(0).database.scenario)
+    let names = BTreeSet::from([name.text.clone()]);
+    Ok(Asker::new(call, scope, subqueries).prepare(&names, what_if).await?.0.remove(0))
 }
 
 /// Checks a scenario for a statement that reads these `names`, and so infers its arguments' types. Nothing is run.

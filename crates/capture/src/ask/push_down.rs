@@ -12,6 +12,15 @@ pub(crate) fn push_down(plan: Plan) -> Plan {
 }
 
 fn filtered(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+    // A condition that has been given a column goes on as what that stands for.
+    if let Plan::Extend { column, value, .. } = &plan
+        && !value.can_fail()
+    {
+        conditions
+            .iter_mut()
+            .filter(|condition| **condition == (*column).into())
+            .for_each(|named| *named = value.clone());
+    }
     let mut taking = |available: &[Column]| -> Vec<Expr> {
         conditions
             .extract_if(.., |condition| condition.columns().iter().all(|column| available.contains(column)))

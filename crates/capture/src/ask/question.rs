@@ -33,7 +33,7 @@ pub(super) struct Asker<'a> {
 }
 
 /// A capture that a `SELECT` reads, with its scenario bound.
-pub(super) struct Asked<'a> {
+pub(crate) struct Asked<'a> {
     /// What the plan calls it.
     pub source: Source,
     pub found: &'a Found,

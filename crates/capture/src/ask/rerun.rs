@@ -11,7 +11,7 @@ use crate::build;
 
 /// Tells the client of the rerun, and runs the scenario's statements on every row, as PostgreSQL would, unless they
 /// `have_run` to be counted. It gives the error back if a rerun is not the answer to it.
-pub(crate) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, have_run: bool) -> Result<()> {
+pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, have_run: bool) -> Result<()> {
     if undeclared.code != Code::UNDECLARED || call.settings.refuses_undeclared() {
         return Err(undeclared.clone());
     }
@@ -37,16 +37,17 @@ pub(crate) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
 /// An optimised plan for what is asked, and the tables that it reads.
 pub(super) async fn plan(asked: &Asked<'_>) -> Result<(Plan, Inputs)> {
     let Asked { capture, database, .. } = asked;
-    let query = with_parameters(asked)?;
     let Some((table, condition)) = &asked.traced else {
+        let query = with_parameters(capture.plan.clone(), asked)?;
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };
-    let mut inputs = database.inputs(&query).await?;
+    let query = with_parameters(capture.bound_again(asked.found, |binder| binder.for_tracing())?.query.plan, asked)?;
+    let mut inputs = database.inputs(&capture.plan).await?;
     inputs.extend(
         database.inputs(&Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns: vec![] }).await?,
     );
-    let columns = capture.plan.columns();
+    let columns = query.columns();
     let mut condition = condition.clone();
     condition.replace(&mut |part| {
         if let Expr::Column(field) = part { Some(columns[field.id as usize].into()) } else { None }
@@ -57,12 +58,12 @@ pub(super) async fn plan(asked: &Asked<'_>) -> Result<(Plan, Inputs)> {
 }
 
 /// The capture's query, with the scenario's values in the place of its parameters.
-fn with_parameters(Asked { capture, database, .. }: &Asked<'_>) -> Result<Plan> {
+fn with_parameters(query: Plan, Asked { capture, database, .. }: &Asked<'_>) -> Result<Plan> {
     let mut values: Vec<_> = capture.declaration.parameters.iter().map(|parameter| &parameter.default).collect();
     for (place, value) in &database.scenario.parameters {
         values[*place] = value;
     }
-    capture.plan.clone().rewrite(&mut |mut operator| {
+    query.rewrite(&mut |mut operator| {
         for expr in operator.exprs_mut() {
             expr.replace(&mut |part| match part {
                 Expr::Parameter(place, ty) => Some(Expr::Literal(values[*place].clone(), *ty)),

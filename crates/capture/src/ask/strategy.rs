@@ -94,9 +94,14 @@ pub(super) async fn answer_keeping(
 /// Checks the scenario's statements without running the `SELECT`.
 pub(super) async fn check(call: &Call, asked: &[Asked<'_>]) -> Result<()> {
     for asked in asked {
-        settle(call, asked, &presume(call, asked).await?).await?;
+        admit(call, asked).await?;
     }
     Ok(())
+}
+
+/// The scenario's valuation if it is declared. Otherwise its rerun has begun.
+pub(crate) async fn admit<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Option<Valuation<'a>>> {
+    Ok(settle(call, asked, &presume(call, asked).await?).await?.valuation().cloned())
 }
 
 fn plainer(strategy: Strategy) -> Option<Strategy> {

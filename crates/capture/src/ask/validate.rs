@@ -11,7 +11,7 @@ use super::database::values;
 use crate::stored::Capture;
 
 /// The valuation, if the scenario stays within its classes and none of its statements fails.
-pub(crate) async fn validate<'a>(call: &Call, found: &Found, admission: &Admission<'a>) -> Result<Valuation<'a>> {
+pub(super) async fn validate<'a>(call: &Call, found: &Found, admission: &Admission<'a>) -> Result<Valuation<'a>> {
     let variables = &Capture::of(&found.entry)?.expect("it is a capture").variables;
     let outcomes = admission.validations().map(async |plan| {
         let rows = values(call, variables.run(call, found, plan.clone(), Executor::Terms).await?).await?;

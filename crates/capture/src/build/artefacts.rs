@@ -16,7 +16,6 @@ use super::explain::{over_budget, refuse_if_hopeless};
 use super::sink::{ArtefactSink, Builder, FirstQueries};
 use super::why_not::Relaxed;
 use crate::cost_context;
-use crate::data_error::unless_about_data;
 use crate::stored::{Artefact, Kept, WhyNot};
 
 /// All that a capture computes.
@@ -119,17 +118,18 @@ pub(super) async fn build(
     let (polynomials, (variables, scenarios, baseline)) =
         try_join(polynomials, join3(variables, scenarios, baseline).map(Ok)).await.map_err(blame(false))?;
 
-    let scenarios = scenarios.transpose().map_err(blame(true))?;
-    // A query that fails as it stands may yet run under some scenario.
-    let baseline = match baseline {
-        Some(baseline) if scenarios.is_some() => unless_about_data(baseline),
-        baseline => baseline.transpose(),
+    // A relaxed query may fail on rows that the query keeps out. Then it has no terms, and is rerun for each question.
+    let unless_failed = |outcome: Option<Result<_>>| match outcome {
+        Some(Err(error)) if error.code.may_depend_on_rows() => Ok(None),
+        outcome => outcome.transpose().map_err(blame(true)),
     };
+    let (scenarios, baseline) = (unless_failed(scenarios)?, unless_failed(baseline)?);
     let kept = |relaxed: Option<Relaxed>, polynomials: Option<_>| {
         relaxed.zip(polynomials).map(|(relaxed, polynomials)| Kept { relaxations: relaxed.relaxations, polynomials })
     };
     let [for_scenarios, for_baseline] = relaxed;
-    let baseline = kept(for_baseline, baseline.map_err(blame(true))?);
-    let why_not = definition.why_not.is_some().then(|| WhyNot { baseline, scenarios: kept(for_scenarios, scenarios) });
+    let is_kept = if for_scenarios.is_some() { scenarios.is_some() } else { baseline.is_some() };
+    let why_not =
+        is_kept.then(|| WhyNot { baseline: kept(for_baseline, baseline), scenarios: kept(for_scenarios, scenarios) });
     Ok(Artefacts { polynomials, variables: variables.map_err(blame(false))?, why_not, stored: builder.into_stored() })
 }

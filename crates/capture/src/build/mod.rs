@@ -92,7 +92,13 @@ async fn make(
     for (live, terms) in polynomials.content.levels() {
         call.notice(format!("{terms} terms for {}", live.text(&definition.declaration)));
     }
-    why_not.iter().for_each(|why_not| why_not.announce(call));
+    match &why_not {
+        Some(why_not) => why_not.announce(call),
+        None if definition.why_not.is_some() => {
+            call.notice("no terms for WHY NOT, since a relaxed query fails on some row; it is answered by reruns");
+        }
+        None => {}
+    }
     let Definition { query, declared, declaration, .. } = definition;
     let query_text = create.query_text.clone();
     let capture = Capture {

@@ -3,26 +3,30 @@
 //! The capture has kept the polynomials of its relaxable query (see [`whynot`]). A question fills in the scenario,
 //! and leaves the switches open. Each set of operators that the `search` comes to gets a quick trial (`trials`), and
 //! one that passes is run in full, since it explains the row only if its whole query runs.
+//!
+//! Where there are no such polynomials for the scenario, the same search reruns the relaxable query on the pinned tables.
 
 mod search;
 mod trials;
+mod written;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::borrow::Cow;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use algebra::Plan;
-use dataflow::{Batches, Executor, Inputs};
+use dataflow::{Batches, Executor, Input, Inputs, statistics};
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
-use language::{Binder, Condition, Name, WhatIf};
-use provenance::Valuation;
+use language::{Binder, Condition, Declaration, Name, Relaxable, WhatIf};
+use provenance::{Polynomials, Route, Valuation};
 use statement::{Call, Rows, Scope};
 use tables::Found;
-use whynot::{Findings, Report, Set};
+use whynot::{Findings, Purpose, Relaxations, Report, Set};
 
 use self::search::Searcher;
-use crate::ask;
+use crate::ask::{self, Asked};
 use crate::data_error::unless_about_data;
-use crate::stored::{Capture, Kept};
+use crate::stored::{Artefact, Capture, Kept};
 
 /// A question, checked.
 pub struct Question {
@@ -51,27 +55,33 @@ pub async fn answer(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, q
 
 async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
-    let Some(why_not) = &capture.why_not else {
+    let Some(relaxable) = capture.bound_again(found, |binder| binder)?.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
             .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
     };
-    let scenario = ask::scenario(call, scope, name, what_if).await?;
-    let valuation = ask::validate(call, found, &capture.admission(&scenario)?).await?;
-    let (declaration, unchanged) = (&capture.declaration, Valuation::baseline(&capture.declaration));
-    let baseline = why_not.baseline.as_ref().map(|kept| Inquiry::new(call, found, kept, &unchanged)).transpose()?;
-    let (inquiry, baseline) = match (&why_not.scenarios, baseline) {
-        (_, Some(baseline)) if valuation == unchanged => (baseline, None),
-        (kept, baseline) => {
-            let kept = kept.as_ref().expect("a capture that admits a change keeps polynomials for scenarios");
-            (Inquiry::new(call, found, kept, &valuation)?, baseline)
-        }
+    let subqueries = AtomicUsize::new(0);
+    let asked = ask::under(call, scope, name, what_if, &subqueries).await?;
+    let mut declaration = capture.declaration.clone();
+    for (place, value) in &asked.database.scenario.parameters {
+        declaration.parameters[*place].default = value.clone();
+    }
+    let values: Vec<_> = declaration.parameters.iter().map(|parameter| parameter.default.clone()).collect();
+    let over_terms = match ask::admit(call, &asked).await? {
+        Some(valuation) => Inquiry::over_terms(call, found, capture, &valuation)?,
+        None => None,
     };
-    let relaxations = &inquiry.kept.relaxations;
+    let (inquiry, baseline) = match over_terms {
+        Some(inquiries) => inquiries,
+        None => (Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).await?, None),
+    };
+    let relaxations = &*inquiry.relaxations;
     let report = Report {
         relaxations,
+        wording: &relaxable.source,
+        check: &|sql| written::check(sql, capture),
         fields: &capture.fields,
         parameters: &declaration.parameters,
-        values: valuation.parameters(),
+        values: &values,
     };
 
     // An error of the query as it stands is the scenario's own.
@@ -80,13 +90,13 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     if findings.has_row() {
         rows.push(report.explanation(Set::EMPTY, &findings, None)?);
     } else {
-        let with_switches = relaxations.declare(declaration);
+        let with_switches = relaxations.declare(&capture.declaration);
         let explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
         for (set, findings) in &explanations.found {
             let mut before = None;
             if let Some(baseline) = &baseline {
                 let findings = unless_about_data(baseline.findings(*set, &question.whole).await)?;
-                before = findings.map(|findings| (&baseline.kept.relaxations, findings));
+                before = findings.map(|findings| (&*baseline.relaxations, findings));
             }
             rows.push(report.explanation(*set, findings, before)?);
         }
@@ -103,20 +113,60 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
 /// A capture's relaxable query under one scenario.
 struct Inquiry<'a> {
     call: &'a Call,
-    found: &'a Found,
-    kept: &'a Kept,
-    /// Over stored terms, with the switches open.
+    relaxations: Cow<'a, Relaxations>,
+    reads: Reads<'a>,
+    /// With the switches open.
     plan: Plan,
-    /// How many terms that reads.
+    /// How many terms or rows that reads.
     terms: u64,
     /// The work of the search so far, in terms read.
     spent: AtomicU64,
 }
 
+/// What an inquiry's plan is over.
+enum Reads<'a> {
+    Terms(&'a Found, &'a Artefact<Polynomials>),
+    /// The versions that the capture pinned, for a rerun.
+    Tables(Inputs),
+}
+
 impl<'a> Inquiry<'a> {
-    fn new(call: &'a Call, found: &'a Found, kept: &'a Kept, valuation: &Valuation) -> Result<Inquiry<'a>> {
-        let route = kept.polynomials.content.direct_route(valuation)?;
-        Ok(Inquiry { call, found, kept, plan: route.plan, terms: route.terms, spent: AtomicU64::new(0) })
+    /// The inquiry under a declared scenario, and one at the baseline if that has further clues. Absent if the capture
+    /// has no terms for it.
+    fn over_terms(
+        call: &'a Call,
+        found: &'a Found,
+        capture: &'a Capture,
+        valuation: &Valuation,
+    ) -> Result<Option<(Inquiry<'a>, Option<Inquiry<'a>>)>> {
+        let under = |kept: &'a Option<Kept>, valuation: &Valuation| -> Result<Option<Inquiry<'a>>> {
+            let Some(kept) = kept.as_ref().filter(|kept| written::tells_limits_apart(&kept.relaxations)) else {
+                return Ok(None);
+            };
+            let Route { plan, terms, .. } = kept.polynomials.content.direct_route(valuation)?;
+            let (relaxations, reads) = (Cow::Borrowed(&kept.relaxations), Reads::Terms(found, &kept.polynomials));
+            Ok(Some(Inquiry { call, relaxations, reads, plan, terms, spent: AtomicU64::new(0) }))
+        };
+        let Some(why_not) = &capture.why_not else { return Ok(None) };
+        let unchanged = Valuation::baseline(&capture.declaration);
+        Ok(match under(&why_not.baseline, &unchanged)? {
+            Some(baseline) if *valuation == unchanged => Some((baseline, None)),
+            baseline => under(&why_not.scenarios, valuation)?.map(|inquiry| (inquiry, baseline)),
+        })
+    }
+
+    /// The inquiry by reruns. The declaration has the scenario's values for defaults.
+    async fn over_tables(
+        call: &'a Call,
+        asked: &Asked<'_>,
+        relaxable: Relaxable,
+        declaration: &Declaration,
+    ) -> Result<Inquiry<'a>> {
+        let inputs = asked.database.inputs(&relaxable.plan).await?;
+        let (relaxations, plan) = Relaxations::new(relaxable, declaration, &statistics(&inputs), Purpose::Baseline);
+        let (plan, terms) = (asked.database.edited(plan), inputs.values().map(Input::rows).sum());
+        let (relaxations, reads) = (Cow::Owned(relaxations), Reads::Tables(inputs));
+        Ok(Inquiry { call, relaxations, reads, plan, terms, spent: AtomicU64::new(0) })
     }
 
     fn spend(&self, terms: u64) {
@@ -129,8 +179,15 @@ impl<'a> Inquiry<'a> {
 
     /// Runs a plan over the stored terms and those `at_hand`.
     async fn run(&self, plan: Plan, at_hand: &Inputs) -> Result<Batches> {
-        let mut inputs =
-            self.kept.polynomials.inputs(self.found, plan.sources().into_iter().filter(|s| !at_hand.contains_key(s)));
+        let mut inputs = match &self.reads {
+            Reads::Terms(found, stored) => {
+                stored.inputs(found, plan.sources().into_iter().filter(|s| !at_hand.contains_key(s)))
+            }
+            Reads::Tables(tables) => {
+                let plan = algebra::optimize(plan, &statistics(tables))?;
+                return Ok(self.call.dataflow.run_or_gather(plan, tables.clone(), Executor::Tables).await?.batches);
+            }
+        };
         inputs.extend(at_hand.clone());
         let executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
         Ok(self.call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
@@ -138,8 +195,9 @@ impl<'a> Inquiry<'a> {
 
     /// All rows of the query with `set` relaxed, each with its answers to the questions last.
     async fn judged(&self, set: Set, questions: &[Expr]) -> Result<Batches> {
-        let relaxations = &self.kept.relaxations;
-        self.run(relaxations.judged(relaxations.relax(&self.plan, set)?, questions), &Inputs::new()).await
+        // A condition that has lost its switch can now keep rows from what might fail on them, as it does in the query.
+        let relaxed = ask::push_down(self.relaxations.relax(&self.plan, set)?);
+        self.run(self.relaxations.judged(relaxed, questions), &Inputs::new()).await
     }
 
     async fn findings(&self, set: Set, question: &Expr) -> Result<Findings> {
@@ -147,7 +205,7 @@ impl<'a> Inquiry<'a> {
             (self.judged(set, std::slice::from_ref(question)).await?, Findings::default());
         while let Some(batch) = batches.try_next().await? {
             (0..batch.rows)
-                .for_each(|row| findings.observe(&self.kept.relaxations, |column| batch.columns[column].value(row)));
+                .for_each(|row| findings.observe(&self.relaxations, |column| batch.columns[column].value(row)));
         }
         Ok(findings)
     }
@@ -156,7 +214,7 @@ impl<'a> Inquiry<'a> {
     async fn parts_found(&self, parts: &[(String, Expr)]) -> Result<Vec<(String, bool)>> {
         let (mut found, questions): (Vec<_>, Vec<_>) =
             parts.iter().map(|(text, part)| ((text.clone(), false), part.clone())).unzip();
-        let mut batches = self.judged(self.kept.relaxations.all(), &questions).await?;
+        let mut batches = self.judged(self.relaxations.all(), &questions).await?;
         while let Some(batch) = batches.try_next().await? {
             for ((_, found), answers) in found.iter_mut().zip(&batch.columns[batch.columns.len() - parts.len()..]) {
                 *found |= (0..batch.rows).any(|row| answers.value(row) == Value::Bool(true));

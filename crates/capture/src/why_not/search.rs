@@ -50,7 +50,7 @@ impl<'a> Searcher<'a> {
         question: &'a Expr,
         declaration: &'a Declaration,
     ) -> Result<Searcher<'a>> {
-        let relaxations = &inquiry.kept.relaxations;
+        let relaxations = &inquiry.relaxations;
         let limit = relaxations.outermost_limit();
         let plan =
             limit.map_or_else(|| Ok(inquiry.plan.clone()), |limit| relaxations.relax_one(&inquiry.plan, limit))?;
@@ -130,7 +130,7 @@ impl<'a> Searcher<'a> {
         }
         let inquiry = self.inquiry;
         let any_row = Trials::prepare(inquiry, inquiry.plan.clone(), &true.into(), self.declaration).await?;
-        let fallible = inquiry.kept.relaxations.fallible(&inquiry.plan)?;
+        let fallible = inquiry.relaxations.fallible(&inquiry.plan)?;
         Ok(*self.remedies.insert(self.unlimited.suspects | any_row.suspects | fallible))
     }
 

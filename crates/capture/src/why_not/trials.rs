@@ -11,10 +11,13 @@ use dataflow::{Input, Inputs};
 use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
 use language::Declaration;
+use provenance::Polynomials;
+use tables::Found;
 use whynot::Set;
 
-use super::Inquiry;
+use super::{Inquiry, Reads};
 use crate::build::switches;
+use crate::stored::Artefact;
 
 pub(super) struct Trials {
     /// Has a row if the question has a matching one. Its switches are open.
@@ -37,10 +40,11 @@ impl Trials {
         question: &Expr,
         declaration: &Declaration,
     ) -> Result<Trials> {
-        let relaxations = &inquiry.kept.relaxations;
+        let relaxations = &inquiry.relaxations;
         let plan = relaxations.matching(plan, question);
         for preserves_errors in [false, true] {
-            match Trials::focused(inquiry, plan.clone(), declaration, preserves_errors).await {
+            let Reads::Terms(found, polynomials) = inquiry.reads else { break };
+            match Trials::focused(inquiry, (found, polynomials), plan.clone(), declaration, preserves_errors).await {
                 Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => {}
                 trials => return trials,
             }
@@ -50,13 +54,14 @@ impl Trials {
 
     async fn focused(
         inquiry: &Inquiry<'_>,
+        (found, polynomials): (&Found, &Artefact<Polynomials>),
         plan: Plan,
         declaration: &Declaration,
         preserves_errors: bool,
     ) -> Result<Trials> {
-        let relaxations = &inquiry.kept.relaxations;
+        let relaxations = &inquiry.relaxations;
         let specialised =
-            inquiry.kept.polynomials.content.specialise(plan, declaration, &switches(relaxations), preserves_errors)?;
+            polynomials.content.specialise(plan, declaration, &switches(relaxations), preserves_errors)?;
         let (mut plan, mut at_hand) = (specialised.residual, Inputs::new());
         let mut terms = 0;
         for (id, query) in specialised.terms {
@@ -74,7 +79,7 @@ impl Trials {
         }
         // Terms that cannot be summed up any further are read where they are stored.
         let unsummed = plan.sources().into_iter().filter(|source| !at_hand.contains_key(source));
-        let stored = dataflow::statistics(&inquiry.kept.polynomials.inputs(inquiry.found, unsummed));
+        let stored = dataflow::statistics(&polynomials.inputs(found, unsummed));
         terms += stored.values().map(|unsummed| unsummed.rows).sum::<u64>();
         let bounds = |source: &Source, position: usize| match at_hand.get(source) {
             Some(Input::Rows(held)) => {
@@ -91,7 +96,7 @@ impl Trials {
 
     /// False only if there is surely no row with all of `relaxed` and any subset of `open` relaxed.
     pub async fn is_in_envelope(&self, inquiry: &Inquiry<'_>, relaxed: Set, open: Set) -> Result<bool> {
-        let envelope = inquiry.kept.relaxations.envelope(&self.plan, relaxed, open & self.suspects)?;
+        let envelope = inquiry.relaxations.envelope(&self.plan, relaxed, open & self.suspects)?;
         self.may_have_row(inquiry, envelope).await
     }
 
@@ -110,7 +115,7 @@ impl Trials {
 
     /// False only if the set is surely no explanation.
     pub async fn may_explain(&self, inquiry: &Inquiry<'_>, set: Set) -> Result<bool> {
-        self.may_have_row(inquiry, inquiry.kept.relaxations.relax(&self.plan, set)?).await
+        self.may_have_row(inquiry, inquiry.relaxations.relax(&self.plan, set)?).await
     }
 
     async fn may_have_row(&self, inquiry: &Inquiry<'_>, plan: Plan) -> Result<bool> {

@@ -45,18 +45,36 @@ pub(super) fn no_such_function(name: &str, arguments: &str) -> Error {
 impl Binder<'_> {
     /// A call without `OVER`, if the name is an aggregate's.
     pub(super) fn aggregate(&mut self, name: &str, call: &ast::Function) -> Result<Option<Expr>> {
+        let value = self.aggregate_value(name, call)?;
+        if let Some((peers, value)) = self.switches.peers().zip(value.as_ref()) {
+            peers.note(value, &ast::Expr::Function(call.clone()));
+        }
+        Ok(value)
+    }
+
+    fn aggregate_value(&mut self, name: &str, call: &ast::Function) -> Result<Option<Expr>> {
         if let Some(function) = AggregateFunction::named(name) {
             let argument = self.inside_aggregate(|binder| binder.aggregate_argument(function, name, call))?;
             let aggregates = &mut self.scopes.current().aggregates;
-            function
-                .over_folds(argument, is_distinct(call), &mut |fold| aggregates.fold(&mut self.builder, fold))
-                .map(Some)
+            let value = function.over_folds(argument.clone(), is_distinct(call), &mut |fold| {
+                let own = (fold.argument == argument && fold.distinct == is_distinct(call)).then_some(fold.fold);
+                let column = aggregates.fold(&mut self.builder, fold);
+                if let Some((peers, fold)) = self.switches.peers().zip(own) {
+                    peers.note_fold(column, fold, call);
+                }
+                column
+            });
+            value.map(Some)
         } else if let Some(function) = ordered_set_named(name, call) {
-            let (order, call) = match function {
+            let (order, bound) = match function {
                 OrderedSet::StringAgg { .. } => self.inside_aggregate(|binder| binder.string_agg(function, call))?,
                 _ => self.within_group(function, name, call)?,
             };
-            Ok(Some(self.scopes.current().aggregates.ordered_set(&mut self.builder, order, call).into()))
+            let (stand_in, result) = self.scopes.current().aggregates.ordered_set(&mut self.builder, order, bound);
+            if let Some(peers) = self.switches.peers() {
+                peers.note_ordered_set(call, function == OrderedSet::StringAgg { distinct: false }, stand_in);
+            }
+            Ok(Some(result.into()))
         } else if name == "grouping" {
             let keys = plain_arguments(name, call)?;
             if !(1..=MAX_GROUPING_ARGUMENTS).contains(&keys.len()) {

@@ -9,7 +9,6 @@ use super::types::declared;
 use super::typing::{Operand, Untyped};
 use crate::build::expr::{boolean_call, is_null, not};
 use crate::limits::{MAX_EXPRESSION_DEPTH, too_complex};
-use crate::syntax::start;
 
 /// Points an error at the expression, unless it already points somewhere.
 pub(super) fn blame(expr: &ast::Expr) -> impl FnOnce(Error) -> Error {
@@ -144,9 +143,7 @@ impl Binder<'_> {
 
     fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
         let value = self.scopes.column(path)?;
-        if let [name] = path {
-            self.switches.note_qualifier(start(name.span), || self.scopes.owner_in_join(&value));
-        }
+        self.switches.note_name(path, &value, &self.scopes);
         Ok(value)
     }
 

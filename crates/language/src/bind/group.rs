@@ -85,6 +85,9 @@ impl GroupByBinder<'_, '_> {
             Some(place) => self.binder.builder.copy_expr(&self.targets[place].value)?,
             None => self.binder.expr(item)?,
         };
+        if let Some(peers) = self.binder.switches.peers().filter(|_| named.is_none()) {
+            peers.note(&key, item);
+        }
         // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
         let output = named.or_else(|| self.targets.iter().position(|target| target.value == key));
         let read = self.binder.subqueries.columns_read(&key);
@@ -152,6 +155,9 @@ impl Binder<'_> {
         )?;
         let ungrouped = plan.columns();
         let (plan, representatives) = self.builder.group(plan, grouping, aggregates, bit_masks)?;
+        if let Some(peers) = self.switches.peers() {
+            peers.note_keys(&representatives, &written);
+        }
 
         // A constant means the same with or without the group, and may have to stay one.
         let is_constant = |expr: &Expr| matches!(expr, Expr::Literal(..) | Expr::Parameter(..));

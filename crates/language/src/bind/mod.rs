@@ -31,6 +31,7 @@ mod joined_change;
 mod membership;
 pub(crate) mod naming;
 mod order;
+pub(crate) mod peers;
 mod qualify;
 mod query;
 mod relax;
@@ -138,6 +139,12 @@ impl<'a> Binder<'a> {
     /// A binder for which `now()` is so many microseconds after 1970. Without this, it is refused.
     pub fn at_time(mut self, now: i64) -> Binder<'a> {
         self.typing.now = Some(now);
+        self
+    }
+
+    /// A binder whose plans tell which scans feed nothing: see [`crate::FEEDS_NOTHING`].
+    pub fn for_tracing(mut self) -> Binder<'a> {
+        self.builder.is_for_tracing = true;
         self
     }
 

@@ -83,10 +83,7 @@ pub(crate) fn limit_position(query: &ast::Query) -> Option<u32> {
         Some(ast::LimitClause::LimitOffset { limit, offset, .. }) => (limit.as_ref(), offset.as_ref()),
         _ => (None, None),
     };
-    match limit.or(query.fetch.as_ref().and_then(|fetch| fetch.quantity.as_ref())).or(offset.map(|by| &by.value)) {
-        Some(count) => position(count),
-        None => query.fetch.as_ref().and_then(|_| query_position(query)),
-    }
+    position(limit.or(query.fetch.as_ref().and_then(|fetch| fetch.quantity.as_ref())).or(offset.map(|by| &by.value))?)
 }
 
 /// The position of a query's first sort key, or else of its limit.

@@ -150,6 +150,26 @@ impl Binder<'_> {
         Ok(places)
     }
 
+    /// Notes the `DISTINCT ON` of the `SELECT` at this position, if its `ORDER BY` lacks some of its keys and it inherits
+    /// no order. Relaxed SQL then sorts by those keys too, unless that would change what a limit takes.
+    pub(super) fn note_unordered_picks(
+        &mut self,
+        at: u32,
+        plan: &Plan,
+        width: usize,
+        on: &[usize],
+        places: &[usize],
+        tail: &OrderAndLimit,
+    ) {
+        let inherits = is_sorted(plan) || (places.is_empty() && is_listed(plan));
+        if let Some(notes) = self.switches.notes()
+            && !(inherits || on.iter().all(|place| places.contains(place)))
+            && (places.is_empty() || !tail.limits())
+        {
+            notes.unordered_picks.push((at, width));
+        }
+    }
+
     /// Of the rows that agree on the columns at the places `on`, keeps the first in the order of those at `places`.
     pub(super) fn distinct_on(
         &mut self,
@@ -170,8 +190,7 @@ impl Binder<'_> {
         }
         let partition = on.iter().map(|place| columns[*place].into()).collect();
         let mut keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
-        // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order. Without
-        // `ORDER BY`, relaxed SQL spells out nothing.
+        // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order.
         if keys.order.is_empty() && !places.is_empty() && !is_sorted(&plan) {
             keys.order = columns[..width].iter().map(|column| OrderItem::ascending((*column).into())).collect();
         }

@@ -81,9 +81,7 @@ impl Binder<'_> {
     /// One side of a set operation.
     fn branch(&mut self, body: &SetExpr) -> Result<BoundQuery> {
         let rows = self.body(body)?;
-        // To sort by a literal would settle its type.
         if let SetExpr::Select(select) = body
-            && rows.outputs.iter().all(|output| output.untyped.is_none())
             && !is_sorted(&rows.plan)
             && !is_listed(&rows.plan)
         {

@@ -11,11 +11,15 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::naming::{position, unparenthesized};
+use super::peers::Peers;
+use super::scope::{Scope, Scopes};
 use crate::build::PlanBuilder;
 use crate::build::decorrelate::Decorrelator;
 use crate::build::expr::{boolean_call, is_null, never_null_in, not};
 use crate::build::subqueries::Subqueries;
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
+use crate::relaxable::Notes;
+use crate::syntax::start;
 use crate::{Name, Operator, OperatorKind, Relaxable, Select, Wording, parse};
 
 /// Gives each operator its switch, while a relaxable query is being bound.
@@ -30,6 +34,8 @@ struct Relaxing {
     found: Vec<(Operator, OperatorLabel)>,
     /// The position and width of each branch of a set operation, until some limit is found to inherit an order.
     branches: Vec<(u32, usize)>,
+    /// For each `SELECT` that is being bound, the innermost last.
+    peers: Vec<Peers>,
     wording: Wording,
 }
 
@@ -86,6 +92,7 @@ impl Binder<'_> {
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             found: Vec::new(),
             branches: Vec::new(),
+            peers: Vec::new(),
             wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, ..Wording::default() },
         });
         // Its positions count from the start of the query, not of the statement.
@@ -134,11 +141,41 @@ impl Switches {
         }
     }
 
-    /// Notes the relation that a bare name belongs to, in case its conjunct moves to where more are in sight.
-    pub(super) fn note_qualifier<'n>(&mut self, position: u32, relation: impl FnOnce() -> Option<&'n Name>) {
+    /// What relaxed SQL needs to know, if a relaxable query is being bound.
+    pub(super) fn notes(&mut self) -> Option<&mut Notes> {
+        Some(&mut self.0.as_mut()?.wording.notes)
+    }
+
+    /// What is noted of the innermost `SELECT`, if a relaxable query is being bound.
+    pub(super) fn peers(&mut self) -> Option<&mut Peers> {
+        self.0.as_mut()?.peers.last_mut()
+    }
+
+    pub(super) fn enter_select(&mut self) {
+        self.0.iter_mut().for_each(|relaxing| relaxing.peers.push(Peers::default()));
+    }
+
+    /// The plan has the `SELECT`'s windows by now.
+    pub(super) fn leave_select(&mut self, plan: &Plan, scope: &Scope) {
         if let Some(relaxing) = &mut self.0 {
-            relaxing.wording.qualifiers.extend(relation().map(|relation| (position, relation.text.clone())));
+            let peers = relaxing.peers.pop().expect("the SELECT was entered");
+            relaxing.wording.notes.tie_breakers.extend(peers.tie_breakers(plan, scope));
         }
+    }
+
+    /// Notes what a column's name in an `ON` means, in case its conjunct moves to where more names are in sight.
+    pub(super) fn note_name(&mut self, path: &[ast::Ident], value: &Expr, scopes: &Scopes) {
+        let Some(Relaxing { wording, .. }) = &mut self.0 else { return };
+        let Some((scope, is_outer)) = scopes.home_seen_from_join(value) else { return };
+        let at = start(path[0].span);
+        let mut in_sight = |relation: &Name| {
+            if is_outer {
+                wording.notes.outer_relations.push((at, relation.clone()));
+            }
+            scopes.is_in_sight(relation)
+        };
+        let spelled = scope.spelled(value, &mut in_sight).filter(|_| path.len() == 1);
+        wording.notes.whole_names.extend(spelled.map(|spelled| (at, spelled)));
     }
 
     /// The switch of a new operator. None if nothing is being relaxed, or if it is pinned.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Code, Column, Error, Expr, Result, Series};
+use exact::{Code, Column, Error, Expr, Function, Result, Series};
 use sqlparser::ast;
 
 use super::Binder;
@@ -12,7 +12,7 @@ use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
 use crate::mention::name_behind_alias;
 use crate::syntax::{is_reserved, start};
-use crate::{Name, Step, Table};
+use crate::{Name, Step, Table, quote};
 
 /// Named values, in the order that `*` lists them. Only a column of `USING` is more than a plain column.
 pub(super) type Columns = Vec<(String, Expr)>;
@@ -123,6 +123,24 @@ impl Scope {
         Ok(())
     }
 
+    /// One of its values as SQL in which each column has its relation's name, if those are all `in_sight`.
+    pub fn spelled(&self, value: &Expr, in_sight: &mut dyn FnMut(&Name) -> bool) -> Option<String> {
+        for relation in &self.relations {
+            let mut names = relation.columns.iter().filter(|(_, known)| known == value).map(|(name, _)| name);
+            if let Some(name) = names.find(|name| find(&relation.columns, name).is_ok()) {
+                return in_sight(&relation.name).then(|| format!("{}.{}", quote(&relation.name.text), quote(name)));
+            }
+        }
+        // It is a column that `USING` has merged.
+        let Expr::Call { function, args, ty } = value else { return None };
+        let args = args.iter().map(|arg| self.spelled(arg, in_sight)).collect::<Option<Vec<_>>>()?.join(", ");
+        match function {
+            Function::Coalesce => Some(format!("coalesce({args})")),
+            Function::Cast => Some(format!("CAST({args} AS {})", ty.name())),
+            _ => None,
+        }
+    }
+
     /// A column's qualified name, if it is one of these.
     pub fn name_of(&self, column: Column) -> Option<String> {
         let is_it = |(_, value): &&(String, Expr)| *value == Expr::Column(column);
@@ -231,11 +249,25 @@ impl Scopes {
         found.map_err(|error| error.at(start(path[0].span)))
     }
 
-    /// The relation that has this value, among those that a join's conditions see.
-    pub(super) fn owner_in_join(&self, value: &Expr) -> Option<&Name> {
-        let joins = self.levels.iter().filter(|level| level.clause == JOIN_CONDITIONS);
-        let mut relations = joins.flat_map(|level| &level.scope.relations);
-        relations.find(|relation| relation.columns.iter().any(|(_, known)| known == value)).map(|owner| &owner.name)
+    /// The scope that has this value, if an `ON` is being bound there or further in, and whether it is further in.
+    pub(super) fn home_seen_from_join(&self, value: &Expr) -> Option<(&Scope, bool)> {
+        let join = self.levels.iter().rposition(|level| level.clause == JOIN_CONDITIONS)?;
+        let has_it = |scope: &Scope| {
+            let columns = scope.relations.iter().flat_map(|relation| &relation.columns);
+            columns.chain(&scope.columns).any(|(_, known)| known == value)
+        };
+        let home = self.levels.iter().rposition(|level| has_it(&level.scope)).filter(|home| *home <= join)?;
+        Some((&self.levels[home].scope, home < join))
+    }
+
+    /// Whether the name of this relation means it here, and no other.
+    pub(super) fn is_in_sight(&self, relation: &Name) -> bool {
+        let named = |level: &QueryLevel| {
+            let names = level.scope.relations.iter().map(|known| &known.name);
+            Some(names.filter(|known| known.text == relation.text).cloned().collect::<Vec<_>>())
+                .filter(|it| !it.is_empty())
+        };
+        self.levels.iter().rev().find_map(named).is_some_and(|nearest| nearest == [relation.clone()])
     }
 
     /// Notes that the columns of a value are used at this position.

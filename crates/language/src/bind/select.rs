@@ -2,13 +2,14 @@
 
 use algebra::Plan;
 use exact::{Code, Column, Error, Expr, Result, Series};
+use itertools::Itertools;
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
 use super::group::AboveGroups;
-use super::naming::{cast_name, column_name, unparenthesized};
+use super::naming::{cast_name, column_name, position, unparenthesized};
 use super::order::OrderAndLimit;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
@@ -77,6 +78,7 @@ impl Binder<'_> {
 
         // The clauses are bound in PostgreSQL's order, since a placeholder gets its type from its first use.
         self.scopes.enter(scope, Clause::Result);
+        self.switches.enter_select();
         let first_mention = self.scopes.mentions.len();
         self.define_windows(&select.named_window)?;
         let mut targets = self.targets(&select.projection).map_err(here)?;
@@ -110,8 +112,18 @@ impl Binder<'_> {
             return Err(here(series_outside_from("the select list of DISTINCT ON")));
         }
         let mut columns = self.project(&mut plan, windows, series, values)?;
+        self.switches.leave_select(&plan, &scope);
+        let at = start(select.select_token.0.span);
+        if let Some(notes) = self.switches.notes() {
+            notes
+                .literals
+                .extend(labels[..width].iter().positions(|(_, untyped)| untyped.is_some()).map(|place| (at, place)));
+        }
         match &select.distinct {
-            Some(Distinct::On(_)) => plan = self.distinct_on(plan, &columns, width, &distinct_on, &places, tail)?,
+            Some(Distinct::On(_)) => {
+                self.note_unordered_picks(at, &plan, width, &distinct_on, &places, tail);
+                plan = self.distinct_on(plan, &columns, width, &distinct_on, &places, tail)?;
+            }
             Some(Distinct::Distinct) => {
                 if let Some(hidden) = places.iter().position(|place| *place >= width) {
                     let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
@@ -172,6 +184,9 @@ impl Binder<'_> {
                         }
                         _ => column_name(expr, &self.scalars),
                     };
+                    if let Some(notes) = self.switches.notes() {
+                        notes.column_names.extend(position(expr).map(|at| (at, name.clone())));
+                    }
                     targets.push(Target { name, ..unnamed });
                 }
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
@@ -192,6 +207,9 @@ impl Binder<'_> {
 
     fn target(&mut self, expr: &ast::Expr) -> Result<Target> {
         let operand = self.operand(expr)?;
+        if let (Some(peers), Operand::Typed(value)) = (self.switches.peers(), &operand) {
+            peers.note(value, expr);
+        }
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
         let value = self.typing.as_text_for_now(operand)?;
         Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr) })

@@ -10,6 +10,7 @@ use super::Binder;
 use super::aggregate::{AGGREGATE_ARGUMENT, is_distinct, no_such_function, ordered_set_named};
 use super::call::{argument_list, arguments};
 use super::expr::blame;
+use super::peers::in_full;
 use super::scope::{Clause, Scope};
 use super::typing::{Operand, common_type};
 use crate::build::aggregate::AggregateFunction;
@@ -22,6 +23,8 @@ use crate::syntax::start;
 pub(super) struct WindowDefinition {
     keys: WindowKeys,
     frame: Option<WindowFrame>,
+    /// As written, with the window that it builds on, while a relaxable query is being bound.
+    in_full: Option<ast::WindowSpec>,
 }
 
 /// The function of this name, if it is one that only a window has. `first_value` is the first of `nth_value`.
@@ -85,12 +88,13 @@ impl Binder<'_> {
             ast::WindowType::NamedWindow(name) => self.named_window(name)?,
             ast::WindowType::WindowSpec(spec) => self.window_definition(spec)?,
         };
+        let written = call;
         let (call, default) = if let Some(function) = AggregateFunction::named(name) {
             let argument = self.aggregate_argument(function, name, call)?;
             self.check_not_nested([&argument])?;
             return function.over_folds(argument, false, &mut |fold| {
                 let call = WindowCall::new(WindowFunction::Fold(fold.fold), vec![fold.argument], fold.ty);
-                self.add_window_call(&window, call, None)
+                self.add_window_call(written, &window, call, None)
             });
         } else if let Some(function) = ordered_set_named(name, call) {
             if !matches!(function, OrderedSet::StringAgg { .. }) || !argument_list(name, call)?.1.is_empty() {
@@ -109,14 +113,24 @@ impl Binder<'_> {
             return Err(Error::unsupported(format_args!("{name} with EXCLUDE TIES in ROWS beside the current one"))
                 .with_hint("Write EXCLUDE GROUP, which leaves out the same rows there."));
         }
-        Ok(self.add_window_call(&window, call, default).into())
+        Ok(self.add_window_call(written, &window, call, default).into())
     }
 
-    fn add_window_call(&mut self, window: &WindowDefinition, mut call: WindowCall, default: Option<Expr>) -> Column {
+    fn add_window_call(
+        &mut self,
+        written: &ast::Function,
+        window: &WindowDefinition,
+        mut call: WindowCall,
+        default: Option<Expr>,
+    ) -> Column {
         if let Some(frame) = window.frame.as_ref().filter(|_| call.function.reads_frame()) {
             call.frame = frame.clone();
         }
-        self.scopes.current().windows.add(&mut self.builder, &window.keys, call, default)
+        let stand_in = self.scopes.current().windows.add(&mut self.builder, &window.keys, call.clone(), default);
+        if let Some((peers, over)) = self.switches.peers().zip(window.in_full.as_ref()) {
+            peers.note_window(written, over, &call, stand_in);
+        }
+        stand_in
     }
 
     /// A call of a function that only a window has, and the default that `lag` or `lead` may be given.
@@ -183,6 +197,7 @@ impl Binder<'_> {
     fn window_definition(&mut self, spec: &ast::WindowSpec) -> Result<WindowDefinition> {
         let (base, exclusion) = parse::base_and_exclusion(spec);
         let mut keys = WindowKeys::default();
+        let mut base_in_full = None;
         if let Some(name) = base {
             let base = self.named_window(&name)?;
             if base.frame.is_some()
@@ -193,6 +208,7 @@ impl Binder<'_> {
                     .with_hint("A copy may only add an ORDER BY and a frame, to a window that lacks them."));
             }
             keys = base.keys;
+            base_in_full = base.in_full;
             for key in keys.partition.iter().chain(keys.order.iter().map(|item| &item.value)) {
                 self.builder.count_copy_of(key)?;
             }
@@ -205,7 +221,8 @@ impl Binder<'_> {
         }
         self.check_not_nested(keys.partition.iter().chain(keys.order.iter().map(|item| &item.value)))?;
         let frame = spec.window_frame.as_ref().map(|frame| self.frame(frame, exclusion, &keys.order)).transpose()?;
-        Ok(WindowDefinition { keys, frame })
+        let in_full = self.switches.is_relaxing().then(|| in_full(spec, base_in_full.as_ref()));
+        Ok(WindowDefinition { keys, frame, in_full })
     }
 
     fn frame(&mut self, written: &ast::WindowFrame, exclusion: Exclusion, order: &[OrderItem]) -> Result<WindowFrame> {

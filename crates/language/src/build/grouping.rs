@@ -56,10 +56,15 @@ impl Aggregates {
         column
     }
 
-    /// The column of an aggregate over a group's rows in this order.
-    pub fn ordered_set(&mut self, builder: &mut PlanBuilder, order: Vec<OrderItem>, call: WindowCall) -> Column {
+    /// The columns of an aggregate over a group's rows in this order: below the groups, and above them.
+    pub fn ordered_set(
+        &mut self,
+        builder: &mut PlanBuilder,
+        order: Vec<OrderItem>,
+        call: WindowCall,
+    ) -> (Column, Column) {
         let result = self.ordered_sets.add(builder, &WindowKeys { partition: Vec::new(), order }, call, None);
-        self.fold(builder, any_value(result.into()))
+        (result, self.fold(builder, any_value(result.into())))
     }
 
     /// The column of `grouping` of these keys.

@@ -43,6 +43,8 @@ pub struct PlanBuilder {
     pub computed_twice: BTreeSet<Column>,
     /// The sources whose rows come sorted.
     sorted_sources: BTreeSet<Source>,
+    /// Whether the plan is for tracing lineage: see [`PlanBuilder::feeding_nothing`].
+    pub is_for_tracing: bool,
     /// Counts against [`MAX_COPIED_PARTS`].
     copied_parts: usize,
 }
@@ -96,6 +98,19 @@ impl PlanBuilder {
     /// Counts a copy that has been made of the expression.
     pub fn count_copy_of(&mut self, expr: &Expr) -> Result<()> {
         self.count_copied(size(expr))
+    }
+
+    /// A part whose rows are no source of the result's: a copy that only helps to compute a subquery, or a subquery that
+    /// is asked to have no row. For tracing, its tables get names that say so.
+    pub fn feeding_nothing(&self, mut plan: Plan) -> Plan {
+        if self.is_for_tracing {
+            plan.walk_mut(&mut |node| {
+                if let Plan::Scan { source: Source::Named(name), .. } = node {
+                    name.insert(0, crate::FEEDS_NOTHING);
+                }
+            });
+        }
+        plan
     }
 
     /// The same plan with columns of its own.

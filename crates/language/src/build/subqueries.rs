@@ -151,7 +151,10 @@ impl Subqueries {
     ) -> Result<()> {
         let value = match self.by_stand_in.remove(&stand_in).expect("it is a stand-in") {
             Subquery::Attached(value) => value,
-            Subquery::Pending { plan: rows, mut kind } => {
+            Subquery::Pending { plan: mut rows, mut kind } => {
+                if !matches!(kind, SubqueryKind::Scalar(_)) && !is_affirmed(expr, stand_in, true) {
+                    rows = builder.feeding_nothing(rows);
+                }
                 let mut guards = around.to_vec();
                 find_guards(expr, stand_in, &mut guards);
                 if let Some(asked) = kind.expr_mut() {
@@ -260,6 +263,13 @@ impl Subqueries {
         switches.truncate(if can_fail || !depends(rows, &outer) { 0 } else { MAX_SPLITS });
         switches
     }
+}
+
+/// Whether the expression reads the column anywhere under an even number of `NOT`s, if it stands under one that `is_even`.
+fn is_affirmed(expr: &Expr, column: Column, is_even: bool) -> bool {
+    let is_not = matches!(expr, Expr::Call { function: Function::Not, .. });
+    (is_even && *expr == Expr::Column(column))
+        || expr.args().iter().any(|arg| is_affirmed(arg, column, is_even != is_not))
 }
 
 /// A plan that has a row exactly when this one does.

@@ -77,3 +77,9 @@ pub(crate) fn with_exclusion_written(spec: &ast::WindowSpec) -> Option<ast::Iden
     let plain = ast::WindowSpec { window_name: base_and_exclusion(spec).0, ..spec.clone() };
     Some(ast::Ident::new(format!("({plain} EXCLUDE {})", words.to_uppercase())))
 }
+
+/// The definition without the name of the window that it builds on. It keeps its `EXCLUDE`.
+pub(crate) fn without_base(spec: &ast::WindowSpec) -> ast::WindowSpec {
+    let carried = spec.window_name.as_ref().and_then(|name| Some(&name.value[name.value.find(SEPARATOR)?..]));
+    ast::WindowSpec { window_name: carried.map(ast::Ident::new), ..spec.clone() }
+}

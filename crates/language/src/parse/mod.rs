@@ -8,6 +8,7 @@ mod dialect;
 mod exclusion;
 mod explore;
 mod parenthesis;
+mod printable;
 pub(crate) mod quoted;
 mod session;
 mod table;
@@ -24,10 +25,11 @@ use exact::{Code, Error, Result};
 use sqlparser::ast::{self, Visit, VisitMut, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use self::dialect::Ours;
-pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written};
+pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
+pub(crate) use self::printable::query_to_print;
 use self::tokens::{Positions, is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
@@ -85,7 +87,10 @@ fn mentions_of<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Re
 }
 
 fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
-    let tokens = tokenize(text)?;
+    with_tokens(text, tokenize(text)?, read)
+}
+
+fn with_tokens<T>(text: &str, tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let dialect = Ours::for_tokens(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
     read(&mut Reader { text, positions: Positions::of(text), parser, mentions: None })

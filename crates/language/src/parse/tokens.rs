@@ -45,6 +45,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     mark_allow(&mut tokens);
     quote_questions(&mut tokens, text);
     respell(&mut tokens)?;
+    super::printable::count_fetches(&mut tokens);
     super::exclusion::carry_in_names(&mut tokens);
     check_depth(&tokens)?;
     Ok(tokens)

@@ -24,6 +24,7 @@ mod protocol;
 mod provisioning;
 mod pruning;
 mod raw;
+mod relaxed_sql;
 mod shuffle;
 mod tpch;
 mod voters;

@@ -127,6 +127,7 @@ impl Decorrelator<'_> {
     /// Whether the comparison is NULL for any of the rows.
     fn is_ever_null(&mut self, plan: &mut Plan, rows: &Plan, comparison: &Expr) -> Result<Expr> {
         let (copy, mut comparison) = (self.builder.copy_plan(rows)?, self.builder.copy_expr(comparison)?);
+        let copy = self.builder.feeding_nothing(copy);
         substitute(
             &mut comparison,
             &rows.columns().into_iter().zip(copy.columns().into_iter().map(Expr::from)).collect(),

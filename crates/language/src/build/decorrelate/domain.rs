@@ -71,7 +71,7 @@ impl Decorrelator<'_> {
         {
             left = input;
         }
-        left.clone()
+        self.builder.feeding_nothing(left.clone())
     }
 
     /// Notes that the outer rows are computed a second time, as far as this plan over them needs.

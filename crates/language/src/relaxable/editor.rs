@@ -1,119 +1,70 @@
-//! A capture's query with a switch on each operator that `WHY NOT` may relax, and the SQL for a setting of them.
+//! Editing a query's tree into that of a relaxed one.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use algebra::Plan;
-use exact::{Result, Type, Value};
-use serde::{Deserialize, Serialize};
-use sqlparser::ast::{
-    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitMut, VisitorMut,
-};
+use exact::{Error, Result, Type, Value};
+use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitorMut};
 
-use crate::bind::naming::{limit_position, operands_of, position, source_position, tail_position};
+use super::{Operator, OperatorKind, Wording, string_literal};
+use crate::bind::naming::{operands_of, position, source_position};
 use crate::syntax::start;
-use crate::{Parameter, parse};
+use crate::{Name, Parameter, parse, quote};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Relaxable {
-    /// Has the query's columns. Each operator has a boolean parameter, after the declared ones and in the operators'
-    /// order, that relaxes it. A conjunct `p` is there as `$switch OR p`, and a join as a left join under a filter of
-    /// that form.
-    pub plan: Plan,
-    pub operators: Vec<Operator>,
-    pub source: Wording,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Operator {
-    pub name: String,
-    pub kind: OperatorKind,
-    /// What it compares with constants, or the key that a join looks up.
-    pub subject: Option<String>,
-    /// Where it is in the query: at the conjunct, the joined table or the count.
-    pub position: u32,
-    /// Where a join's key equalities are.
-    pub(crate) keys: Vec<u32>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum OperatorKind {
-    Where,
-    Having,
-    Join,
-    Limit,
-}
-
-/// The query as written, and what binding it has shown that relaxed SQL needs. Positions are in `text`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Wording {
-    pub(crate) text: String,
-    /// A literal for each of `$1`, `$2`, ….
-    pub(crate) arguments: Vec<String>,
-    /// What `now()` stands for, in microseconds since 1970.
-    pub(crate) now: Option<i64>,
-    /// The number of columns at each `ORDER BY`, limit or branch of a set operation whose ties can show.
-    pub(crate) widths: Vec<(u32, usize)>,
-    /// The relation that each bare name in an `ON` belongs to.
-    pub(crate) qualifiers: Vec<(u32, String)>,
-}
-
-impl Wording {
-    /// Whether the operator is the `LIMIT` of the query itself.
-    pub fn is_outermost(&self, limit: &Operator) -> bool {
-        parse::query(&self.text).is_ok_and(|query| limit_position(&query) == Some(limit.position))
-    }
-
-    /// The query with these operators relaxed, and with these values for its parameters.
-    pub fn relaxed(&self, relaxed: &[&Operator], parameters: &[Parameter], values: &[Value]) -> Result<String> {
-        let mut query = parse::query(&self.text)?;
-        let ControlFlow::Continue(()) =
-            query.visit(&mut Editor { wording: self, relaxed, parameters, values, depth: 0 });
-        Ok(query.to_string())
-    }
-}
-
-/// Text as it has to be written.
-pub fn string_literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
-}
-
-struct Editor<'a> {
-    wording: &'a Wording,
-    relaxed: &'a [&'a Operator],
-    parameters: &'a [Parameter],
-    values: &'a [Value],
+pub(super) struct Editor<'a> {
+    pub wording: &'a Wording,
+    pub relaxed: &'a [&'a Operator],
+    pub parameters: &'a [Parameter],
+    pub values: &'a [Value],
     /// How many queries are around the place that is being visited.
-    depth: usize,
+    pub depth: usize,
+    /// The calls around it that have been given their tie breakers.
+    pub ordered: Vec<u32>,
 }
 
+/// What copies a part of the query is done on the way down, so that the copy is edited like the original.
 impl VisitorMut for Editor<'_> {
-    type Break = Infallible;
+    type Break = Error;
 
-    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Error> {
         self.depth += 1;
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         self.depth -= 1;
-        self.edit_body(&mut query.body);
-        let width = self.wording.widths.iter().find(|(at, _)| Some(*at) == tail_position(query));
-        let is_dropped = self.relaxed(&[OperatorKind::Limit], limit_position(query)).is_some();
+        let is_dropped = self.relaxed.iter().any(|operator| operator.is_limit_of(query));
+        self.order_query(query, is_dropped);
         if is_dropped {
             (query.limit_clause, query.fetch) = (None, None);
-        }
-        // Without its limit, the order matters only to `DISTINCT ON` and to a query further out.
-        let picks_rows =
-            query.body.as_select().is_some_and(|select| matches!(select.distinct, Some(ast::Distinct::On(_))));
-        if let Some((_, width)) = width.filter(|_| !is_dropped || picks_rows || self.depth > 0) {
-            break_ties(query, *width);
         }
         ControlFlow::Continue(())
     }
 
-    /// A placeholder is printed as it is, which also gets quotes in strings right.
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+    /// A column that is named after something in it keeps that name when this gives way to something else.
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        for item in &mut select.projection {
+            if let ast::SelectItem::UnnamedExpr(expr) = item
+                && let Some(name) = noted(&self.wording.notes.column_names, position(expr))
+                && self.replaces_part_of(expr)
+            {
+                *item = ast::SelectItem::ExprWithAlias { expr: expr.clone(), alias: ast::Ident::new(quote(name)) };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        self.edit_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.order_call(expr);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.leave_call(expr);
         // Two signs would be printed as the start of a comment.
         if let Expr::UnaryOp { expr: operand, .. } = expr
             && matches!(**operand, Expr::UnaryOp { .. })
@@ -127,14 +78,19 @@ impl VisitorMut for Editor<'_> {
         } else if let Expr::Function(call) = expr
             && let Some(literal) = self.present(call)
         {
-            *expr = Expr::value(ast::Value::Placeholder(literal));
-        } else if let Expr::Value(literal) = expr {
-            match &literal.value {
-                ast::Value::SingleQuotedString(text) => literal.value = ast::Value::Placeholder(string_literal(text)),
-                ast::Value::Placeholder(name) => literal.value = ast::Value::Placeholder(self.filled(&name[1..])),
-                _ => {}
-            }
+            *expr = verbatim(literal, Name::of_relation(&call.name).position);
         }
+        ControlFlow::Continue(())
+    }
+
+    /// A placeholder is printed as it is, which also gets quotes in strings right.
+    fn post_visit_value(&mut self, literal: &mut ast::ValueWithSpan) -> ControlFlow<Error> {
+        literal.value = ast::Value::Placeholder(match &literal.value {
+            ast::Value::SingleQuotedString(text) => string_literal(text),
+            ast::Value::NationalStringLiteral(text) => format!("N{}", string_literal(text)),
+            ast::Value::Placeholder(name) => self.filled(&name[1..]),
+            _ => return ControlFlow::Continue(()),
+        });
         ControlFlow::Continue(())
     }
 }
@@ -163,32 +119,22 @@ impl<'a> Editor<'a> {
         self.relaxed.iter().copied().find(|operator| kinds.contains(&operator.kind) && Some(operator.position) == at)
     }
 
-    fn edit_body(&self, body: &mut SetExpr) {
-        match body {
-            SetExpr::Select(select) => self.edit_select(select),
-            SetExpr::SetOperation { left, right, .. } => {
-                self.edit_branch(left);
-                self.edit_branch(right);
+    /// Whether a call or a placeholder in the expression is to be written as something that has another name.
+    fn replaces_part_of(&self, expr: &Expr) -> bool {
+        let is_replaced = |part: &Expr| match part {
+            Expr::Function(call) => {
+                self.present(call).is_some() || self.tie_breakers(call).is_some_and(|it| it.needs_peers)
             }
-            _ => {}
-        }
+            Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                name[1..].parse::<usize>().is_ok()
+            }
+            _ => false,
+        };
+        let look = |part: &Expr| if is_replaced(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        ast::visit_expressions(expr, look).is_break()
     }
 
-    /// Gives a branch the order in which we take its rows, if a limit further out cuts through them.
-    fn edit_branch(&self, branch: &mut SetExpr) {
-        self.edit_body(branch);
-        if let SetExpr::Select(select) = branch
-            && let Some((_, width)) =
-                self.wording.widths.iter().find(|(at, _)| *at == start(select.select_token.0.span))
-        {
-            let mut sorted = parse::query("SELECT *").expect("it is a query");
-            std::mem::swap(&mut *sorted.body, branch);
-            break_ties(&mut sorted, *width);
-            *branch = SetExpr::Query(sorted.into());
-        }
-    }
-
-    fn edit_select(&self, select: &mut ast::Select) {
+    fn edit_select(&self, select: &mut ast::Select) -> Result<()> {
         for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
             if let ast::NamedWindowExpr::WindowSpec(spec) = window
                 && let Some(text) = parse::with_exclusion_written(spec)
@@ -197,9 +143,11 @@ impl<'a> Editor<'a> {
             }
         }
         let mut conjuncts = self.remaining(select.selection.as_ref());
+        let own = conjuncts.len();
         for item in &mut select.from {
-            self.edit_joins(item, &mut conjuncts);
+            self.edit_joins(item, &mut conjuncts)?;
         }
+        select.from.iter().try_for_each(|item| self.check_nothing_is_hidden(&conjuncts[own..], item))?;
         // A comma binds more loosely than a join, so all commas before a relaxed one become joins too.
         let relaxed = |item: &ast::TableWithJoins| self.relaxed(&[OperatorKind::Join], source_position(&item.relation));
         let last = select.from.iter().rposition(|item| relaxed(item).is_some()).unwrap_or(0);
@@ -220,17 +168,19 @@ impl<'a> Editor<'a> {
             let grouped = matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if !keys.is_empty());
             select.having = conjunction(self.remaining(select.having.as_ref())).or_else(|| (!grouped).then(truth));
         }
+        Ok(())
     }
 
     /// Adds the conjuncts that move to `WHERE` to `moved`.
-    fn edit_joins(&self, item: &mut ast::TableWithJoins, moved: &mut Vec<Expr>) {
+    fn edit_joins(&self, item: &mut ast::TableWithJoins, moved: &mut Vec<Expr>) -> Result<()> {
         for source in std::iter::once(&mut item.relation).chain(item.joins.iter_mut().map(|join| &mut join.relation)) {
             let TableFactor::NestedJoin { table_with_joins, alias } = source else { continue };
             let mut own = Vec::new();
-            self.edit_joins(table_with_joins, &mut own);
+            self.edit_joins(table_with_joins, &mut own)?;
             if alias.is_none() || own.is_empty() {
                 moved.extend(own);
             } else {
+                self.check_nothing_is_hidden(&own, table_with_joins)?;
                 // The alias hides the tables that these conjuncts name, so they get a WHERE of their own.
                 let (lateral, subquery) = (has_lateral(table_with_joins), selection(table_with_joins, own));
                 *source = TableFactor::Derived { lateral, subquery, alias: alias.take(), sample: None };
@@ -252,6 +202,7 @@ impl<'a> Editor<'a> {
                 join.join_operator = JoinOperator::Left(constraint.clone());
             }
         }
+        Ok(())
     }
 
     /// The conjuncts of a clause that are not dropped.
@@ -261,19 +212,67 @@ impl<'a> Editor<'a> {
         conjuncts.filter(|conjunct| self.relaxed(&kinds, position(conjunct)).is_none()).cloned().collect()
     }
 
-    /// In `WHERE` more tables are in sight than in `ON`, and a bare name could become ambiguous.
+    /// In `WHERE` more tables are in sight than in `ON`, and a bare name could become ambiguous or mean another column.
     fn qualified(&self, mut conjunct: Expr) -> Expr {
         let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions_mut(&mut conjunct, |expr| {
             if let Expr::Identifier(name) = expr
-                && let Some((_, relation)) = self.wording.qualifiers.iter().find(|(at, _)| *at == start(name.span))
+                && let Some(whole) = noted(&self.wording.notes.whole_names, Some(start(name.span)))
             {
-                let relation = ast::Ident::with_span(name.span, crate::quote(relation));
-                *expr = Expr::CompoundIdentifier(vec![relation, name.clone()]);
+                *name = ast::Ident::with_span(name.span, whole);
             }
             ControlFlow::Continue(())
         });
         conjunct
     }
+
+    /// Fails if conjuncts that have moved read a relation of an outer query, and this item has another of that name.
+    fn check_nothing_is_hidden(&self, moved: &[Expr], item: &ast::TableWithJoins) -> Result<()> {
+        let names = relation_names(item);
+        let hidden = |part: &Expr| {
+            let is_name = matches!(part, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+            let read =
+                self.wording.notes.outer_relations.iter().filter(|(at, _)| is_name && position(part) == Some(*at));
+            let mut hidden = read.filter(|(_, outer)| names.iter().any(|own| own.text == outer.text && own != outer));
+            hidden.next().map_or(ControlFlow::Continue(()), |(_, outer)| ControlFlow::Break(outer))
+        };
+        let Some(outer) = moved.iter().find_map(|moved| ast::visit_expressions(moved, hidden).break_value()) else {
+            return Ok(());
+        };
+        Err(Error::unsupported(format_args!(
+            "relaxing a join whose condition reads one of two tables named \"{}\"",
+            outer.text
+        ))
+        .with_hint("Give one of them another alias in the capture's query."))
+    }
+}
+
+/// What has been noted about a position.
+pub(super) fn noted<T>(notes: &[(u32, T)], position: Option<u32>) -> Option<&T> {
+    notes.iter().find(|(at, _)| Some(*at) == position).map(|(_, note)| note)
+}
+
+/// SQL that is printed as it is, at the position by which a conjunct that begins with it is known.
+fn verbatim(sql: String, position: u32) -> Expr {
+    let mut value = ast::Value::Placeholder(sql).with_empty_span();
+    value.span.start.column = position.into();
+    Expr::Value(value)
+}
+
+/// The names that an item of `FROM` brings into sight.
+fn relation_names(item: &ast::TableWithJoins) -> Vec<Name> {
+    let names = |source: &TableFactor| match source {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Function { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => vec![Name::of(&alias.name)],
+        TableFactor::Table { name, .. } | TableFactor::Function { name, .. } => {
+            let Name { text, position } = Name::of_relation(name);
+            vec![Name { text: text.rsplit('.').next().unwrap_or_default().to_owned(), position }]
+        }
+        TableFactor::NestedJoin { table_with_joins, .. } => relation_names(table_with_joins),
+        _ => Vec::new(),
+    };
+    std::iter::once(&item.relation).chain(item.joins.iter().map(|join| &join.relation)).flat_map(names).collect()
 }
 
 /// `SELECT * FROM item WHERE conjuncts`, at the item's position, by which a join to it is known.
@@ -316,19 +315,4 @@ fn conjunction(conjuncts: Vec<Expr>) -> Option<Expr> {
         op: BinaryOperator::And,
         right: guarded(right),
     })
-}
-
-/// Spells out the order in which we take tied rows, so that PostgreSQL takes the same ones.
-fn break_ties(query: &mut ast::Query, width: usize) {
-    let mut keys = match query.order_by.take() {
-        Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) => keys,
-        _ => Vec::new(),
-    };
-    for number in (1..=width).map(|number| Expr::value(ast::Value::Number(number.to_string(), false))) {
-        if !keys.iter().any(|key| key.expr == number) {
-            keys.push(ast::OrderByExpr { expr: number, options: ast::OrderByOptions::default(), with_fill: None });
-        }
-    }
-    query.order_by =
-        (!keys.is_empty()).then_some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None });
 }

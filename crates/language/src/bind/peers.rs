@@ -1,0 +1,181 @@
+//! The order in which we take peers, in the query's own words.
+//!
+//! A window's ties are broken by columns of the plan (see [`crate::build::window`]). Relaxed SQL has to name those, or
+//! PostgreSQL may number the rows otherwise and lack the one that was explained. So while a relaxable `SELECT` is bound,
+//! it is noted how its values are written, and its windows' tie breakers are then looked up among them.
+
+use algebra::{Plan, Window};
+use exact::{Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, WindowCall, WindowFunction};
+use sqlparser::ast::{self, helpers::attached_token::AttachedToken};
+
+use super::scope::Scope;
+use crate::relaxable::TieBreakers;
+use crate::{Name, parse};
+
+/// What has been noted of one `SELECT`.
+#[derive(Default)]
+pub(super) struct Peers {
+    written: Vec<(Expr, ast::Expr)>,
+    /// The column that each group key has above the groups.
+    keys: Vec<(Column, Expr)>,
+    calls: Vec<SortedCall>,
+}
+
+/// A call that is computed over sorted rows: one with `OVER`, or an aggregate of ordered values.
+struct SortedCall {
+    position: u32,
+    stand_in: Column,
+    /// Its window in full, if it has `OVER`.
+    over: Option<ast::WindowSpec>,
+    order: Vec<ast::Expr>,
+    arguments: Vec<ast::Expr>,
+    depends_on_peers: bool,
+    needs_peers: bool,
+}
+
+impl Peers {
+    /// Notes how a value is written.
+    pub fn note(&mut self, value: &Expr, written: &ast::Expr) {
+        self.written.push((value.clone(), written.clone()));
+    }
+
+    /// Notes the sum or the count of its argument that an aggregate such as `avg` is computed from.
+    pub fn note_fold(&mut self, column: Column, fold: Fold, call: &ast::Function) {
+        let name = match fold {
+            Fold::Sum => "sum",
+            Fold::Count => "count",
+            _ => return,
+        };
+        let call = ast::Function { name: vec![ast::Ident::new(name)].into(), ..call.clone() };
+        self.written.push((column.into(), ast::Expr::Function(call)));
+    }
+
+    pub fn note_keys(&mut self, representatives: &[Column], keys: &[Expr]) {
+        self.keys.extend(representatives.iter().copied().zip(keys.iter().cloned()));
+    }
+
+    pub fn note_window(
+        &mut self,
+        written: &ast::Function,
+        over: &ast::WindowSpec,
+        call: &WindowCall,
+        stand_in: Column,
+    ) {
+        self.calls.push(SortedCall {
+            position: Name::of_relation(&written.name).position,
+            stand_in,
+            over: Some(over.clone()),
+            order: over.order_by.iter().map(|item| item.expr.clone()).collect(),
+            arguments: Vec::new(),
+            depends_on_peers: call.depends_on_order_of_peers(),
+            needs_peers: needs_peers(call),
+        });
+    }
+
+    /// `is_open` tells whether its result can depend on the order of ties.
+    pub fn note_ordered_set(&mut self, written: &ast::Function, is_open: bool, stand_in: Column) {
+        let ast::FunctionArguments::List(list) = &written.args else { return };
+        let own = list.clauses.iter().flat_map(|clause| match clause {
+            ast::FunctionArgumentClause::OrderBy(items) => &items[..],
+            _ => &[],
+        });
+        let arguments =
+            list.args.iter().filter(|_| written.within_group.is_empty()).filter_map(|argument| match argument {
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Some(argument),
+                _ => None,
+            });
+        let filtered = |value: &ast::Expr| match &written.filter {
+            Some(filter) => case_when((**filter).clone(), value.clone()),
+            None => value.clone(),
+        };
+        self.calls.push(SortedCall {
+            position: Name::of_relation(&written.name).position,
+            stand_in,
+            over: None,
+            order: own.chain(&written.within_group).map(|item| filtered(&item.expr)).collect(),
+            arguments: arguments.map(filtered).collect(),
+            depends_on_peers: is_open,
+            needs_peers: false,
+        });
+    }
+
+    /// For each call whose result depends on the order of peers, as much of that order as can be written. The plan has
+    /// the `SELECT`'s windows, and the scope is that of its `FROM`.
+    pub fn tie_breakers(mut self, plan: &Plan, scope: &Scope) -> Vec<TieBreakers> {
+        let calls = std::mem::take(&mut self.calls);
+        let windows: Vec<_> = calls.iter().filter_map(|call| Some((call, window_of(call.stand_in, plan)?))).collect();
+        for (call, (window, result)) in &windows {
+            let order = window.order.iter().map(|key| key.column.into()).zip(call.order.iter().cloned());
+            let own = window.calls.iter().filter(|(column, _)| Expr::from(*column) == **result);
+            let arguments = own.flat_map(|(_, own)| own.arguments.iter().cloned()).zip(call.arguments.iter().cloned());
+            self.written.extend(order.chain(arguments));
+        }
+        let spelled = |(call, (window, _)): (&SortedCall, (&Window, _))| {
+            let keys = window.tie_breakers.iter().map_while(|key| {
+                let nulls_first = (key.nulls_first != key.descending).then_some(key.nulls_first);
+                let options = ast::OrderByOptions { asc: key.descending.then_some(false), nulls_first };
+                Some(ast::OrderByExpr { expr: self.spelled(&key.column.into(), scope)?, options, with_fill: None })
+            });
+            TieBreakers {
+                position: call.position,
+                keys: keys.collect(),
+                over: call.over.clone(),
+                needs_peers: call.needs_peers,
+            }
+        };
+        let open = windows.into_iter().filter(|(call, _)| call.depends_on_peers);
+        open.map(spelled).filter(|spelled| !spelled.keys.is_empty()).collect()
+    }
+
+    fn spelled(&self, value: &Expr, scope: &Scope) -> Option<ast::Expr> {
+        let written = |value: &Expr| {
+            let noted = self.written.iter().find(|(known, _)| known == value).map(|(_, written)| written.clone());
+            noted.or_else(|| {
+                scope.spelled(value, &mut |_| true).map(|text| ast::Expr::Identifier(ast::Ident::new(text)))
+            })
+        };
+        let key = || self.keys.iter().find(|(column, _)| Expr::from(*column) == *value).map(|(_, key)| key);
+        written(value).or_else(|| written(key()?))
+    }
+}
+
+/// A window's definition with that of the one which it builds on written into it.
+pub(super) fn in_full(spec: &ast::WindowSpec, base: Option<&ast::WindowSpec>) -> ast::WindowSpec {
+    let mut full = parse::without_base(spec);
+    if let Some(base) = base {
+        full.partition_by.clone_from(&base.partition_by);
+        full.order_by.splice(..0, base.order_by.iter().cloned());
+    }
+    full
+}
+
+/// `CASE WHEN condition THEN result END`
+pub(crate) fn case_when(condition: ast::Expr, result: ast::Expr) -> ast::Expr {
+    let (case_token, end_token) = (AttachedToken::empty(), AttachedToken::empty());
+    let conditions = vec![ast::CaseWhen { condition, result }];
+    ast::Expr::Case { case_token, end_token, operand: None, conditions, else_result: None }
+}
+
+/// Whether a longer `ORDER BY` would change the call's result, since its frame goes by which rows are peers.
+fn needs_peers(call: &WindowCall) -> bool {
+    let frame = &call.frame;
+    let is_first_value = call.function == WindowFunction::NthValue && call.arguments[1] == Expr::integer(1);
+    match (frame.unit, &frame.start, &frame.end) {
+        _ if !call.function.reads_frame() => false,
+        _ if matches!(frame.exclusion, Exclusion::Group | Exclusion::Ties) => true,
+        (FrameUnit::Rows, ..) | (_, FrameBound::Unbounded, FrameBound::Unbounded) => false,
+        (_, FrameBound::Unbounded, FrameBound::CurrentRow) => !is_first_value || frame.exclusion != Exclusion::NoOthers,
+        _ => true,
+    }
+}
+
+/// The window that computes a call, and the call's value over that window's columns.
+fn window_of(stand_in: Column, plan: &Plan) -> Option<(&Window, &Expr)> {
+    match plan {
+        Plan::Extend { input, column, value } if *column == stand_in => {
+            let mut below = std::iter::successors(Some(&**input), |plan| plan.inputs().first().copied());
+            below.find_map(|plan| if let Plan::Window { window, .. } = plan { Some((window, value)) } else { None })
+        }
+        _ => window_of(stand_in, plan.inputs().first()?),
+    }
+}

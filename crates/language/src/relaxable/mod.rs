@@ -1,0 +1,115 @@
+//! A capture's query with a switch on each operator that `WHY NOT` may relax, and the SQL for a setting of them.
+
+mod editor;
+mod ties;
+
+use algebra::Plan;
+use exact::{Result, Value};
+use serde::{Deserialize, Serialize};
+use sqlparser::ast::{self, VisitMut};
+
+use self::editor::Editor;
+use crate::bind::naming::{limit_position, query_position};
+use crate::{Name, Parameter, parse};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relaxable {
+    /// Has the query's columns. Each operator has a boolean parameter, after the declared ones and in the operators'
+    /// order, that relaxes it. A conjunct `p` is there as `$switch OR p`, and a join as a left join under a filter of
+    /// that form.
+    pub plan: Plan,
+    pub operators: Vec<Operator>,
+    pub source: Wording,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operator {
+    pub name: String,
+    pub kind: OperatorKind,
+    /// What it compares with constants, or the key that a join looks up.
+    pub subject: Option<String>,
+    /// Where it is in the query: at the conjunct, the joined table or the count.
+    pub position: u32,
+    /// Where a join's key equalities are.
+    pub(crate) keys: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OperatorKind {
+    Where,
+    Having,
+    Join,
+    Limit,
+}
+
+/// The query as written, and what binding it has shown that relaxed SQL needs. Positions are in `text`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Wording {
+    pub(crate) text: String,
+    /// A literal for each of `$1`, `$2`, ….
+    pub(crate) arguments: Vec<String>,
+    /// What `now()` stands for, in microseconds since 1970.
+    pub(crate) now: Option<i64>,
+    /// The number of columns at each `ORDER BY`, limit or branch of a set operation whose ties can show.
+    pub(crate) widths: Vec<(u32, usize)>,
+    /// Empty. Version 0.2 reads no record that lacks it.
+    pub(crate) qualifiers: Vec<(u32, String)>,
+    /// They are not stored, so relaxed SQL is made from a query that has just been bound.
+    #[serde(skip)]
+    pub(crate) notes: Notes,
+}
+
+/// What binding a query has shown about the places in its text, each by its position.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Notes {
+    /// What each bare name in an `ON` stands for, with the names of relations.
+    pub whole_names: Vec<(u32, String)>,
+    /// The relations of outer queries that a name in an `ON` reads.
+    pub outer_relations: Vec<(u32, Name)>,
+    /// What each output column without an alias is called.
+    pub column_names: Vec<(u32, String)>,
+    /// Each `SELECT` with the place of an output column that is an untyped literal. To sort by it would settle its type.
+    pub literals: Vec<(u32, usize)>,
+    /// Each `SELECT` whose `DISTINCT ON` has keys that its `ORDER BY` lacks, with its number of columns.
+    pub unordered_picks: Vec<(u32, usize)>,
+    pub tie_breakers: Vec<TieBreakers>,
+}
+
+/// The order in which a call takes the rows that its own `ORDER BY` leaves tied.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct TieBreakers {
+    /// Where the call is.
+    pub position: u32,
+    pub keys: Vec<ast::OrderByExpr>,
+    /// Its window in full. An aggregate has none.
+    pub over: Option<ast::WindowSpec>,
+    /// Whether its frame goes by which rows are peers, so that its own `ORDER BY` cannot take the keys.
+    pub needs_peers: bool,
+}
+
+impl Operator {
+    /// Whether it is this query's limit. Version 0.2 knew a `FETCH` without a count by the query's first `SELECT`.
+    fn is_limit_of(&self, query: &ast::Query) -> bool {
+        let positions = [limit_position(query), query.fetch.as_ref().and_then(|_| query_position(query))];
+        self.kind == OperatorKind::Limit && positions.contains(&Some(self.position))
+    }
+}
+
+impl Wording {
+    /// Whether the operator is the `LIMIT` of the query itself.
+    pub fn is_outermost(&self, limit: &Operator) -> bool {
+        parse::query(&self.text).is_ok_and(|query| limit.is_limit_of(&query))
+    }
+
+    /// The query with these operators relaxed, and with these values for its parameters.
+    pub fn relaxed(&self, relaxed: &[&Operator], parameters: &[Parameter], values: &[Value]) -> Result<String> {
+        let mut query = parse::query_to_print(&self.text)?;
+        let mut editor = Editor { wording: self, relaxed, parameters, values, depth: 0, ordered: Vec::new() };
+        query.visit(&mut editor).break_value().map_or_else(|| Ok(query.to_string()), Err)
+    }
+}
+
+/// Text as it has to be written.
+pub fn string_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}

@@ -1,0 +1,114 @@
+//! An explanation holds on rerun: its `relaxed_sql` gives its row, here and in PostgreSQL.
+
+use bench::{Connection, Service};
+use oracle::Oracle;
+
+use crate::WHATIF;
+
+/// Tied rows are stored in the order that we do not take them in.
+const TABLES: &str = "
+    CREATE TABLE calls (id integer, customer integer, day date, kind text, paid boolean);
+    INSERT INTO calls VALUES (1, 1, '2001-01-01', 'z', true), (9, 3, '2999-01-01', 'a', false),
+        (8, 3, '2999-01-01', 'b', false), (7, 3, '2999-01-01', 'c', false);
+    CREATE TABLE shops (id integer, region integer); INSERT INTO shops VALUES (1, 7);
+    CREATE TABLE areas (region bigint); INSERT INTO areas VALUES (7);
+    CREATE TABLE sales (sale integer, product integer, area integer); INSERT INTO sales VALUES (1, 5, 7);
+    CREATE TABLE products (product integer);
+    CREATE TABLE depots (sale integer, region integer); INSERT INTO depots VALUES (1, 0)";
+
+/// Captures each query, and reruns every explanation of the row that its condition asks for.
+fn assert_explanations_hold(questions: &[(&str, &str)]) {
+    let (service, oracle) = (Service::start(WHATIF, 1).unwrap(), Oracle::start().unwrap());
+    let (mut ours, mut theirs) = (service.connect(0).unwrap(), Connection::to_oracle(&oracle).unwrap());
+    ours.execute(TABLES).unwrap();
+    theirs.execute(TABLES).unwrap();
+    let mut failures = vec![];
+    for (query, condition) in questions {
+        ours.execute(&format!("CREATE OR REPLACE CAPTURE q AS {query} ALLOW (WHY NOT)")).unwrap();
+        for explanation in ours.execute(&format!("WHY NOT q WHERE {condition}")).unwrap().rows {
+            let [verdict, _, sql, row] = [0, 1, 2, 3].map(|place| explanation[place].clone().unwrap_or_default());
+            assert_eq!(verdict, "explained", "{query}");
+            let has_rows = |connection: &mut Connection, condition: &str| {
+                let rerun = connection.run(&format!("SELECT FROM ({sql}) r WHERE {condition}")).unwrap();
+                rerun.is_ok_and(|answer| !answer.rows.is_empty())
+            };
+            if !has_rows(&mut theirs, &format!("to_jsonb(r) = $row${row}$row$")) || !has_rows(&mut ours, condition) {
+                failures.push(format!("{sql}\n  lacks {row}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn the_present_and_quotes_are_written_out() {
+    assert_explanations_hold(&[
+        ("SELECT id FROM calls WHERE current_date - day > 30", "id = 7"),
+        ("SELECT id, now::date > day AS late FROM (SELECT id, day, now() FROM calls WHERE paid) c", "id = 7"),
+        ("SELECT id, current_date, localtimestamp::date FROM calls GROUP BY id, day HAVING now() > day", "id = 7"),
+        (
+            r#"SELECT id, text '6''''' AS a, text 'C:\''s' AS b, N'''''' AS c, id AS "6""""\""" FROM calls WHERE paid"#,
+            "id = 7",
+        ),
+        (r#"SELECT "c""""".id FROM calls "c""""" WHERE kind <> E'\'\'' AND paid"#, "id = 7"),
+    ]);
+}
+
+#[test]
+fn limits_are_told_apart_and_literals_stay_untyped() {
+    assert_explanations_hold(&[
+        ("(SELECT id, NULL AS n FROM calls ORDER BY id LIMIT 1) UNION ALL SELECT 0, count(*) FROM calls", "id = 7"),
+        ("((SELECT id, '5' AS n FROM calls WHERE paid) ORDER BY day LIMIT 2) UNION ALL SELECT 0, 1", "id = 7"),
+        ("SELECT * FROM (SELECT id, NULL AS n FROM calls WHERE paid UNION ALL SELECT 0, 1) u LIMIT 2", "id = 7"),
+        (
+            "SELECT sum(id) FROM ((SELECT id FROM calls ORDER BY id FETCH FIRST ROW ONLY)
+             UNION ALL SELECT 10 ORDER BY id FETCH NEXT ROW ONLY) firsts",
+            "sum = 11",
+        ),
+    ]);
+}
+
+#[test]
+fn a_conjunct_that_moves_keeps_its_meaning() {
+    assert_explanations_hold(&[
+        (
+            "SELECT id, (SELECT count(*) FROM sales s JOIN products p ON p.product = s.product AND s.area = region
+             JOIN depots d ON d.sale = s.sale) AS n FROM shops",
+            "n = 1",
+        ),
+        (
+            "SELECT x.id FROM shops x FULL JOIN areas y USING (region) JOIN products p ON p.product = x.id AND region > 5
+             JOIN depots d ON d.sale = x.id",
+            "id = 1",
+        ),
+        (
+            "SELECT x.id FROM shops x JOIN areas y USING (region) JOIN products p ON p.product = x.id AND region > 5
+             JOIN depots d ON d.sale = x.id",
+            "id = 1",
+        ),
+    ]);
+}
+
+#[test]
+fn no_tie_is_left_open() {
+    assert_explanations_hold(&[
+        (
+            "SELECT id, row_number() OVER (PARTITION BY customer ORDER BY day) AS n FROM calls WHERE paid",
+            "id = 7 AND n = 1",
+        ),
+        ("SELECT id, lag(id) OVER w FROM calls WHERE paid WINDOW w AS (ORDER BY day)", "id = 8"),
+        ("SELECT id, rank() OVER w, ntile(4) OVER (w ORDER BY day) FROM calls WHERE paid WINDOW w AS ()", "id = 7"),
+        ("SELECT id, last_value(id) OVER (ORDER BY day), count(*) OVER (ORDER BY day) FROM calls WHERE paid", "id = 7"),
+        ("SELECT id, sum(id) OVER (ORDER BY day ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM calls WHERE paid", "id = 7"),
+        ("SELECT -id AS k, row_number() OVER (ORDER BY count(*)) FROM calls WHERE paid GROUP BY 1", "k = -9"),
+        ("SELECT avg(id), row_number() OVER (ORDER BY count(*)) FROM calls WHERE paid GROUP BY kind", "avg = 7"),
+        ("SELECT customer, string_agg(id::text, ',') AS ids FROM calls WHERE paid GROUP BY 1", "ids = '7,8,9'"),
+        (
+            "SELECT string_agg(id::text, ',') FILTER (WHERE id <> 8) AS ids, string_agg(kind, ',') FROM calls WHERE paid",
+            "ids = '1,7,9'",
+        ),
+        ("SELECT DISTINCT ON (customer) id, customer FROM calls WHERE paid", "customer = 3"),
+        ("SELECT DISTINCT ON (customer, day) id FROM calls WHERE paid ORDER BY customer", "id > 1"),
+        ("SELECT DISTINCT ON (customer) id FROM calls WHERE paid UNION ALL SELECT 0", "id > 1"),
+    ]);
+}

@@ -1,0 +1,14 @@
+# With a correlated subquery, sources() returned other rows of the outer table
+
+State: mended
+Class: wrong
+
+**How it showed.** It gave bob's and cy's calls for ann's bill, since they were as long as hers.
+
+**Cause.** Decorrelation scans the outer table again for the distinct values, and that scan was traced too.
+
+**Fix.** For `sources()` the query is bound again, and such copies are marked as feeding nothing.
+
+**Test.** `crates/whatif/tests/golden/sources_are_only_what_fed.slt`.
+
+**Cost.** None.
