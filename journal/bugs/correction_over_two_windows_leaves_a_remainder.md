@@ -7,7 +7,7 @@ Class: wrong
 
 **Cause.** A window did not break its ties by the results of the windows before it, which by then told the rows apart.
 
-**Fix.** It does.
+**Fix.** It does. A capture of 0.2 lacks those keys, and is not corrected through such windows until it is refreshed.
 
 **Test.** `golden/computed_twice.slt`.
 

@@ -17,7 +17,7 @@ pub enum Error {
     OutcomeUnknown(String),
     /// A write was given up for dead, or kept losing to others. Safe to retry.
     Aborted(String),
-    /// A commit changes more names than the catalog can at once.
+    /// A commit changes more names than the catalog can at once, or a longer one than it takes.
     TooLarge(String),
     /// A disk has no room.
     DiskFull(String),

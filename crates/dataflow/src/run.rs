@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
 use exact::Result;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use term_executor::Trace;
 
 use crate::input::{Input, Inputs, statistics};
@@ -27,6 +27,24 @@ pub struct RunReport {
     pub nodes: usize,
     /// For each stage: what the term executor did (on one of the shards), unless the table executor had to run.
     pub traces: Vec<Option<Trace>>,
+}
+
+/// A [`Flow`] has begun well once it has given so many rows.
+const ROWS_READ_AHEAD: usize = 100_000;
+
+impl Flow {
+    /// The same rows, or the error that comes among the first of them, while another plan can still be tried.
+    pub async fn begun(mut self) -> Result<Flow> {
+        let (mut first, mut rows) = (vec![], 0);
+        while rows < ROWS_READ_AHEAD {
+            let Some(batch) = self.batches.next().await.transpose()? else {
+                return Ok(Flow { batches: futures::stream::iter(first).boxed(), ..self });
+            };
+            rows += batch.rows;
+            first.push(Ok(batch));
+        }
+        Ok(Flow { batches: futures::stream::iter(first).chain(self.batches).boxed(), ..self })
+    }
 }
 
 impl Dataflow {

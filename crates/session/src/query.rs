@@ -3,9 +3,9 @@
 use algebra::Plan;
 use bytes::Bytes;
 use capture::ask;
-use dataflow::{Batches, Executor, statistics};
+use dataflow::{Batches, Executor, Flow, statistics};
 use exact::{Error, Result};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::{CopyOptions, Select, WhatIf};
 use load::Dialect;
 use statement::{Call, Rows, Scope};
@@ -39,9 +39,20 @@ async fn plain(call: &Call, scope: &Scope, select: &Select, explain: bool) -> Re
 
 /// The rows of a plan that reads only tables and system views, and is not yet optimised.
 pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batches> {
-    let inputs = scope.inputs();
-    let plan = algebra::optimize(plan, &statistics(&inputs))?;
-    Ok(call.dataflow.run(plan, inputs, Executor::Tables).await?.batches)
+    let start = async |plan: Plan| {
+        let inputs = scope.inputs();
+        let plan = algebra::optimize(plan, &statistics(&inputs))?;
+        call.dataflow.run(plan, inputs, Executor::Tables).await
+    };
+    if !plan.has_failing_subquery() {
+        return Ok(start(plan).await?.batches);
+    }
+    let flow = match start(plan.clone()).and_then(Flow::begun).await {
+        // It may be that of a subquery which no row asks for.
+        Err(error) if error.code.may_depend_on_rows() => start(plan.gated()?).await,
+        flow => flow,
+    };
+    Ok(flow?.batches)
 }
 
 pub(crate) fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {

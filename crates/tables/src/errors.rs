@@ -17,7 +17,9 @@ pub fn from_cluster(error: cluster::Error) -> Error {
         OutcomeUnknown(reason) => Error::new(Code::OUTCOME_UNKNOWN, reason)
             .with_hint("whatif.captures or whatif.tables will tell whether it took effect, or is still pending."),
         Aborted(reason) => Error::new(CONFLICT, reason).with_hint("Nothing was changed. It is safe to try again."),
-        TooLarge(reason) => Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps."),
+        TooLarge(reason) => {
+            Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps, or choose a shorter name.")
+        }
         DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
         Io(reason) => Error::new(Code::IO, reason),
         Lost(reason) => Error::new(UNREADABLE, format!("a record cannot be read: {reason}"))

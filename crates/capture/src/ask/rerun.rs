@@ -35,10 +35,11 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
 }
 
 /// An optimised plan for what is asked, and the tables that it reads.
-pub(super) async fn plan(asked: &Asked<'_>) -> Result<(Plan, Inputs)> {
+pub(super) async fn plan(asked: &Asked<'_>, is_gated: bool) -> Result<(Plan, Inputs)> {
     let Asked { capture, database, .. } = asked;
     let Some((table, condition)) = &asked.traced else {
         let query = with_parameters(capture.plan.clone(), asked)?;
+        let query = if is_gated { query.gated()? } else { query };
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };

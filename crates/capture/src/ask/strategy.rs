@@ -6,6 +6,11 @@
 //! * whether the statements stay within their classes' scopes and domains. They nearly always do, so the validation
 //!   queries run beside the answer, which is thrown away if they find otherwise;
 //! * whether a shortcut holds. If it gives up, or meets an error that may be its own doing, a plainer one is tried.
+//!
+//! An error that the plainest one meets too may still be that of a subquery which no row asks for. So the last attempt
+//! has gates.
+
+use std::sync::OnceLock;
 
 use algebra::Plan;
 use dataflow::{Executor, Flow, Inputs};
@@ -29,7 +34,7 @@ const TABLE_ROWS_FEW: u64 = 1_000_000;
 pub(super) enum Method {
     /// From its terms, after these quicker strategies had declined.
     Terms { route: Box<Route>, declined: Vec<(Strategy, Declined)> },
-    /// From its tables. With the reason why the scenario is not declared, or None for `sources()`.
+    /// From its tables. With the reason why the scenario is not declared, or None for `sources()` and for gates.
     Rerun(Option<Error>),
 }
 
@@ -64,7 +69,8 @@ pub(super) async fn answer_keeping(
     keeps_plan: bool,
 ) -> Result<Answered> {
     let (plan, tables) = database.readable(database.edited(plan)).await?;
-    let select = BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan };
+    let gated = OnceLock::new();
+    let mut select = BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, is_gated: false };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut most_aggressive = Strategy::QUICKEST_FIRST[0];
     loop {
@@ -85,6 +91,17 @@ pub(super) async fn answer_keeping(
         match (outcome, plainer(strategy)) {
             (Err(error), Some(plainer)) if error.code == Code::DECLINED || error.code.may_depend_on_rows() => {
                 most_aggressive = plainer;
+            }
+            (Err(error), _) if error.code.may_depend_on_rows() && select.may_need_gates() => {
+                // Terms are computed without gates, so a capture that needs some is rerun, if its tables are there.
+                for (asked, verdict) in asked.iter().zip(&mut verdicts) {
+                    let needs_rerun = verdict.valuation().is_some() && asked.capture.plan.has_failing_subquery();
+                    if needs_rerun && asked.database.inputs(&asked.capture.plan).await.is_ok() {
+                        *verdict = Verdict::Rerun(None);
+                    }
+                }
+                let plan = plan.clone().gated()?;
+                select = BoundSelect { plan: gated.get_or_init(|| plan), is_gated: true, ..select };
             }
             (outcome, _) => return outcome,
         }
@@ -178,9 +195,17 @@ struct BoundSelect<'a> {
     tables: &'a Inputs,
     asked: &'a [Asked<'a>],
     keeps_plan: bool,
+    /// Whether subqueries are kept from running unless a row asks for them. See [`Plan::gated`].
+    is_gated: bool,
 }
 
 impl BoundSelect<'_> {
+    /// Whether an error may be that of a subquery which no row asks for.
+    fn may_need_gates(&self) -> bool {
+        let mut plans = self.asked.iter().map(|asked| &asked.capture.plan).chain([self.plan]);
+        !self.is_gated && plans.any(Plan::has_failing_subquery)
+    }
+
     /// What came of running the plan, and the most aggressive strategy in it. The outer error is of planning and is final;
     /// the inner may be retried with a plainer strategy.
     async fn attempt(
@@ -194,7 +219,7 @@ impl BoundSelect<'_> {
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
                 methods.push(Method::Rerun(reason.clone()));
-                rerun::plan(asked).boxed().await?
+                rerun::plan(asked, self.is_gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let (mut route, declined) = self.route(asked, valuation, most_aggressive)?;
@@ -236,7 +261,7 @@ impl BoundSelect<'_> {
         let executor = if is_for_terms && self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
         let flow = self.call.dataflow.run_or_gather(plan, inputs, executor).await?;
         if plainer(strategy).is_none() {
-            return Ok(flow);
+            return if self.may_need_gates() { flow.begun().await } else { Ok(flow) };
         }
         // No row may reach the client before it is known that this strategy holds.
         let batches: Vec<_> = flow.batches.try_collect().await?;

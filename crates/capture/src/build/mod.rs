@@ -64,6 +64,26 @@ fn bind(call: &Call, scope: &Scope, create: &CreateCapture, at: &Value) -> Resul
     call.binder(scope).at_time(at.digits().expect("it is a timestamp") as i64).capture(create)
 }
 
+/// If the query fails, perhaps in a subquery that no row asks for, it gets gates and is tried again.
+async fn build_or_gate(
+    call: &Call,
+    scope: &Scope,
+    write: &cluster::Write,
+    definition: &mut Definition,
+    tables: &algebra::Sources,
+) -> Result<Artefacts> {
+    match artefacts::build(call, scope, write, definition, tables).await {
+        Err(error) if error.code.may_depend_on_rows() && definition.query.plan.has_failing_subquery() => {
+            definition.query.plan = definition.query.plan.take().gated()?;
+            if let Some(relaxable) = &mut definition.why_not {
+                relaxable.plan = relaxable.plan.take().gated()?;
+            }
+            Box::pin(artefacts::build(call, scope, write, definition, tables)).await
+        }
+        built => built,
+    }
+}
+
 /// Captures the tables of `scope`, and commits. `may_replace` is asked about what the name stands for: once before the
 /// work, and again at the commit.
 async fn make(
@@ -73,7 +93,7 @@ async fn make(
     made: Made,
     may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
 ) -> Result<()> {
-    let definition = bind(call, scope, create, &made.at)?;
+    let mut definition = bind(call, scope, create, &made.at)?;
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     may_replace(call.transaction.find(name).await?.as_ref())?;
@@ -82,7 +102,7 @@ async fn make(
 
     let write = call.begin(Kind::Capture, name).await?;
     let Artefacts { polynomials, variables, why_not, stored } =
-        match artefacts::build(call, scope, &write, &definition, &tables).await {
+        match build_or_gate(call, scope, &write, &mut definition, &tables).await {
             Ok(made) => made,
             Err(error) => {
                 write.fail(error.without_values()).await;

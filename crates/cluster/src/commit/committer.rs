@@ -146,7 +146,7 @@ impl Committer {
 pub(super) fn check_size(name: &str, content: &[u8]) -> Result<()> {
     if name.len() > NAME_BYTES_MAX || content.len() > SMALL_BYTES_MAX {
         let limits = format!("names of {NAME_BYTES_MAX} bytes and values of {SMALL_BYTES_MAX}");
-        return Err(Error::Invalid(format!("the catalog takes at most {limits}")));
+        return Err(Error::TooLarge(format!("the catalog takes at most {limits}")));
     }
     Ok(())
 }

@@ -89,6 +89,7 @@ impl Dialect for Ours {
             }
             [Token::Word(word), next] if word.keyword == Keyword::INTERVAL && !is_name(word, next) => interval(parser),
             [Token::Word(word), next] if is_name(word, next) => Some(parser.parse_identifier().map(Expr::Identifier)),
+            [Token::LParen, Token::LParen] if holds_a_query(parser) => Some(subquery(parser)),
             // A sign binds tighter than any operator but a cast.
             [Token::Minus, _] => Some(prefixed(parser, UnaryOperator::Minus, Precedence::AtTz)),
             [Token::Plus, _] => Some(prefixed(parser, UnaryOperator::Plus, Precedence::AtTz)),
@@ -124,6 +125,25 @@ impl Dialect for Ours {
 fn prefixed(parser: &mut Parser, op: UnaryOperator, precedence: Precedence) -> Result<Expr, ParserError> {
     parser.advance_token();
     Ok(Expr::UnaryOp { op, expr: Box::new(parser.parse_subexpr(POSTGRES.prec_value(precedence))?) })
+}
+
+/// Whether the next parenthesis holds another and then what only a query goes on with, as in `((SELECT …) LIMIT 1)`.
+fn holds_a_query(parser: &Parser) -> bool {
+    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, UNION};
+    let token = |place: usize| &parser.token_at(parser.index() + place).token;
+    let mut depth = 0;
+    let inner_end = (1..).find(|place| {
+        depth += i32::from(*token(*place) == Token::LParen) - i32::from(*token(*place) == Token::RParen);
+        depth == 0 || *token(*place) == Token::EOF
+    });
+    matches!(inner_end.map(|place| token(place + 1)), Some(Token::Word(word))
+        if [UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH].contains(&word.keyword))
+}
+
+fn subquery(parser: &mut Parser) -> Result<Expr, ParserError> {
+    parser.advance_token();
+    let query = parser.parse_query()?;
+    parser.expect_token(&Token::RParen).map(|_| Expr::Subquery(query))
 }
 
 /// `NOT EXISTS (…)` as one node, which is how it is printed and named.

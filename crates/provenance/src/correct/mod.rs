@@ -230,5 +230,33 @@ fn ignoring(conditions: &[Expr], is_ignored: &dyn Fn(&Function, &Expr) -> bool) 
 
 /// Whether the plan might give other rows each time that it is run, so that no part of it can be recomputed.
 fn is_unrepeatable(plan: &Plan) -> bool {
-    plan.contains(&|node| matches!(node, Plan::Limit { .. }))
+    plan.contains(&|node| match node {
+        Plan::Limit { .. } => true,
+        Plan::Window { input, window } => ignores_numbering_below(window, input),
+        _ => false,
+    })
+}
+
+/// Whether a window takes rows for alike that the one just below has told apart, as in a capture of whatif 0.2.
+fn ignores_numbering_below(window: &algebra::Window, mut below: &Plan) -> bool {
+    let numbering = |window: &algebra::Window| -> Vec<_> {
+        window.calls.iter().filter(|(_, call)| call.depends_on_order_of_peers()).map(|(column, _)| *column).collect()
+    };
+    let mut keys: Vec<_> = window.sort_keys().iter().map(|key| key.column).collect();
+    loop {
+        below = match below {
+            Plan::Extend { input, column, value } => {
+                keys.extend(value.columns().into_iter().filter(|_| keys.contains(column)).collect::<Vec<_>>());
+                input
+            }
+            Plan::Keep { input, .. } => input,
+            Plan::Window { input, window: earlier } => {
+                if !numbering(window).is_empty() && numbering(earlier).iter().any(|column| !keys.contains(column)) {
+                    return true;
+                }
+                input
+            }
+            _ => return false,
+        };
+    }
 }

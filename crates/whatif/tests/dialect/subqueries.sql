@@ -65,3 +65,8 @@ WITH w AS MATERIALIZED (SELECT * FROM c JOIN (VALUES (1), (4)) v(k) USING (k)) S
 WITH w AS (SELECT k, max(y) AS top, min(y::float8) AS low, max(y * INTERVAL '1 day') AS span FROM b WHERE id > 1 GROUP BY k) SELECT * FROM w WHERE top >= (SELECT min(top) FROM w)
 SELECT y + 0.000, (SELECT count(*) FROM c WHERE z > y) FROM (SELECT DISTINCT -y AS y FROM b ORDER BY 1 LIMIT 3) s
 SELECT k, CASE WHEN z <> 0 THEN (SELECT max(id) FROM a WHERE id = 30 / z) IN (SELECT id FROM b) END FROM c
+-- No row asks for the subquery: at all, or under the scenario.
+SELECT (SELECT sum(1 / z) FROM c), k IN (SELECT 1 / z FROM c) FROM nothing
+SELECT id, (SELECT 1 / z FROM c WHERE k = 2 AND ok IS NULL) FROM a WHERE id + k > 99 UNION ALL SELECT k, z FROM c
+SELECT id, (SELECT sum(1 / (z - 5)) FROM c) FROM b WHERE id = 7
+SELECT id FROM b WHERE id + k = 10 AND id > ALL (SELECT 1 / (z - 5) FROM c)
