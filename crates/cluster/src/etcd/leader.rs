@@ -17,7 +17,7 @@ use super::voter::{REPORT_WITHIN, Voter};
 use super::{log, process};
 use crate::Result;
 use crate::disk::blocking;
-use crate::placement::{Map, voters_wanted};
+use crate::placement::{Map, Member, voters_wanted};
 use crate::transport::address::Address;
 
 /// How long a member may be silent, or a voter out of touch with its leader, before it is replaced.
@@ -162,12 +162,20 @@ impl Leader {
             _ if is_absent && !member.learner => Condition::Absent,
             _ => Condition::Troubled,
         };
+        let is_spare = |node: &Member| {
+            node.is_up() && node.keeps_copies() && all.members.iter().all(|member| member.address != node.address)
+        };
+        // Votes are not passed round among nodes whose disks are all bad.
+        let ails = node.is_some_and(|node| node.is_ailing) && map.is_some_and(|map| map.members.values().any(is_spare));
         let retires = node.is_some_and(|node| node.retiring);
         Seat {
             id: member.id,
             is_learner: member.learner,
             condition,
-            should_go: retires || node.is_some_and(|node| node.is_limping) || (seen.report.is_none() && is_absent),
+            should_go: retires
+                || ails
+                || node.is_some_and(|node| node.is_limping)
+                || (seen.report.is_none() && is_absent),
             // A node that only limps may take its place again, since there may be no other to take it.
             can_rejoin: !retires && seen.report.is_some_and(|report| can_join(&report, all)),
             is_seed: voter.peering.seeds.contains(&member.address),
@@ -176,17 +184,22 @@ impl Leader {
 
     /// A node without a member that could start one. Seeds come first, since that is where a wiped node looks.
     async fn candidate(&mut self, voter: &Voter, membership: &Membership) -> Option<String> {
+        let is_free = |node: &str| membership.members.iter().all(|member| member.address != node);
         let mut nodes: Vec<_> = {
             let known = voter.known.lock();
             match &known.map {
                 Some(map) => {
                     let staying = map.members.values().filter(|member| member.is_up() && !member.retiring);
-                    staying.map(|member| member.address.clone()).collect()
+                    let staying = staying.filter(|member| is_free(&member.address));
+                    let has_well = staying.clone().any(|member| !member.is_ailing);
+                    staying
+                        .filter(|member| !(has_well && member.is_ailing))
+                        .map(|member| member.address.clone())
+                        .collect()
                 }
-                None => known.callers.keys().cloned().collect(),
+                None => known.callers.keys().filter(|node| is_free(node)).cloned().collect(),
             }
         };
-        nodes.retain(|node| membership.members.iter().all(|member| member.address != *node));
         nodes.sort_by_key(|node| !voter.peering.seeds.contains(node));
         let skipped = self.failed_candidates % nodes.len().max(1);
         nodes.rotate_left(skipped);
@@ -241,7 +254,9 @@ async fn note_reign(voter: &Voter) -> Result<()> {
     let (stored, status) = voter.with_own_etcd(CHANGE_WITHIN, read).await?;
     let (stored, term) = (stored.kvs().first(), status.raft_term());
     let mut history = stored.map(|it| History::read(it.value())).unwrap_or_default();
-    if history.latest().is_some_and(|reign| reign.term >= term) {
+    // A second reign in one term would pass for a fork, so one that was noted counts even if its record is damaged.
+    let noted = history.latest().max(voter.known.lock().memory.log.followed);
+    if noted.is_some_and(|reign| reign.term >= term) {
         return Ok(());
     }
     let folder = process::log_folder(&voter.folder);

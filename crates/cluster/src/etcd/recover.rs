@@ -91,7 +91,8 @@ struct Plan {
 /// `logs` are by address, and `secured` is the latest mark that any node has told of.
 fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Option<Mark>) -> Option<Plan> {
     // One of a history that was stopped is the last resort, and need not be of these members.
-    let usable = logs.iter().filter(|(address, log)| log.own.is_refuted || membership.seats(log.id, address));
+    let votes = |address: &str, id| membership.voters().any(|voter| voter.id == id && voter.address == address);
+    let usable = logs.iter().filter(|(address, log)| log.own.is_refuted || votes(address, log.id));
     let (from, best) = usable.clone().max_by_key(|(_, log)| (!log.own.is_refuted, log.own.epoch, log.end))?;
     let is_left = |address: &String| usable.clone().any(|(other, log)| other == address && !log.own.is_refuted);
     let voters = Vec::from_iter(membership.voters().map(|voter| voter.address.clone()));

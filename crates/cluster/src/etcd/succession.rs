@@ -32,7 +32,7 @@ pub(super) struct Seat {
     pub id: MemberId,
     pub is_learner: bool,
     pub condition: Condition,
-    /// Its node retires, limps or does not answer.
+    /// Its node retires, limps, ails or does not answer.
     pub should_go: bool,
     /// Its node could start a learner.
     pub can_rejoin: bool,

@@ -297,7 +297,7 @@ impl Voter {
         let adopt = |known: &mut Known| {
             known.is_learning = false;
             known.memory.log.epoch = membership.history.epoch;
-            known.memory.log.followed = membership.history.latest();
+            known.memory.log.followed = membership.history.latest().or(known.memory.log.followed);
             let has_seat = matches!(known.state, VoterState::Running { id: Some(own), .. } if known.membership.seats(own, &self.peering.address));
             if membership.recency() < known.membership.recency() && !has_seat {
                 // The others have gone on without it.
