@@ -272,7 +272,7 @@ mod tests {
     #[test]
     fn a_log_of_a_history_that_was_stopped_is_the_last_resort() {
         let refute_the_first = |log: &mut Survivor| log.own.is_refuted = log.id == 0;
-        assert_eq!(planned(&[500, 9, 9], 9, refute_the_first), Some(("voter-1".into(), Changes::AllKept)));
+        assert_eq!(planned(&[500, 9, 8], 9, refute_the_first), Some(("voter-1".into(), Changes::AllKept)));
         assert_eq!(planned(&[500], 9, refute_the_first), Some(("voter-0".into(), Changes::SomeLost)));
     }
 }
