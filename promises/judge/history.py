@@ -11,9 +11,6 @@ from collections import defaultdict
 
 from ..record import Call
 
-# How long other nodes may go on missing a write that one has shown, if nobody acknowledged it.
-GRACE_S = 30
-
 NOTHING = Call("drop", "", "(before the run)", start=-math.inf, end=-math.inf)
 
 
@@ -37,7 +34,7 @@ class History:
                 self.versions[call.facts["version"]] = call
         # For each capture, the loads that its first answer saw. All others have to agree.
         self.snapshots = {}
-        self._first_seen, self._reported = {}, {}
+        self._first_seen = {}
         for call in sorted(calls, key=lambda call: call.end):
             if call.ok:
                 self._learn_from(call)
@@ -52,7 +49,6 @@ class History:
         elif read.kind == "list":
             for name, state, _ in read.rows:
                 if state == "committed" and (capture := self.only_creation(name)):
-                    self._reported.setdefault(capture, read.end)
                     seen.append(capture)
         for write in seen:
             self.saw(write, read)
@@ -77,9 +73,7 @@ class History:
         """The time from which no read may miss the write."""
         if write.ok:
             return write.end
-        if not write.in_doubt:
-            return math.inf
-        return min(self.done_by(write) + GRACE_S, self._reported.get(write, math.inf))
+        return self.done_by(write) if write.in_doubt else math.inf
 
     def may_show(self, write, read):
         return (write.ok or write.in_doubt) and write.start < read.end
