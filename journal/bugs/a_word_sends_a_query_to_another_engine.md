@@ -7,11 +7,11 @@ Class: wrong
 
 **Cause.** Any query without tables that had such a word, and that our binder refused, went to DataFusion.
 
-**Fix.** Only a call of one of the server's functions counts, and only if the binder does not know a name.
-`pg_catalog/vetting.rs` then refuses what DataFusion computes in its own way: fractions, arithmetic without the catalog,
-and functions that are not on its list.
+**Fix.** Only a call of one of the server's functions counts. DataFusion gives the calls' values, and our engine
+computes the rest (`pg_catalog/calls.rs`). Where a query does go to DataFusion whole, `pg_catalog/vetting.rs` refuses
+what that computes in its own way: fractions, arithmetic that may overflow, and functions that are not on its list.
 
-**Test.** `the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds` in
-`whatif/tests/it/protocol.rs`.
+**Test.** `what_is_around_a_call_of_the_servers_functions_is_computed_exactly` and
+`the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds` in `whatif/tests/it/protocol.rs`.
 
-**Cost.** Arithmetic beside a call of a server's function gets `0A000`. No document offered it.
+**Cost.** Such constructs get `0A000` beside the catalog's relations. No document offered them.

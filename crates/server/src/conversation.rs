@@ -1,12 +1,13 @@
 //! One signed-in client, whichever protocol it speaks. Statements go to the engine, but for those that ask about the
 //! server itself.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use exact::{Code, Error, Result, Type, Value};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use language::{Argument, Command, Statement};
 use scheduler::Account;
 use session::{Authority, Description, Moment, Notices, Outcome, Rows, Session};
@@ -15,7 +16,7 @@ use tokio::net::TcpStream;
 use crate::audit::{Entry, Label};
 use crate::backend::{self, Backend};
 use crate::limits::PARSED_BYTES_SMALL;
-use crate::pg_catalog::{self, Contents, Mention};
+use crate::pg_catalog::{self, Calls, Contents, Mention};
 use crate::quota::Reservation;
 use crate::server::Place;
 use crate::users::{self, Identity};
@@ -173,12 +174,12 @@ impl Conversation {
     /// The types of a statement's parameters and columns. `declared` has those that the client gave.
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         self.govern(async {
-            if !self.is_for_pg_catalog(statement).await {
-                return self.session.describe(statement, declared).await;
+            let types = (0..statement.placeholders).map(|index| declared.get(index).copied().flatten());
+            let parameters: Vec<_> = types.map(|ty| ty.unwrap_or(Type::Text)).collect();
+            let nulls: Vec<_> = parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect();
+            if let Some(statement) = self.for_engine(statement, &nulls).await? {
+                return self.session.describe(&statement, declared).await;
             }
-            let declared = (0..statement.placeholders).map(|index| declared.get(index).copied().flatten());
-            let parameters: Vec<_> = declared.map(|ty| ty.unwrap_or(Type::Text)).collect();
-            let nulls = parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect();
             let query = self.catalog_query(statement, nulls).await?;
             let answer = self.server.pg_catalog.answer(query).await?;
             Ok(Description { parameters, fields: Some(answer.rows.fields), ..Description::default() })
@@ -203,14 +204,14 @@ impl Conversation {
             users::change(self.server.engine.cluster(), &identity, change).await?;
             self.has_changed_a_user = true;
             Ok(Outcome::Done(users::tag(change.action).to_owned()))
-        } else if self.is_for_pg_catalog(statement).await {
-            Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
-        } else {
-            match self.session.execute(statement, arguments, notices).await {
+        } else if let Some(statement) = self.for_engine(statement, arguments).await? {
+            match self.session.execute(&statement, arguments, notices).await {
                 // The node may have learnt of the loss only in the course of the statement.
                 Err(error) if error.code == Code::UNREACHABLE => self.check_may_go_on().await.and(Err(error)),
                 outcome => outcome,
             }
+        } else {
+            Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
         }
     }
 
@@ -271,18 +272,46 @@ impl Conversation {
         })
     }
 
-    async fn is_for_pg_catalog(&self, statement: &Statement) -> bool {
-        match pg_catalog::mention(statement) {
-            Mention::None => false,
-            Mention::Relations => true,
-            Mention::Function => {
-                // Describing folds constants, which can take for ever.
-                self.apply_timeout(&Account::current());
-                let described = self.session.describe(statement, &[]).await;
-                described.is_err_and(|error| error.code == Code::UNSUPPORTED || error.code.as_str().starts_with("42"))
+    /// The statement as the engine is to have it, or nothing if it is for `pg_catalog`.
+    async fn for_engine<'a>(
+        &self,
+        statement: &'a Statement,
+        arguments: &[Argument],
+    ) -> Result<Option<Cow<'a, Statement>>> {
+        Ok(match pg_catalog::mention(statement) {
+            Mention::Relations => None,
+            Mention::Function if self.is_beyond_engine(statement).await => {
+                Box::pin(self.with_calls_answered(statement, arguments)).await?.map(Cow::Owned)
             }
-        }
+            Mention::Function | Mention::None => Some(Cow::Borrowed(statement)),
+        })
     }
+
+    async fn is_beyond_engine(&self, statement: &Statement) -> bool {
+        // Describing folds constants, which can take for ever.
+        self.apply_timeout(&Account::current());
+        self.session.describe(statement, &[]).await.is_err_and(|error| is_not_understood(&error))
+    }
+
+    /// Absent if the calls cannot be taken out of their query. One that stops a session must be made only where it stands.
+    async fn with_calls_answered(&self, statement: &Statement, arguments: &[Argument]) -> Result<Option<Statement>> {
+        let calls = Calls::in_text(&statement.text);
+        let Some(text) = calls.query().filter(|_| !pg_catalog::needs_sessions(statement)) else { return Ok(None) };
+        let query = pg_catalog::Query { text, ..self.catalog_query(statement, arguments.to_vec()).await? };
+        let Rows { fields, mut batches, .. } = match self.server.pg_catalog.answer(query).await {
+            Err(error) if is_not_understood(&error) => return Ok(None),
+            answer => answer?.rows,
+        };
+        let Some(row) = batches.try_next().await?.filter(|batch| batch.rows == 1) else { return Ok(None) };
+        let values: Vec<_> = row.columns.iter().map(|column| column.value(0)).collect();
+        let Ok(answered) = Statement::parse(&calls.replaced_by(&fields, &values)) else { return Ok(None) };
+        let answered = Statement { placeholders: statement.placeholders, ..answered };
+        Ok((!self.is_beyond_engine(&answered).await).then_some(answered))
+    }
+}
+
+fn is_not_understood(error: &Error) -> bool {
+    error.code == Code::UNSUPPORTED || error.code.as_str().starts_with("42")
 }
 
 fn authority(server: &Server, identity: Identity) -> Authority {

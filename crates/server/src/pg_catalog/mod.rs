@@ -9,6 +9,7 @@
 
 mod absent;
 mod bounds;
+mod calls;
 mod context;
 mod functions;
 mod results;
@@ -24,10 +25,8 @@ use exact::{Error, Result};
 use language::{Argument, Command, Statement};
 use scheduler::Queue;
 use session::{Listed, Rows, User};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Token, Tokenizer};
 
+pub use self::calls::Calls;
 use self::context::Context;
 use self::sessions::Signals;
 use crate::activity::{Activity, Signal};
@@ -67,7 +66,7 @@ pub fn mention(statement: &Statement) -> Mention {
         None => PG_CATALOG_TABLES.contains(&name.as_str()) || name == sessions::VIEW,
     };
     match statement.relations() {
-        relations if relations.is_empty() && calls_the_server(&statement.text) => Mention::Function,
+        relations if relations.is_empty() && !Calls::in_text(&statement.text).is_empty() => Mention::Function,
         relations if !relations.is_empty() && relations.iter().all(is_catalog) => Mention::Relations,
         _ => Mention::None,
     }
@@ -78,25 +77,6 @@ fn is_servers_function(name: &str) -> bool {
     name.starts_with("pg_")
         || name.starts_with("has_")
         || KEYWORD_FUNCTIONS.into_iter().chain(FUNCTIONS.split_whitespace()).any(|other| other == name)
-}
-
-/// A word in a string or a comment is no call, nor is an alias.
-fn calls_the_server(text: &str) -> bool {
-    let text = text.to_ascii_lowercase();
-    if text.len() > QUERY_BYTES_MAX || !text.split(|c: char| !c.is_alphanumeric() && c != '_').any(is_servers_function)
-    {
-        return false;
-    }
-    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, &text).tokenize().unwrap_or_default();
-    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
-    tokens.push(Token::EOF);
-    tokens.windows(3).any(|tokens| match tokens {
-        [Token::Word(before), ..] if before.keyword == Keyword::AS => false,
-        [_, Token::Word(word), Token::LParen] => is_servers_function(&word.value),
-        [_, Token::Word(word), Token::Period] => word.value == "pg_catalog",
-        [_, Token::Word(word), _] => word.quote_style.is_none() && KEYWORD_FUNCTIONS.contains(&word.value.as_str()),
-        _ => false,
-    })
 }
 
 /// Whether the query needs to know the cluster's sessions, which costs a message to every node.

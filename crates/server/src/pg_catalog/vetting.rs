@@ -28,9 +28,9 @@ const COPIES_MAX: u64 = 500;
 
 /// Those of DataFusion's functions that compute what PostgreSQL's do, in memory that `bounds` can foresee.
 const FUNCTIONS: &str = "abs age array array_agg array_contains array_has array_length array_lower array_position \
-    array_to_string array_upper ascii bool_and bool_or btrim cardinality char_length character_length chr coalesce concat \
-    concat_ws count current_date current_timestamp date_part date_trunc dense_rank greatest least left length lower ltrim \
-    max md5 min now nullif octet_length parse_ident quote_ident rank regexp_like regexp_replace replace right row_number \
+    array_to_string array_upper ascii bool_and bool_or btrim cardinality ceil char_length character_length chr coalesce concat \
+    concat_ws count current_date current_timestamp date_part date_trunc dense_rank floor greatest least left length lower ltrim \
+    max md5 min now nullif octet_length parse_ident quote_ident rank regexp_like regexp_replace replace right round row_number \
     rtrim split_part starts_with string_agg string_to_array strpos substr substring sum translate upper";
 
 /// Fails if the text is nested too deeply to be parsed in a bounded time.
@@ -97,7 +97,7 @@ impl Visitor for Constructs {
             }
             // Clients compute with the catalog's own small numbers. Any other is data, and may overflow.
             Expr::BinaryOp { op: Plus | Minus | Multiply | Divide | Modulo | PGExp | PGBitwiseShiftLeft, .. }
-                if !self.reads_relations || has_large_constant(expr) =>
+                if !self.reads_relations || may_overflow(expr) =>
             {
                 "arithmetic that does not come from the catalog".into()
             }
@@ -117,20 +117,26 @@ fn is_allowed(call: &Function) -> bool {
     }
 }
 
-/// Whether its values are neither fractions nor arrays of a given length.
+/// Whether its values are neither fractions, nor texts or arrays of a given length.
 fn is_plain(data_type: &DataType) -> bool {
     let name = data_type.to_string().to_lowercase();
     let is_sized = matches!(data_type, DataType::Array(ArrayElemTypeDef::SquareBracket(_, Some(_))));
     let is_fraction = ["numeric", "dec", "float", "real", "double"].iter().any(|it| name.contains(it));
-    !is_sized && !is_fraction && !name.contains("][")
+    let is_cut = name.contains("char") && name.contains('(');
+    !is_sized && !is_fraction && !is_cut && !name.contains("][")
 }
 
-fn has_large_constant(expr: &Expr) -> bool {
-    let Expr::BinaryOp { left, right, .. } = expr else { return false };
-    [left, right].into_iter().any(|operand| match &**operand {
-        Expr::Value(literal) => matches!(&literal.value, Value::Number(digits, _) if digits.len() > "16777216".len()),
-        _ => false,
-    })
+/// DataFusion's integers wrap around. The catalog's do not get there without a large constant, or a product of products.
+fn may_overflow(expr: &Expr) -> bool {
+    use BinaryOperator::{Multiply, PGBitwiseShiftLeft};
+    let mut products = 0;
+    let found = visit_expressions(expr, |part| {
+        products += u32::from(matches!(part, Expr::BinaryOp { op: Multiply | PGBitwiseShiftLeft, .. }));
+        let is_large = matches!(part, Expr::Value(literal)
+            if matches!(&literal.value, Value::Number(digits, _) if digits.len() > "16777216".len()));
+        if is_large || products > 1 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    found.is_break()
 }
 
 /// Adds up what a query comes to once the planner has made all its copies.

@@ -238,6 +238,17 @@ fn a_value_in_a_query_on_the_catalog_is_never_read_as_sql() {
 }
 
 #[test]
+fn what_is_around_a_call_of_the_servers_functions_is_computed_exactly() {
+    let sql = "SELECT 'é' AS e, (0.1 + 0.2)::text AS sum, current_user IS NULL AS b, 'abc'::varchar(2)::text AS cut,\n\
+        pg_catalog.current_setting('server_version_num')::int / 10000 AS major, current_setting($1), 2.5::int + $2 AS n";
+    let values = [Some(&b"client_encoding"[..]), Some(b"1")];
+    assert_as_postgres(&[
+        (&[parse("s", sql, &[]), describe('S', "s"), sync()], b'Z'),
+        (&[bind("", "s", false, &values), describe('P', ""), execute("", 0), sync()], b'Z'),
+    ]);
+}
+
+#[test]
 fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut connection = service.connect(0).unwrap();
@@ -248,8 +259,9 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
     for (sql, code) in [
         ("SELECT 2147483647 + 1 AS version", "22003"),
         ("SELECT 'pg_x', no_such_function(1)", "42883"),
-        ("SELECT current_user, 0.1 + 0.2", "0A000"),
-        ("SELECT version(), 2147483647 + 1", "0A000"),
+        ("SELECT current_schemas(true), 0.1 + 0.2", "0A000"),
+        ("SELECT version(), 2147483647 + 1", "22003"),
+        ("SELECT 16777216 * 16777216 * 16777216 FROM pg_class", "0A000"),
         ("SELECT 2.5::int FROM pg_class", "0A000"),
         ("SELECT lag(oid, 2000000000) OVER () FROM pg_class", "0A000"),
         ("SELECT 1 FROM pg_class GROUP BY CUBE (oid, relname)", "0A000"),
