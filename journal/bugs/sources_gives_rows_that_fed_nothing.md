@@ -7,7 +7,8 @@ Class: wrong
 
 **Cause.** Decorrelation scans the outer table again for the distinct values, and that scan was traced too.
 
-**Fix.** For `sources()` the query is bound again, and such copies are marked as feeding nothing.
+**Fix.** For `sources()` the query is bound again, and such copies are marked as feeding nothing. A scalar
+subquery feeds no row for which a guard keeps it from being read.
 
 **Test.** `crates/whatif/tests/golden/sources_are_only_what_fed.slt`.
 

@@ -82,6 +82,9 @@ struct FuzzFlags {
     /// Really change the tables, and refresh the capture, between scenarios.
     #[arg(long)]
     with_changes: bool,
+    /// How many of a hundred scenarios are asked through a random query over the capture.
+    #[arg(long, default_value_t = fuzz::OUTER_QUERY_PERCENT)]
+    outer_percent: u32,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -219,8 +222,9 @@ fn main() -> Result<()> {
     }
 }
 
-fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike, with_changes }: FuzzFlags) -> Result<()> {
-    let report = fuzz::run(&fuzz::Options { campaign: flags.campaign(), picky, max_alike, with_changes }, |finding| {
+fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent }: FuzzFlags) -> Result<()> {
+    let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, with_changes, outer_percent };
+    let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;
         Ok(std::fs::write(path.with_extension("slt"), &finding.sqllogictest_script)?)
     })?;

@@ -27,6 +27,11 @@ impl WhatIf {
         self.0.iter().map(|step| step.text.as_str())
     }
 
+    /// Whether a name is written anywhere in it.
+    pub fn has_word(&self, name: &str) -> bool {
+        self.texts().any(|text| crate::parse::has_word(text, name))
+    }
+
     pub fn first(&self, count: usize) -> WhatIf {
         WhatIf(self.0[..count].into())
     }

@@ -55,7 +55,7 @@ impl Names {
             seen: BTreeSet::new(),
             inner: vec![],
             around: BTreeMap::new(),
-            has_statements: false,
+            scenarios: vec![],
         };
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
@@ -66,8 +66,8 @@ impl Names {
                 what_if = lookup.add_scenario(&mentioned, what_if.after(unplaced(name))).await?;
             }
         }
-        if lookup.has_statements {
-            ask::follow_renames(&mut lookup.scope, transaction).await?;
+        if !lookup.scenarios.is_empty() {
+            ask::follow_renames(&mut lookup.scope, transaction, &lookup.scenarios).await?;
         }
 
         // Like any subquery, a question in parentheses is asked under the scenario around it.
@@ -97,8 +97,8 @@ struct Lookup<'a> {
     inner: Vec<(String, Statement)>,
     /// For each question in parentheses, the statements that come before its own.
     around: BTreeMap<String, WhatIf>,
-    /// Whether there is any scenario that is not empty.
-    has_statements: bool,
+    /// Those that are not empty.
+    scenarios: Vec<WhatIf>,
 }
 
 impl Lookup<'_> {
@@ -131,8 +131,8 @@ impl Lookup<'_> {
     /// The names that a scenario brings, if it is for the relations of these names.
     async fn scenario_names(&mut self, asked: &BTreeSet<String>, what_if: &WhatIf) -> Result<BTreeSet<String>> {
         if !what_if.is_empty() {
-            self.has_statements = true;
-            ask::follow_renames(&mut self.scope, self.transaction).await?;
+            self.scenarios.push(what_if.clone());
+            ask::follow_renames(&mut self.scope, self.transaction, &self.scenarios).await?;
         }
         ask::scenario_names(&self.scope, asked, what_if)
     }
@@ -212,7 +212,7 @@ impl Lookup<'_> {
         };
         self.add_stored(&capture.text).await?;
         if traced.is_some() {
-            ask::follow_renames(&mut self.scope, self.transaction).await?;
+            ask::follow_renames(&mut self.scope, self.transaction, &self.scenarios).await?;
         }
         let table = match traced {
             Some(table) => ask::source_table(&self.scope, capture, table),

@@ -25,10 +25,22 @@ pub struct Version {
     pub restructured_in: u64,
     /// The number of the last version that was made to be rid of all before it.
     pub purged_in: u64,
+    /// The renames of its columns, the earliest first, by which a capture finds what its own are called now.
+    #[serde(default)]
+    pub renames: Vec<ColumnRename>,
     /// `PARTITION BY`. Rows that differ in it never share a file.
     pub partition_by: Option<Expr>,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
     pub summary: Summary,
+}
+
+/// A column's change of name.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ColumnRename {
+    /// The number of the version that made it.
+    pub made_in: u64,
+    pub from: String,
+    pub to: String,
 }
 
 /// What a capture was made from.

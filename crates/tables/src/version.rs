@@ -17,7 +17,7 @@ use term_executor::Summary;
 
 use crate::entry::{Body, Entry};
 use crate::file::File;
-use crate::records::{TableId, Version};
+use crate::records::{ColumnRename, TableId, Version};
 use crate::relation::{Format, Relation};
 
 /// Files that a write has staged for a table.
@@ -66,6 +66,7 @@ impl Entry {
             altered_in: 0,
             restructured_in: 0,
             purged_in: 0,
+            renames: vec![],
             partition_by,
             summary,
         };
@@ -92,6 +93,13 @@ impl Entry {
     /// changes: a new column's default becomes one of each file's constants.
     pub fn altered(&self, table: Table) -> Entry {
         let mut version = self.next_alteration();
+        for (old, new) in self.table.columns.iter().zip(&table.columns).filter(|(old, new)| old.name != new.name) {
+            version.renames.push(ColumnRename {
+                made_in: version.number,
+                from: old.name.clone(),
+                to: new.name.clone(),
+            });
+        }
         let mut relation = Relation::clone(&self.relations[0]);
         let mut files = relation.files().to_vec();
         for column in &table.columns[relation.types.len()..] {

@@ -105,10 +105,10 @@ impl Relaxations {
     }
 
     /// One row if any row of the captured plan meets a question, and otherwise none. Being an aggregate, it lets like
-    /// terms fold even in a query that has none.
-    pub fn matching(&self, plan: Plan, question: &Expr) -> Plan {
+    /// terms fold even in a query that has none. `filter` gives the rows of a plan that meet a condition.
+    pub fn matching(&self, plan: Plan, question: &Expr, filter: fn(Plan, Expr) -> Plan) -> Plan {
         let (question, found) = (over(question, &plan.columns()), algebra::Fresh::after([&plan]).column(Type::Bool));
-        unsorted(plan).filter(vec![question]).extend(found, true.into()).aggregate(vec![found], Vec::new())
+        filter(unsorted(plan), question).extend(found, true.into()).aggregate(vec![found], Vec::new())
     }
 
     /// All rows of the captured plan, each with a further column for each of these questions.

@@ -10,6 +10,7 @@ const SCENARIOS_A_CASE: usize = 20;
 const CHANGES_A_CASE: usize = 4;
 const REQUESTS_BETWEEN_CHANGES: usize = 6;
 const WHY_NOT_PERCENT: u32 = 40;
+pub const OUTER_QUERY_PERCENT: u32 = 8;
 
 /// Without it, a scenario that is not declared must be answered all the same.
 pub const REFUSING: &str = "SET undeclared = 'refuse'";
@@ -60,13 +61,18 @@ pub enum Request {
 
 impl Case {
     pub fn new(seed: u64) -> Case {
+        Case::with_outer_queries_in(OUTER_QUERY_PERCENT, seed)
+    }
+
+    /// A case in which so many of a hundred scenarios are asked through a random query over the capture.
+    pub fn with_outer_queries_in(percent: u32, seed: u64) -> Case {
         let mut random = Random::new(seed).with_rarer_sql();
         let tables = random.tables();
         let capture = random.capture(&tables);
         let mut requests = vec![Request::Plain, Request::BASELINE];
         for _ in 0..SCENARIOS_A_CASE {
             let statements = random.scenario(&tables, &capture);
-            let outer = if random.chance(8) { random.query_over(&capture) } else { None };
+            let outer = if random.chance(percent) { random.query_over(&capture) } else { None };
             requests.push(Request::Scenario { statements, outer });
         }
         let mut settings = vec![];

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result};
-pub use case::{Case, REFUSING, Request};
+pub use case::{Case, OUTER_QUERY_PERCENT, REFUSING, Request};
 pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;
@@ -32,6 +32,8 @@ pub struct Options {
     pub max_alike: usize,
     /// Whether the tables are really changed, and the capture refreshed, between scenarios.
     pub with_changes: bool,
+    /// How many of a hundred scenarios are asked through filters, limits, subqueries and totals over the capture.
+    pub outer_percent: u32,
 }
 
 /// A small case that shows a difference.
@@ -58,7 +60,8 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
     campaign.deal(|seeds| {
         let mut trial = Trial::new(&campaign.binary, campaign.nodes, &oracle)?;
         for seed in seeds {
-            let case = if options.with_changes { Case::new(seed).with_changes() } else { Case::new(seed) };
+            let case = Case::with_outer_queries_in(options.outer_percent, seed);
+            let case = if options.with_changes { case.with_changes() } else { case };
             let checks = trial.run(&case).with_context(|| format!("seed {seed}"))?;
             let shown = report.lock().record(seed, checks, options);
             if let Some(check) = shown {

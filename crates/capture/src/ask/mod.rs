@@ -36,7 +36,7 @@ use statement::{Call, ResultShape, Rows, Scope};
 pub(crate) use self::compose::splice;
 pub use self::database::values;
 pub(crate) use self::fault::first_fault;
-pub(crate) use self::push_down::push_down;
+pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
 use self::question::Asker;
 use self::renamed::declaration_now;

@@ -4,11 +4,19 @@
 //! conditions and nothing else, and only those that cannot fail.
 
 use algebra::{JoinKind, Plan};
-use exact::{Column, Expr};
+use exact::{Column, Expr, Function};
 
 /// The same rows, with each condition tested as early as its columns allow.
 pub(crate) fn push_down(plan: Plan) -> Plan {
     filtered(plan, vec![])
+}
+
+/// The rows that meet a condition, each part of which is tested as early as its columns allow, even if it can fail.
+pub(crate) fn filtered_early(plan: Plan, condition: Expr) -> Plan {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => filtered(plan, args),
+        single => filtered(plan, vec![single]),
+    }
 }
 
 fn filtered(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {

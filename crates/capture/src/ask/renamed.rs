@@ -1,6 +1,6 @@
 //! Tables and columns that have been renamed since they were captured.
 //!
-//! A capture follows its table through a rename, as a view does in PostgreSQL. It also goes on answering to the names that
+//! A capture follows a table or a column through a rename, as a view does in PostgreSQL. It also goes on answering to the names that
 //! it was made with, which named scenarios may have, as long as those have not come to mean something else:
 //!
 //! ```text
@@ -14,20 +14,20 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use exact::Result;
-use language::{Declaration, Table, TableColumn};
+use language::{Declaration, Table, WhatIf};
 use statement::{Renamed, Scope};
 use tables::{Entry, Found, PinnedTable, Transaction};
 
 use crate::stored::Capture;
 
-/// Notes in the scope what has been renamed of its captures' tables.
-pub async fn follow_renames(scope: &mut Scope, transaction: &Transaction) -> Result<()> {
+/// Notes in the scope what has been renamed of its captures' tables, for a statement that has these scenarios.
+pub async fn follow_renames(scope: &mut Scope, transaction: &Transaction, scenarios: &[WhatIf]) -> Result<()> {
     for (name, found) in &scope.stored {
-        if let Some(capture) = Capture::of(&found.entry)?
-            && let Some(renamed) = renamed(transaction, found, &capture.declaration).await?
-        {
-            scope.renamed.insert(name.clone(), renamed);
-        }
+        let Some(capture) = Capture::of(&found.entry)? else { continue };
+        match renamed(transaction, found, &capture.declaration, scenarios).await? {
+            Some(renamed) => scope.renamed.insert(name.clone(), renamed),
+            None => scope.renamed.remove(name),
+        };
     }
     Ok(())
 }
@@ -37,7 +37,12 @@ pub(super) fn declaration_now<'a>(scope: &'a Scope, found: &Found, capture: &'a 
     scope.renamed.get(&found.entry.table.name).map_or(&capture.declaration, |renamed| &renamed.declaration)
 }
 
-async fn renamed(transaction: &Transaction, found: &Found, declaration: &Declaration) -> Result<Option<Renamed>> {
+async fn renamed(
+    transaction: &Transaction,
+    found: &Found,
+    declaration: &Declaration,
+    scenarios: &[WhatIf],
+) -> Result<Option<Renamed>> {
     let mut by_name_now: BTreeMap<String, Cow<Table>> = BTreeMap::new();
     for pinned in found.entry.origin().iter().flat_map(|origin| &origin.tables) {
         let Some(captured) = declaration.tables.get(&pinned.name) else { continue };
@@ -45,7 +50,7 @@ async fn renamed(transaction: &Transaction, found: &Found, declaration: &Declara
             by_name_now.entry(pinned.name.clone()).or_insert(Cow::Borrowed(captured));
             continue;
         };
-        let table = with_column_names(captured, pinned, &now);
+        let table = with_column_names(captured, pinned, &now, scenarios);
         if now.table.name != pinned.name && transaction.find(&pinned.name).await?.is_none() {
             by_name_now.insert(pinned.name.clone(), table.clone());
         }
@@ -59,17 +64,45 @@ async fn renamed(transaction: &Transaction, found: &Found, declaration: &Declara
     Ok(Some(Renamed { declaration: Declaration { tables: tables.collect(), ..declaration.clone() }, captured_names }))
 }
 
-/// The captured table, with the names that its columns have now if one of the old ones has gone to another column.
-fn with_column_names<'a>(captured: &'a Table, pinned: &PinnedTable, now: &Entry) -> Cow<'a, Table> {
-    // Otherwise there is no telling which column is which.
-    let keeps_places = now.version().is_some_and(|version| version.restructured_in <= pinned.number);
-    let is_reused = |(old, new): (&TableColumn, &TableColumn)| {
-        old.name != new.name && now.table.columns.iter().any(|other| other.name == old.name)
-    };
-    if !keeps_places || !captured.columns.iter().zip(&now.table.columns).any(is_reused) {
-        return Cow::Borrowed(captured);
+/// The captured table, with its columns as these scenarios may name them.
+fn with_column_names<'a>(
+    captured: &'a Table,
+    pinned: &PinnedTable,
+    now: &Entry,
+    scenarios: &[WhatIf],
+) -> Cow<'a, Table> {
+    let is_written = |name: &str| scenarios.iter().any(|what_if| what_if.has_word(name));
+    let names_now = names_now(captured, pinned, now);
+    let mut table = Cow::Borrowed(captured);
+    for (place, (old, new)) in captured.columns.iter().map(|column| &column.name).zip(&names_now).enumerate() {
+        let keeps_old_name = || {
+            now.table.columns.iter().all(|other| other.name != *old)
+                && !names_now.contains(old)
+                && (is_written(old) || !is_written(new))
+        };
+        if old != new && !keeps_old_name() {
+            table.to_mut().columns[place].name.clone_from(new);
+        }
     }
-    let mut table = captured.clone();
-    table.columns.iter_mut().zip(&now.table.columns).for_each(|(old, new)| old.name.clone_from(&new.name));
-    Cow::Owned(table)
+    table
+}
+
+/// What each captured column is called now. One that has been dropped keeps its name, unless a rename has taken that.
+fn names_now(captured: &Table, pinned: &PinnedTable, now: &Entry) -> Vec<String> {
+    let version = now.version().expect("it is a table");
+    // Version 0.2 has noted no renames, and places tell as much for as long as they hold.
+    if version.restructured_in <= pinned.number {
+        return now.table.columns.iter().take(captured.columns.len()).map(|column| column.name.clone()).collect();
+    }
+    let mut names: Vec<_> = captured.columns.iter().map(|column| column.name.clone()).collect();
+    for rename in version.renames.iter().filter(|rename| rename.made_in > pinned.number) {
+        for name in &mut names {
+            if *name == rename.from {
+                name.clone_from(&rename.to);
+            } else if *name == rename.to {
+                name.push_str(" (dropped)");
+            }
+        }
+    }
+    names
 }

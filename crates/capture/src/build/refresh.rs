@@ -32,12 +32,29 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;
+    check_names_are_as_captured(call, old, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
     let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
+}
+
+/// The new lines are read with the old ones, in which a table has the name that it was captured by.
+async fn check_names_are_as_captured(call: &Call, old: &Found, origin: &Origin, alter: &AlterCapture) -> Result<()> {
+    let named = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(&alter.lines)?.relations();
+    for pinned in &origin.tables {
+        let Some(now) = call.transaction.successor(&old.entry.table.name, pinned).await? else { continue };
+        let (now, then) = (&now.table.name, &pinned.name);
+        if now != then && named.contains(now) {
+            return Err(Error::unsupported(format_args!(
+                "a new class on \"{now}\", which was captured as \"{then}\","
+            ))
+            .with_hint("Name it as it was captured, or make the capture again with CREATE OR REPLACE CAPTURE."));
+        }
+    }
+    Ok(())
 }
 
 /// A parameter may be declared again for the sake of other values. With another type or default, answers would change.

@@ -16,6 +16,7 @@ use tables::Found;
 use whynot::Set;
 
 use super::{Inquiry, Reads};
+use crate::ask;
 use crate::build::switches;
 use crate::stored::Artefact;
 
@@ -41,10 +42,13 @@ impl Trials {
         declaration: &Declaration,
     ) -> Result<Trials> {
         let relaxations = &inquiry.relaxations;
-        let plan = relaxations.matching(plan, question);
-        for preserves_errors in [false, true] {
+        // A question such as `g * 2 = 2` can fail, and would stay above the groups, where it rules out no operator.
+        let early =
+            question.can_fail().then(|| (relaxations.matching(plan.clone(), question, ask::filtered_early), false));
+        let plan = relaxations.matching(plan, question, |rows, condition| rows.filter(vec![condition]));
+        for (plan, preserves_errors) in early.into_iter().chain([(plan.clone(), false), (plan.clone(), true)]) {
             let Reads::Terms(found, polynomials) = inquiry.reads else { break };
-            match Trials::focused(inquiry, (found, polynomials), plan.clone(), declaration, preserves_errors).await {
+            match Trials::focused(inquiry, (found, polynomials), plan, declaration, preserves_errors).await {
                 Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => {}
                 trials => return trials,
             }

@@ -165,7 +165,8 @@ impl Subqueries {
                 let switches = self.correlation_switches(plan, &rows);
                 let can_fail = kind.expr_mut().is_some_and(|asked| fails_on_rows(asked))
                     || rows.contains(&|node| node.exprs().into_iter().any(fails_on_rows));
-                let mut decorrelator = match can_fail {
+                let is_traced = builder.is_for_tracing && matches!(kind, SubqueryKind::Scalar(_));
+                let mut decorrelator = match can_fail || is_traced {
                     true => Decorrelator::guarded_by(builder, plan, guards, self.first_switch),
                     false => Decorrelator::new(builder),
                 };

@@ -64,6 +64,11 @@ pub(crate) fn scope_text(line: &str) -> Option<String> {
     Some(line.chars().skip(start(condition.span) as usize - 1).collect())
 }
 
+/// Whether a text has this name, quoted or not.
+pub(crate) fn has_word(text: &str, name: &str) -> bool {
+    tokenize(text).iter().flatten().any(|token| matches!(&token.token, Token::Word(word) if word.value == name))
+}
+
 /// The parameter that a line of `ALLOW` declares, if it is one of those.
 pub(crate) fn parameter_declared(line: &str) -> Option<String> {
     with_reader(line, |reader| reader.expect_word("set").and_then(|()| reader.parameter())).ok().map(|name| name.text)

@@ -78,7 +78,10 @@ impl Client {
     pub async fn notices_of(&mut self, sql: &str) -> Vec<String> {
         let (sender, heard) = std::sync::mpsc::channel();
         let notices: session::Notices = Arc::new(move |notice| drop(sender.send(notice)));
-        self.session.execute(&language::parse(sql).unwrap()[0], &[], &notices).await.unwrap();
+        let outcome = self.session.execute(&language::parse(sql).unwrap()[0], &[], &notices).await.unwrap();
+        if let Outcome::Rows(mut rows) = outcome {
+            while rows.batches.try_next().await.unwrap().is_some() {}
+        }
         heard.try_iter().collect()
     }
 

@@ -9,7 +9,8 @@ use crate::WHATIF;
 
 fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, with_changes: bool) {
     let campaign = Campaign { binary: WHATIF.into(), nodes, threads, seeds };
-    let options = Options { campaign, picky: false, max_alike: 1, with_changes };
+    let options =
+        Options { campaign, picky: false, max_alike: 1, with_changes, outer_percent: fuzz::OUTER_QUERY_PERCENT };
     let report = fuzz::run(&options, |finding| {
         println!("seed {}:\n{}", finding.seed, finding.psql_script);
         Ok(())

@@ -76,6 +76,16 @@ mod many_operators {
     }
 
     #[test]
+    fn a_question_that_can_fail_still_rules_operators_out() {
+        let service = Service::start(WHATIF, 1).unwrap();
+        let failed: Vec<[usize; 1]> = (0..OPERATORS).map(|place| [place]).collect();
+        let rows: Vec<_> = failed.iter().map(|failed| (if failed[0] == 0 { "a" } else { "bb" }, &failed[..])).collect();
+        let mut connection = capture(&service, &rows, "length(name) AS g, count(*) AS n", "GROUP BY 1");
+        let answer = connection.execute("WHY NOT q WHERE g * 2 = 2 AND n = 7").unwrap();
+        assert_eq!(answer.rows[0][0].as_deref(), Some("no_source"));
+    }
+
+    #[test]
     fn a_search_that_cannot_end_says_so() {
         let service = Service::start(WHATIF, 1).unwrap();
         let failed: Vec<[usize; 1]> = (0..OPERATORS).map(|place| [place]).collect();

@@ -147,7 +147,11 @@ impl Decorrelator<'_> {
     fn summarize(&mut self, plan: &mut Plan, rows: Plan, aggregates: Vec<Aggregate>) -> Result<Vec<Expr>> {
         let rows = self.gated(plan, rows, &aggregates.iter().map(|each| &each.argument).collect::<Vec<_>>())?;
         let mut aggregates: Vec<_> = aggregates.into_iter().map(|each| (self.builder.column(each.ty), each)).collect();
-        let (rows, keys, on) = self.keyed(plan, rows, &mut aggregates)?;
+        let (rows, keys, mut on) = self.keyed(plan, rows, &mut aggregates)?;
+        if self.builder.is_for_tracing && !self.guards.is_empty() {
+            // A subquery feeds no row for which it is not read.
+            on.insert(0, self.only_if_guarded(true.into()));
+        }
         let results = aggregates.iter().map(|(column, aggregate)| match keys.is_empty() && on.is_empty() {
             true => Expr::from(*column),
             false => or_of_no_rows(*column, aggregate),
