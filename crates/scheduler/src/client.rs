@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use exact::Result;
+use exact::{Error, Result};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -92,6 +92,15 @@ impl<T: Send + 'static> Suspended<T> {
     /// What was held, or the reason why the statement was stopped.
     pub fn resume(self) -> Result<T> {
         let held = self.held.lock().take();
-        held.ok_or_else(|| self.wait.0.stop_reason().expect("only a stop takes it").clone())
+        held.ok_or_else(|| self.stop_reason())
+    }
+
+    /// The same for a look at it, after which it stays suspended.
+    pub fn read<R>(&self, read: impl FnOnce(&T) -> R) -> Result<R> {
+        self.held.lock().as_ref().map(read).ok_or_else(|| self.stop_reason())
+    }
+
+    fn stop_reason(&self) -> Error {
+        self.wait.0.stop_reason().expect("only a stop takes it").clone()
     }
 }

@@ -163,6 +163,8 @@ impl Conversation {
 
     /// Does for the next statement what can be done while nobody waits.
     pub fn expect_statement(&mut self) {
+        // What the last statement let go of is counted no longer. Only settings can have grown, and they have their own bound.
+        _ = self.session.count_kept();
         self.next_label = self.next_label.take().or_else(|| Some(self.label()));
         self.backend.rest(self.session.block_status(), self.session.setting("application_name").unwrap_or_default());
     }

@@ -9,6 +9,8 @@ use futures::FutureExt;
 use language::{Argument, Command, Field, Statement, Transaction as Control};
 use load::{Loader, Loads};
 use nix::time::{ClockId, clock_gettime};
+use parking_lot::Mutex;
+use scheduler::{Kept, SessionMemory};
 use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
 use tables::{CONFLICT, Kind, Named, Temporary, Transaction};
 
@@ -21,6 +23,8 @@ use crate::transaction::{BlockStatus, State};
 
 /// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
 const MAX_ATTEMPTS: u32 = 50;
+/// About how much larger an entry is in memory.
+const DECODED_PER_ENCODED: usize = 2;
 
 /// One client's settings and transaction block.
 pub struct Session {
@@ -37,6 +41,9 @@ pub struct Session {
     has_committed: bool,
     temporary: Arc<Temporary>,
     canceller: Canceller,
+    memory: SessionMemory,
+    /// Its own part of that: the state of its block, and its entries.
+    kept: Mutex<Kept>,
 }
 
 /// What a session saw when a cursor was opened.
@@ -53,7 +60,10 @@ impl Session {
         user: User,
         temporary: Temporary,
     ) -> Session {
+        let memory = SessionMemory::default();
         Session {
+            kept: Mutex::new(memory.nothing()),
+            memory,
             dataflow,
             loads,
             reruns,
@@ -70,6 +80,16 @@ impl Session {
 
     pub fn user(&self) -> &User {
         &self.user
+    }
+
+    /// Where its protocol is to count what that keeps for it.
+    pub fn memory(&self) -> &SessionMemory {
+        &self.memory
+    }
+
+    /// Counts what it keeps now, and fails if that has grown too large.
+    pub fn count_kept(&self) -> Result<()> {
+        self.kept.lock().resize(self.state.size_bytes() + DECODED_PER_ENCODED * self.temporary.entries_bytes())
     }
 
     /// Gives the session the rights that its user has now.
@@ -263,7 +283,11 @@ impl Session {
         if *control == Control::Commit && self.state.has_changes() {
             return self.commit().await.map(|()| "COMMIT");
         }
-        self.state.control(control, notices)
+        let tag = self.state.control(control, notices)?;
+        if matches!(control, Control::Savepoint(_)) {
+            self.count_kept().inspect_err(|_| self.state.forget_savepoint())?;
+        }
+        Ok(tag)
     }
 
     async fn chain(&mut self, commit: bool, notices: &Notices) -> Result<&'static str> {
@@ -281,7 +305,13 @@ impl Session {
         let loader = self.loader();
         let mut attempts = 1;
         loop {
-            let outcome = match run(&call, &loader, statement, call.settings.scenario(), 0).await {
+            let mut outcome = run(&call, &loader, statement, call.settings.scenario(), 0).await;
+            if Writes::of(&statement.command) == Writes::Tables
+                && (!call.is_autocommit || call.transaction.has_temporary_changes())
+            {
+                outcome = outcome.and_then(|outcome| self.count_kept().map(|()| outcome));
+            }
+            let outcome = match outcome {
                 Ok(outcome) if call.is_autocommit && call.transaction.has_changes() => {
                     load::commit(&call, &loader).boxed().await.map(|()| outcome)
                 }
@@ -339,7 +369,6 @@ impl Session {
             let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
             let committed = call.interrupt.guard(load::commit(&call, &self.loader()).boxed()).await;
             committed.inspect_err(|_| self.state.roll_back())?;
-            call.interrupt.return_from_commit();
             self.has_committed = true;
         }
         self.state.end();

@@ -35,6 +35,8 @@ struct Mark {
     changes: Savepoint,
     /// The state's clock just after it was made.
     made_at: u64,
+    /// About what it takes, with the marks before it.
+    total_bytes: usize,
 }
 
 /// A session's settings and its block.
@@ -81,6 +83,20 @@ impl State {
             self.roll_back();
         }
         self.failed = !self.marks.is_empty();
+        // No way leads back to the changes since the last mark, and they may be what there was no room for.
+        if let (Some(transaction), Some(last)) = (self.transaction.get(), self.marks.last()) {
+            transaction.roll_back_to(&last.changes);
+        }
+    }
+
+    /// About what its settings and savepoints take.
+    pub fn size_bytes(&self) -> usize {
+        self.current.now.size_bytes() + self.marks.last().map_or(0, |last| last.total_bytes)
+    }
+
+    /// Undoes the `SAVEPOINT` that has just been run.
+    pub fn forget_savepoint(&mut self) {
+        self.marks.pop();
     }
 
     /// Also for the settings that it can go back to, so that no rollback lifts a quota.
@@ -197,7 +213,13 @@ impl State {
     fn mark(&mut self, name: Option<String>) {
         let changes = self.transaction.get().map(|transaction| transaction.savepoint()).unwrap_or_default();
         self.clock += 1;
-        self.marks.push(Mark { name, layer: self.current.clone(), changes, made_at: self.clock });
+        let total_bytes = self.marks.last().map_or(0, |last| {
+            let shares_settings = Arc::ptr_eq(&last.layer.now, &self.current.now);
+            let settings_bytes =
+                if shares_settings { 0 } else { self.current.now.size_bytes() + self.current.lasting.size_bytes() };
+            last.total_bytes + name.as_ref().map_or(0, String::len) + changes.size_bytes() + settings_bytes
+        });
+        self.marks.push(Mark { name, layer: self.current.clone(), changes, made_at: self.clock, total_bytes });
     }
 
     /// Gives the command tag. A `COMMIT` gets here once the writes are committed.

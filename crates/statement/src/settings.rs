@@ -144,6 +144,11 @@ impl Settings {
         KNOWN.iter().map(|(name, default, _)| (*name, self.get(name).unwrap_or(default)))
     }
 
+    /// About what they take.
+    pub fn size_bytes(&self) -> usize {
+        self.changed.iter().map(|(name, value)| name.len() + value.len() + 2 * size_of::<String>()).sum()
+    }
+
     /// Gives a setting the value that it has in `initial`.
     pub fn reset(&mut self, name: &str, initial: &Settings) -> Result<()> {
         let name = name.to_ascii_lowercase();

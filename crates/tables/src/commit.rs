@@ -15,12 +15,14 @@
 //! have run at the instant of its commit.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use cluster::{Change, Decision, Names, WriteId};
 use exact::{Error, Result};
 use language::{Kind, is_temporary};
 
+use crate::definitions::check_room;
 use crate::dependencies::Dependencies;
 use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
@@ -138,6 +140,7 @@ impl Merge<'_> {
             self.check_unwritten(&dropped.entry, &theirs.entry)?;
             self.remove_pins_of(&dropped.entry);
         }
+        check_room(self.now, Vec::from_iter(self.changes.values().flatten().map(Arc::as_ref))).await?;
         self.statement.check_rights().await?;
         self.statement.pass_point_of_no_return().map(|()| self.decision)
     }

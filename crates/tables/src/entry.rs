@@ -66,21 +66,9 @@ impl Entry {
         Ok(Change::Put { body, segments: segments.into_iter().collect(), sources })
     }
 
-    /// Fails if it is too large for every node to keep. What grows with the rows that are stored does not count.
+    /// Fails if it is too large for every node to keep.
     fn check_size(&self, encoded_bytes: usize) -> Result<()> {
-        let counted_bytes = || match self.kind() {
-            Kind::Table => encode(&self.table).len(),
-            _ => {
-                encoded_bytes
-                    - self
-                        .relations
-                        .iter()
-                        .map(|relation| encode(&relation.files()).len())
-                        .sum::<usize>()
-                        .min(encoded_bytes)
-            }
-        };
-        if encoded_bytes <= MANIFEST_BYTES_MAX || counted_bytes() <= MANIFEST_BYTES_MAX {
+        if encoded_bytes <= MANIFEST_BYTES_MAX || self.definition_bytes() <= MANIFEST_BYTES_MAX {
             return Ok(());
         }
         let Entry { table, .. } = self;
@@ -88,6 +76,15 @@ impl Entry {
         let message = format!("the definition of {} \"{}\" takes more than {limit_mib} MiB", self.kind(), table.name);
         Err(Error::new(Code::LIMIT_EXCEEDED, message)
             .with_hint("Put long constants and lists into a table, and join it."))
+    }
+
+    /// Its encoded size, without what grows with the rows that are stored.
+    pub(crate) fn definition_bytes(&self) -> usize {
+        if self.kind() == Kind::Table {
+            return encode(&self.table).len();
+        }
+        let files_bytes = self.relations.iter().map(|relation| encode(&relation.files()).len()).sum();
+        encode(self).len().saturating_sub(files_bytes)
     }
 
     pub fn kind(&self) -> Kind {

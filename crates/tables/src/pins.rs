@@ -17,6 +17,7 @@ use std::sync::Arc;
 use cluster::{Change, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
 
+use crate::definitions::check_room;
 use crate::dependencies::room_for;
 use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
@@ -119,6 +120,7 @@ pub async fn publish(
     let decide = async |names: Names| {
         let current = Found::among(&names, name).await?;
         let mut decision = Decision::of(name, entry.manifest(tables.iter().chain(&current))?);
+        check_room(&names, [entry]).await?;
         decision.changes.extend(pins_of_capture(&names, name).map(|pin| (pin, Change::Remove)));
         if current.is_none() {
             decision.changes.extend(room_for(entry, &names, |_| false).await?.map(|other| (other, Change::Keep)));

@@ -5,15 +5,16 @@
 //! dies. A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use cluster::{Cluster, Write, WriteId};
 use exact::Result;
-use language::Kind;
+use language::{Kind, is_temporary};
 use parking_lot::Mutex;
 
 use crate::entry::{Entry, begin};
+use crate::errors::encode;
 
 /// What a session has in the schema `pg_temp`.
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub struct Temporary {
     /// All that has been staged under the write, whether or not a table still has it.
     bytes: AtomicU64,
     users_bytes: TemporaryBytes,
+    /// Each entry that the session has made, with its size. A temporary name, a block or a savepoint may still have it.
+    made: Mutex<Vec<(Weak<Entry>, usize)>>,
 }
 
 /// What the temporary files of all of one user's sessions on this node take.
@@ -31,7 +34,13 @@ pub type TemporaryBytes = Arc<AtomicU64>;
 impl Temporary {
     /// Without any tables yet.
     pub fn new(users_bytes: TemporaryBytes) -> Temporary {
-        Temporary { entries: Mutex::default(), write: LazyWrite::default(), bytes: AtomicU64::new(0), users_bytes }
+        Temporary {
+            entries: Mutex::default(),
+            write: LazyWrite::default(),
+            bytes: AtomicU64::new(0),
+            users_bytes,
+            made: Mutex::default(),
+        }
     }
 
     /// Counts a file that is to be staged, unless the user would then have more than `bytes_max`.
@@ -45,6 +54,19 @@ impl Temporary {
     /// What has been charged to the user, in all sessions.
     pub fn users_bytes(&self) -> u64 {
         self.users_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_made(&self, entry: &Arc<Entry>) {
+        // The files of any other table are listed in its manifest, which the node has anyway.
+        let bytes = if is_temporary(&entry.table.name) { encode(&**entry).len() } else { entry.definition_bytes() };
+        self.made.lock().push((Arc::downgrade(entry), bytes));
+    }
+
+    /// The encoded size of the entries that only this session holds, temporary or not yet committed.
+    pub fn entries_bytes(&self) -> usize {
+        let mut made = self.made.lock();
+        made.retain(|(entry, _)| entry.strong_count() > 0);
+        made.iter().map(|(_, bytes)| bytes).sum()
     }
 
     fn refund(&self) {

@@ -58,6 +58,13 @@ pub(crate) struct State {
 #[derive(Clone, Default)]
 pub struct Savepoint(Changes);
 
+impl Savepoint {
+    /// About what it takes, without its entries.
+    pub fn size_bytes(&self) -> usize {
+        self.0.keys().map(|name| name.len() + 2 * size_of::<String>()).sum()
+    }
+}
+
 impl Transaction {
     /// Costs nothing until it is used.
     pub fn new(cluster: Cluster, user: &str, temporary: Arc<Temporary>) -> Transaction {
@@ -249,9 +256,11 @@ impl Transaction {
     /// Gives the entry its name. `staged` are the files that it is the first to list.
     pub fn put(&self, entry: Entry, staged: Vec<Staged>) {
         self.note_named(&entry.table.name);
+        let entry = Arc::new(entry);
+        self.temporary.note_made(&entry);
         let mut state = self.state.lock();
         state.staged.extend(staged);
-        state.changes.insert(entry.table.name.clone(), Some(Arc::new(entry)));
+        state.changes.insert(entry.table.name.clone(), Some(entry));
     }
 
     /// Has the name stand for nothing.
@@ -265,6 +274,11 @@ impl Transaction {
     /// Whether there is anything to commit.
     pub fn has_changes(&self) -> bool {
         !self.state.lock().changes.is_empty()
+    }
+
+    /// Whether it gives a temporary name an entry.
+    pub fn has_temporary_changes(&self) -> bool {
+        self.state.lock().changes.iter().any(|(name, entry)| is_temporary(name) && entry.is_some())
     }
 
     /// The changes so far.

@@ -1,6 +1,7 @@
 //! The real network: unary gRPC over one HTTP/2 connection for each peer, with our own `format` for protobuf.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -8,13 +9,14 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, post};
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
+use tonic::body::Body;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
@@ -34,6 +36,7 @@ const ADDRESSEE: &str = "whatif-to-bin";
 /// The status of a message that could not be decoded, in every version.
 const NOT_UNDERSTOOD: tonic::Code = tonic::Code::InvalidArgument;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
+const COPIED_BYTES_MAX: usize = 64 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -108,7 +111,7 @@ impl Connections {
     }
 
     pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {
-        self.send(address, method, tonic::Request::new(question)).await
+        self.send(address, method, tonic::Request::new(question), None).await
     }
 
     /// Calls whichever node listens there.
@@ -116,14 +119,20 @@ impl Connections {
         self.invoke(address, NODE_METHOD, request).await
     }
 
+    /// The `pieces` of an encoded message, if there are any, go in the place of the question's own bytes.
     async fn send<Q: Message, A: Message>(
         &self,
         address: &str,
         method: &'static str,
         question: tonic::Request<Q>,
+        pieces: Option<Vec<Bytes>>,
     ) -> Result<A> {
         let failed = |cause: &str| Error::Unreachable(format!("node {address} is unreachable: {cause}"));
-        let mut client = tonic::client::Grpc::new(self.channel(address)?).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        let channel = self.channel(address)?.map_request(move |request: http::Request<Body>| match &pieces {
+            Some(pieces) => request.map(|_| framed(pieces.clone())),
+            None => request,
+        });
+        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
         client.ready().await.map_err(|error| failed(&error.to_string()))?;
         let method = http::uri::PathAndQuery::from_static(method);
         match client.unary(question, method, Records(PhantomData)).await {
@@ -142,10 +151,23 @@ impl Connections {
 #[async_trait]
 impl Network for Connections {
     async fn call(&self, to: &Addressee, request: Request) -> Result<Reply> {
+        // A task goes to many nodes at once, and may carry a join's whole side. Tonic would copy it for each.
+        let pieces = match &request {
+            Request::Run(run) if run.task.len() > COPIED_BYTES_MAX => Some(format::encode_around(&request, &run.task)),
+            _ => None,
+        };
         let mut request = tonic::Request::new(request);
         request.metadata_mut().insert_bin(ADDRESSEE, MetadataValue::from_bytes(&format::encode(to)));
-        self.send(&to.address, NODE_METHOD, request).await
+        self.send(&to.address, NODE_METHOD, request, pieces).await
     }
+}
+
+/// One message, as gRPC frames it: uncompressed, and behind its length.
+fn framed(pieces: Vec<Bytes>) -> Body {
+    let length = u32::try_from(pieces.iter().map(Bytes::len).sum::<usize>()).unwrap_or(u32::MAX);
+    let header = Bytes::from([&[0], &length.to_be_bytes()[..]].concat());
+    let frames = [header].into_iter().chain(pieces).map(Ok::<_, Infallible>);
+    Body::new(axum::body::Body::from_stream(futures::stream::iter(frames)))
 }
 
 /// Serves the peer port until the node stops. `router` has the voter's method, and unknown ones go to what is

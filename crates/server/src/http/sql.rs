@@ -5,15 +5,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::{ConnectInfo, State};
 use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
-use axum::{Extension, Json};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::IntoResponse;
 use exact::{Code, Error, Result};
-use futures::TryStreamExt;
+use futures::{TryStreamExt, stream};
 use language::{Argument, Statement};
 use parking_lot::Mutex;
+use scheduler::{Account, Suspended};
 use serde::{Deserialize, Serialize};
 use session::{Notices, Outcome, Rows};
 
@@ -22,6 +24,9 @@ use crate::Server;
 use crate::conversation::{Conversation, HangUpTest};
 use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, MESSAGE_BYTES_SMALL, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT};
 use crate::users::Identity;
+
+/// How much of a body is handed to the connection at a time.
+const PIECE_BYTES: usize = 64 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,7 +42,7 @@ struct Request {
 
 /// The body of a request that has succeeded.
 #[derive(Serialize)]
-pub struct Response {
+struct Response {
     user: String,
     results: Vec<Answer>,
     notices: Vec<String>,
@@ -73,12 +78,16 @@ pub async fn run(
     Extension(hang_up_test): Extension<HangUpTest>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Response>, Refusal> {
+) -> Result<impl IntoResponse, Refusal> {
     let name = identity.user.name.clone();
     let mut conversation = Conversation::open(&server, identity, client, hang_up_test)?;
     let bytes_max = body.size_hint().exact().map_or(MESSAGE_BYTES_SMALL, |bytes| bytes as usize);
-    let _reservation = server.messages.reserve(bytes_max).await?;
-    let request = read(&headers, body, bytes_max).await?;
+    let reservation = server.messages.reserve(bytes_max).await?;
+    let request = tokio::select! {
+        biased;
+        request = read(&headers, body, bytes_max) => request?,
+        error = reservation.wanted_back() => return Err(error.into()),
+    };
 
     let arguments: Vec<_> = request.parameters.into_iter().map(Argument::Untyped).collect();
     let started = Instant::now();
@@ -87,7 +96,23 @@ pub async fn run(
     let results = run_all(&mut conversation, &request.sql, &arguments, request.with_baseline, &notices).await;
     let results = results.map_err(|error| Refusal { error, has_committed: conversation.has_committed() })?;
     let notices = std::mem::take(&mut *heard.lock());
-    Ok(Json(Response { user: name, results, notices, elapsed_us: started.elapsed().as_micros() as u64 }))
+    let response = Response { user: name, results, notices, elapsed_us: started.elapsed().as_micros() as u64 };
+    send(response).await.map_err(|error| Refusal { error, has_committed: conversation.has_committed() })
+}
+
+/// A long body waits for its client as a cursor's rows do. If the node needs the memory, the connection ends short of its length.
+async fn send(response: Response) -> Result<impl IntoResponse> {
+    let account = Account::of(rand::random());
+    let json = account.govern(async { serde_json::to_vec(&response).map_err(Error::internal) }).await?;
+    let length = json.len();
+    let body = if length <= PIECE_BYTES {
+        Body::from(json)
+    } else {
+        let json = Suspended::new(&account, json);
+        let piece = move |start: usize| json.read(|json| json[start..length.min(start + PIECE_BYTES)].to_vec());
+        Body::from_stream(stream::iter((0..length).step_by(PIECE_BYTES).map(piece)))
+    };
+    Ok(([(CONTENT_TYPE, "application/json".to_owned()), (CONTENT_LENGTH, length.to_string())], body))
 }
 
 /// As the statements of one message, they are one transaction. So a scenario and its baseline read one snapshot.

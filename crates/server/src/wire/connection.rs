@@ -172,8 +172,12 @@ impl Connection {
         self.conversation.session.fail();
         self.is_skipping = true;
         self.socket.send_error(error);
-        // A client that is still sending may not ask for a flush until it has heard of the error.
-        self.socket.flush().await
+        // A client that is still sending may not ask for a flush until it has heard of the error. The output may hold a long
+        // row of the statement that failed, which only the end of the connection could take back.
+        match self.conversation.session.memory().keep(self.socket.output.capacity()) {
+            Ok(_kept) => self.socket.flush().await,
+            Err(_) => self.socket.flush_unless_stalled().await,
+        }
     }
 
     async fn ready(&mut self) -> Result<()> {

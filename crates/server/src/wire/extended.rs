@@ -18,7 +18,7 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
-use scheduler::Suspended;
+use scheduler::{Kept, Suspended};
 use session::{Description, Moment};
 
 use super::connection::{Connection, Preface, Running};
@@ -29,13 +29,17 @@ use crate::audit::Entry;
 use crate::conversation::Parsed;
 use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
 
+/// About what a prepared statement keeps for each parameter.
+const PARAMETER_BYTES: usize = 16;
+
 /// Kept as text, since a connection may have thousands and a syntax tree is large.
 pub struct Prepared {
     text: String,
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
-    description: OnceLock<Description>,
+    description: OnceLock<(Description, Kept)>,
+    _kept: Kept,
 }
 
 /// A connection's, by name.
@@ -56,6 +60,7 @@ pub struct Portal {
     state: State,
     /// By the session's clock.
     opened_at: u64,
+    _kept: Kept,
 }
 
 enum State {
@@ -121,8 +126,15 @@ impl Connection {
             return Err(limits::exceeded(format!("a statement can have at most {} parameters", u16::MAX)).into());
         }
         declared.resize(count, None);
-        let prepared =
-            Arc::new(Prepared { text: parse.query, oids: parse.type_oids, declared, description: OnceLock::new() });
+        let _kept =
+            self.conversation.session.memory().keep(name.len() + parse.query.len() + count * PARAMETER_BYTES)?;
+        let prepared = Arc::new(Prepared {
+            text: parse.query,
+            oids: parse.type_oids,
+            declared,
+            description: OnceLock::new(),
+            _kept,
+        });
         self.prepared.latest = Some((prepared.clone(), Arc::new(parsed)));
         if !name.is_empty() {
             self.description(&prepared).await?;
@@ -142,7 +154,7 @@ impl Connection {
     }
 
     async fn description<'a>(&mut self, prepared: &'a Arc<Prepared>) -> Result<&'a Description> {
-        if let Some(description) = prepared.description.get() {
+        if let Some((description, _)) = prepared.description.get() {
             return Ok(description);
         }
         let mut description = match self.tree(prepared).await?.statements.first() {
@@ -153,7 +165,9 @@ impl Connection {
         let types = prepared.declared.iter().enumerate();
         let types = types.map(|(index, ty)| ty.or(description.parameters.get(index).copied()).unwrap_or(Type::Text));
         description.parameters = types.collect();
-        Ok(prepared.description.get_or_init(|| description))
+        let fields_bytes = description.fields.iter().flatten().map(|field| size_of::<Field>() + field.name.len()).sum();
+        let kept = self.conversation.session.memory().keep(fields_bytes)?;
+        Ok(&prepared.description.get_or_init(|| (description, kept)).0)
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
@@ -172,6 +186,13 @@ impl Connection {
         }
         let formats = Formats::new(bind.parameter_format_codes)?;
         formats.check_count(given)?;
+        if name.is_empty() {
+            self.portals.remove("");
+        }
+        let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let formats_bytes = size_of_val(&bind.result_column_format_codes[..]);
+        let bytes = name.len() + values_bytes + given * size_of::<Argument>() + formats_bytes;
+        let _kept = self.conversation.session.memory().keep(bytes)?;
         let mut arguments = Vec::with_capacity(given);
         for (index, bytes) in bind.parameters.iter().enumerate() {
             let is_binary = formats.is_binary(index);
@@ -190,7 +211,8 @@ impl Connection {
         }
         let state = State::Bound(moment);
         let opened_at = self.conversation.session.clock();
-        self.portals.insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state, opened_at });
+        self.portals
+            .insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state, opened_at, _kept });
         self.socket.send(BindComplete::new());
         Ok(())
     }
@@ -319,7 +341,7 @@ fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     fn shown(field: &Field) -> (&str, u32) {
         (&field.name, field.ty.oid_and_size().0)
     }
-    match prepared.description.get().and_then(|description| description.fields.as_ref()) {
+    match prepared.description.get().and_then(|(description, _)| description.fields.as_ref()) {
         Some(described) if !described.iter().map(shown).eq(fields.iter().map(shown)) => {
             Err(Error::new(Code::UNSUPPORTED, "cached plan must not change result type")
                 .with_hint("Prepare the statement again."))

@@ -1,6 +1,7 @@
 //! Messages in and out of one connection, in bounded memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use exact::{Code, Error};
@@ -27,6 +28,8 @@ const READ_BYTES: usize = 8 << 10;
 /// The most that is read ahead of the running statement, and the largest piece in which `COPY` data is passed on.
 const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
+/// A client that does not take that much in this time has stalled.
+const STALL: Duration = Duration::from_millis(200);
 
 /// The client's next message.
 pub enum Received {
@@ -269,6 +272,22 @@ impl Socket {
         self.output.clear();
         self.output.shrink_to(2 * OUTPUT_BYTES_MAX);
         unless_terminated(&self.terminated, self.stream.flush()).await
+    }
+
+    /// The same, but it gives up a client that takes long over a long output.
+    pub async fn flush_unless_stalled(&mut self) -> Result<()> {
+        if self.output.len() <= 2 * OUTPUT_BYTES_MAX {
+            self.output.shrink_to(2 * OUTPUT_BYTES_MAX);
+            return self.flush().await;
+        }
+        loop {
+            let before = self.sent_bytes;
+            match tokio::time::timeout(STALL, self.flush()).await {
+                Ok(flushed) => return flushed,
+                Err(_) if self.sent_bytes < before + OUTPUT_BYTES_MAX => return Err(Stop::Gone),
+                Err(_) => {}
+            }
+        }
     }
 
     /// Whether the output should be sent before more is added.

@@ -135,7 +135,7 @@ fn mergeable(key: Expr) -> Result<Expr> {
 
 fn sorted(operator: Operator, keys: impl Iterator<Item = Arc<dyn PhysicalExpr>>) -> Operator {
     let ordering = LexOrdering::new(keys.map(PhysicalSortExpr::new_default)).expect("there is a key");
-    Arc::new(SortExec::new(ordering, one_partition(operator)))
+    Arc::new(SortExec::new(ordering, one_partition(crate::bounds::Compact::after(operator))))
 }
 
 fn filter(conditions: Vec<Expr>, built: &[Column], probed: &[Column]) -> JoinFilter {

@@ -236,3 +236,48 @@ fn windows_over_text_and_over_nulls_need_little() {
         "0"
     );
 }
+
+fn small_node() -> Service {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", "256"]).unwrap();
+    service
+}
+
+/// The code of the first of the statements that fails.
+fn first_refusal(client: &mut Connection, statements: impl Iterator<Item = String>) -> Option<String> {
+    statements.filter_map(|sql| client.run(&sql).unwrap().err()).map(|error| error.code).next()
+}
+
+#[test]
+fn what_a_session_keeps_is_bounded_and_can_be_let_go() {
+    let service = small_node();
+    let mut hoarder = connect(&service, 0);
+    let tables = || (0..40).map(|n| format!("CREATE TEMPORARY TABLE t{n} (a text DEFAULT repeat('x', 1000000))"));
+    assert_eq!(first_refusal(&mut hoarder, tables()).as_deref(), Some("53400"));
+    hoarder.execute("DISCARD TEMP").unwrap();
+    hoarder.execute("BEGIN").unwrap();
+    assert_eq!(first_refusal(&mut hoarder, tables()).as_deref(), Some("53400"));
+    hoarder.execute("ROLLBACK; BEGIN").unwrap();
+    let set = |n| format!("SET app.s{} = '{}'; SAVEPOINT s", n % 200, "x".repeat(4000));
+    assert_eq!(first_refusal(&mut hoarder, (0..400).map(set)).as_deref(), Some("53400"));
+    hoarder.execute("ROLLBACK").unwrap();
+    assert_eq!(first_refusal(&mut hoarder, tables().take(2)), None);
+
+    use crate::raw::{Raw, bind, parse, sync};
+    let value = vec![b'x'; 1 << 20];
+    let binds = (0..40).map(|n| bind(&format!("p{n}"), "", false, &[Some(&value)]));
+    let messages = Vec::from_iter([parse("", "SELECT $1", &[])].into_iter().chain(binds).chain([sync()]));
+    assert!(Raw::connect(&service.addresses()[0]).exchange(&messages, b'Z').contains(&"E 53400".to_owned()));
+}
+
+#[test]
+fn stored_definitions_are_bounded_together() {
+    let service = small_node();
+    let mut client = connect(&service, 0);
+    let capture = |n| format!("CREATE OR REPLACE CAPTURE c{n} AS SELECT repeat('x', 300000) AS a");
+    assert_eq!(first_refusal(&mut client, (0..100).map(capture)).as_deref(), Some("53400"));
+    let table = "CREATE TABLE t (a text DEFAULT repeat('x', 3000000))";
+    assert_eq!(client.run(table).unwrap().unwrap_err().code, "53400");
+    client.execute("REFRESH CAPTURE c0; CREATE TABLE t (a text); DROP CAPTURE c1").unwrap();
+    client.execute(&capture(1)).unwrap();
+}

@@ -128,3 +128,28 @@ fn the_workbench_in_a_browser() {
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
     output(client(&service, python()).args(["workbench.py", &http.address]));
 }
+
+#[test]
+fn clients_that_stall_keep_neither_room_nor_memory_from_others() {
+    let mut service = Service::start(crate::WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &["--memory-mib", "256"]);
+    let begin = |length: usize, body: &str| {
+        let mut stream = TcpStream::connect(&http.address).unwrap();
+        let head = format!("POST /api/sql HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json", http.address);
+        write!(stream, "{head}\r\nContent-Length: {length}\r\n\r\n{body}").unwrap();
+        stream
+    };
+    let long = json!({ "sql": "SELECT repeat('x', 1000000) FROM generate_series(1, 15)" });
+    let unread = |_| {
+        let mut stream = begin(long.to_string().len(), &long.to_string());
+        _ = stream.read(&mut [0]);
+        stream
+    };
+    let _unread: Vec<_> = (0..30).map(unread).collect();
+    let resident_mib = service.process_status(0, "RssAnon").unwrap() >> 10;
+    assert!(resident_mib < 256 * 4 / 3, "{resident_mib} MiB");
+    let _unsent: Vec<_> = (0..70).map(|_| begin(2 << 20, "{")).collect();
+    let (status, response) =
+        http.sql(json!({ "sql": format!("SELECT repeat('x', 300000) --{}", "x".repeat(200_000)) }));
+    assert_eq!((status, response["results"][0]["rows"][0][0].as_str().map(str::len)), (200, Some(300_000)));
+}

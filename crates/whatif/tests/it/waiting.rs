@@ -100,3 +100,23 @@ fn queries_that_fit_alone_are_delayed_by_each_other_and_not_refused() {
     }
     assert!(service.process_status(0, "RssAnon").unwrap() >> 10 < 256 * 5 / 4);
 }
+
+#[test]
+fn any_number_of_unread_results_stay_within_the_limit() {
+    let service = node(256);
+    let cursors = (0..60).flat_map(|n| [bind(&format!("p{n}"), "", false, &[]), execute(&format!("p{n}"), 1)]);
+    let wide = "SELECT g, repeat('x', 100) || g FROM generate_series(1, 1000000) g";
+    let messages = Vec::from_iter([query("BEGIN"), parse("", wide, &[])].into_iter().chain(cursors).chain([sync()]));
+    let mut clients: Vec<_> = (0..10).map(|_| raw(&service)).collect();
+    clients.iter_mut().for_each(|client| drop(client.exchange(&messages, b'Z')));
+    clients.iter_mut().for_each(|client| drop(client.exchange(&[], b'Z')));
+    for _ in 0..50 {
+        let mut client = raw(&service);
+        client.send(&[query("SELECT repeat('x', 9000000) FROM generate_series(1, 2)")]);
+        // The first reply, unless the node has hung up.
+        _ = client.read();
+        clients.push(client);
+    }
+    let resident_kib = service.process_status(0, "VmHWM").unwrap() - service.process_status(0, "RssFile").unwrap();
+    assert!(resident_kib >> 10 < 256 * 4 / 3, "{} MiB", resident_kib >> 10);
+}
