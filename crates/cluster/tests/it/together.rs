@@ -1,7 +1,6 @@
 //! Nodes in one process, over real sockets, on an etcd of the user's own.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -20,6 +19,7 @@ use crate::alone::eventually;
 use crate::sum::{Sums, append, sum};
 
 const NODES: usize = 3;
+const FIRST_PORT: u16 = 21_000;
 
 struct Together {
     nodes: Vec<Cluster>,
@@ -35,10 +35,10 @@ impl Drop for Together {
 }
 
 async fn start(handler: impl Fn(&Cluster) -> Arc<dyn Handler>) -> Together {
-    let listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
-    let listeners = listeners.filter(|listener| listener.local_addr().unwrap().port() < u16::MAX - PEER_PORTS);
-    let listeners: Vec<_> = listeners.take(NODES + 2).collect();
-    let mut addresses: Vec<_> = listeners.into_iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+    // A host of its own, since a port that was found free can be taken before it is used.
+    let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+    let ports = (FIRST_PORT..).step_by(PEER_PORTS.into()).take(NODES + 2);
+    let mut addresses: Vec<_> = ports.map(|port| format!("{host}:{port}")).collect();
     let [clients, raft] = [(); 2].map(|()| format!("http://{}", addresses.pop().unwrap()));
     let folder = tempfile::tempdir().unwrap();
     let mut etcd = Command::new("etcd");
@@ -193,8 +193,8 @@ async fn a_node_with_other_credentials_is_turned_away() {
     let together = start(|node| Arc::new(Sums(node.clone()))).await;
     let credentials = together.folder.path().join("credentials");
     cluster::make_credentials(&credentials, &[]).unwrap();
-    // It takes no calls, so any port will do, and no other test uses this address.
-    let address = together.nodes[0].address().replace("127.0.0.1", "127.0.0.77");
+    let address =
+        together.nodes[0].address().replace(&format!(":{FIRST_PORT}"), &format!(":{}", FIRST_PORT - PEER_PORTS));
     let etcd = vec![together.etcd_url.clone()];
     let peering =
         Peering { address, seeds: Vec::new(), founders: 1, credentials: Some(credentials), etcd, is_fresh: false };
