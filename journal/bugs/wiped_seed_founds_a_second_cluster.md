@@ -9,7 +9,7 @@ lost.
 **Cause.** It founded as soon as enough new nodes had called, itself included, and the running voters' calls came later.
 
 **Fix.** Voters call on every seed each second, and a founder first listens for six. One that is called joins. If the whole cluster was off
-meanwhile, nothing can tell it so; it then stops its voter as soon as the larger cluster runs on its seeds. Each new etcd has a random
+meanwhile, nothing can tell it so; it then stops its voter as soon as the others call. Each new etcd has a random
 cluster token, so two that were founded at one address never take each other's messages.
 
 **Test.** `bugs/mended/wiped_seed_founds_a_second_cluster.py`.

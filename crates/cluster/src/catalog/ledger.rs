@@ -36,11 +36,16 @@ pub(crate) fn checksum(key: &str, value: &[u8]) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
+/// A record as it is stored.
+pub(crate) fn with_checksum(key: &str, value: &[u8]) -> Bytes {
+    [value, &CHECKSUM_MAGIC[..], &checksum(key, value).to_le_bytes()].concat().into()
+}
+
 /// The transaction as it is sent.
 pub(super) fn with_checksums(mut transaction: Transaction) -> Transaction {
     for (key, value) in transaction.changes.iter_mut().filter(|(key, _)| !is_binding(key)) {
         if let Some(value) = value {
-            *value = [value, &CHECKSUM_MAGIC[..], &checksum(key, value).to_le_bytes()].concat().into();
+            *value = with_checksum(key, value);
         }
     }
     transaction

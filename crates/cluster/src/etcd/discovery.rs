@@ -99,6 +99,7 @@ impl Voter {
         let known = self.known.lock();
         let cluster = self.cluster.get().copied().or(known.membership.cluster);
         Report {
+            node: Some(self.peering.address.clone()),
             state: known.state,
             membership: Membership { cluster, ..known.membership.clone() },
             secured: known.memory.secured,

@@ -48,6 +48,8 @@ pub(super) struct Leader {
 struct Trouble {
     since: Instant,
     answered: Instant,
+    /// When it was first heard to be about to return, if it still is.
+    returning: Option<Instant>,
     /// The last that it has reported, and when that changed.
     progress: (u64, Instant),
 }
@@ -62,14 +64,19 @@ struct Sighting {
 
 impl Trouble {
     fn new(now: Instant) -> Trouble {
-        Trouble { since: now, answered: now, progress: (0, now) }
+        Trouble { since: now, answered: now, returning: None, progress: (0, now) }
     }
 
     fn note(&mut self, report: &Report, now: Instant) {
         self.answered = now;
+        self.returning = self.returning.or(Some(now)).filter(|_| report.is_returning);
         if report.disk.progress != self.progress.0 {
             self.progress = (report.disk.progress, now);
         }
+    }
+
+    fn is_about_to_return(&self, now: Instant) -> bool {
+        self.returning.is_some_and(|since| now - since < STALLED_FOR_MAX)
     }
 
     fn is_hopeless_learner(&self, now: Instant) -> bool {
@@ -98,6 +105,7 @@ impl Leader {
         let member = |id| membership.members.iter().find(|member| member.id == id).expect("a seat is a member");
         let step = next_step(&seats, wanted, spare.is_some());
         self.is_changing = !matches!(step, Step::Rest | Step::Wait) || seats.iter().any(|seat| seat.is_learner);
+        let own = voter.known.lock().leader;
         match step {
             Step::Rest => {
                 // So that former voters can be told that they are behind, even if nothing is written.
@@ -109,7 +117,7 @@ impl Leader {
             Step::Wait => return Ok(true),
             Step::Add => add(voter, &spare.expect("there is a spare")).await?,
             Step::Promote(id) => promote(voter, member(id)).await?,
-            Step::Remove(id) if member(id).address == voter.peering.address => {
+            Step::Remove(id) if Some(id) == own => {
                 let heirs = seats.iter().filter(|seat| seat.id != id && !seat.is_learner);
                 let heir = heirs.max_by_key(|seat| (seat.condition, !seat.should_go)).expect("a successor votes").id;
                 voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.move_leader(heir).await).await?;
@@ -153,8 +161,11 @@ impl Leader {
         let is_absent = has_left || now - trouble.since > ABSENT_FOR_MAX;
         let condition = match seen.report.as_ref().map(|report| (report.state, report)) {
             Some((VoterState::Stopped(id, _), report)) if id == member.id && !report.disk.is_copy => {
-                let returns = report.is_returning && !member.learner && now - trouble.since < STALLED_FOR_MAX;
-                if returns { Condition::Troubled } else { Condition::Stopped }
+                if !member.learner && trouble.is_about_to_return(now) {
+                    Condition::Troubled
+                } else {
+                    Condition::Stopped
+                }
             }
             Some((VoterState::Idle | VoterState::Stopped(..), _)) => Condition::Wiped,
             _ if member.learner && trouble.is_hopeless_learner(now) => Condition::Absent,
@@ -232,9 +243,7 @@ impl Voter {
 }
 
 fn can_join(report: &Report, membership: &Membership) -> bool {
-    !matches!(report.state, VoterState::Running { .. })
-        && !report.disk.lacks_room_to_join
-        && !membership.lacks(report.secured)
+    !matches!(report.state, VoterState::Running { .. }) && !report.disk.cannot_join && !membership.lacks(report.secured)
 }
 
 async fn sight(voter: &Voter, member: &EtcdMember, patience: Duration) -> Sighting {
@@ -299,6 +308,14 @@ async fn promote(voter: &Voter, member: &EtcdMember) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_voter_gets_time_to_return_however_long_it_was_away() {
+        let left = Instant::now();
+        let (mut trouble, back) = (Trouble::new(left), left + Duration::from_secs(3600));
+        trouble.note(&Report { is_returning: true, ..Report::default() }, back);
+        assert!(trouble.is_about_to_return(back) && !trouble.is_about_to_return(back + STALLED_FOR_MAX));
+    }
 
     #[test]
     fn a_learner_is_given_up_only_when_it_stores_nothing_more() {

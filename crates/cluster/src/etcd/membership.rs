@@ -52,11 +52,6 @@ impl Membership {
         self.voters().count() / 2 + 1
     }
 
-    /// A vote is tied to its address, since a log may have been copied to another node.
-    pub(super) fn seats(&self, id: MemberId, address: &str) -> bool {
-        self.members.iter().any(|member| member.id == id && member.address == address)
-    }
-
     /// Greater for a later membership of one history.
     pub(super) fn recency(&self) -> (u64, u64) {
         (self.history.epoch, self.as_of)
@@ -99,6 +94,8 @@ pub(crate) enum Question {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// The address that the node goes by, which need not be spelt as the one that led to it.
+    pub(super) node: Option<String>,
     pub(super) state: VoterState,
     pub(super) membership: Membership,
     /// The latest mark that the node is a witness of.
@@ -115,8 +112,9 @@ pub(crate) struct Report {
 /// What a look at a voter's folder tells.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DiskReport {
-    pub lacks_room_to_resume: bool,
-    pub lacks_room_to_join: bool,
+    /// For want of room, or because no etcd can run there.
+    pub cannot_resume: bool,
+    pub cannot_join: bool,
     /// The log is not the folder that the voter last ran in, so it may be a backup.
     pub is_copy: bool,
     /// Changes whenever etcd stores something.

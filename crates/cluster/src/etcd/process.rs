@@ -3,12 +3,15 @@
 use std::fs::{self, DirBuilder, File};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use nix::sys::signal::Signal;
 use store::Space;
 use tokio_util::sync::CancellationToken;
 
@@ -54,7 +57,9 @@ pub(super) enum Start<'a> {
 pub(super) struct Process {
     keep_running: mpsc::Sender<()>,
     exited: CancellationToken,
-    pub started: Instant,
+    started: Instant,
+    /// Set if etcd has ended by itself, rather than been killed or never run.
+    has_quit: Arc<AtomicBool>,
 }
 
 impl Process {
@@ -73,6 +78,8 @@ impl Process {
         let (keep_running, dropped) = mpsc::channel();
         let exited = CancellationToken::new();
         let on_exit = exited.clone().drop_guard();
+        let has_quit = Arc::new(AtomicBool::new(false));
+        let on_quit = has_quit.clone();
         // The signal for a parent's death is sent when the *thread* ends, so the child gets one of its own.
         std::thread::Builder::new().name("voter".into()).spawn(move || {
             let _on_exit = on_exit;
@@ -82,21 +89,36 @@ impl Process {
                         return child.kill().and_then(|()| child.wait().map(drop));
                     }
                 }
+                on_quit.store(child.wait()?.signal() != Some(Signal::SIGKILL as i32), Ordering::SeqCst);
                 Ok(())
             });
             supervised.unwrap_or_else(|error| tracing::error!(%error, "{PROGRAM} could not be run"));
         })?;
-        Ok(Process { keep_running, exited, started: Instant::now() })
+        Ok(Process { keep_running, exited, started: Instant::now(), has_quit })
     }
 
     pub fn has_exited(&self) -> bool {
         self.exited.is_cancelled()
     }
 
+    /// How long etcd ran, if it has ended by itself.
+    pub fn quit_after(&self) -> Option<Duration> {
+        self.has_quit.load(Ordering::SeqCst).then(|| self.started.elapsed())
+    }
+
     pub async fn stop(self) {
         drop(self.keep_running);
         self.exited.cancelled().await;
     }
+}
+
+fn program() -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    if cfg!(target_arch = "aarch64") {
+        command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
+    }
+    command
 }
 
 fn command(folder: &Path, address: &Address, connections: &Connections, start: &Start) -> Result<Command> {
@@ -109,7 +131,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
         Start::Resume | Start::Refound => (vec![entry(address)], "existing"),
     };
-    let mut command = Command::new(PROGRAM);
+    let mut command = program();
     command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
         format!("--name={address}"),
         format!("--max-txn-ops={}", crate::catalog::OPERATIONS_MAX),
@@ -133,16 +155,12 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         // The authority is proof enough, and a packet's source need not be the address that a node goes by.
         command.arg("--experimental-peer-skip-client-san-verification=true");
     }
-    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-    if cfg!(target_arch = "aarch64") {
-        command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
-    }
     let log = File::create(log_file(folder))?;
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     #[cfg(target_os = "linux")]
     // SAFETY: prctl is safe to call between fork and exec, and nothing here allocates.
     unsafe {
-        command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?));
+        command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?));
     }
     Ok(command)
 }
@@ -199,6 +217,16 @@ pub(super) fn birth(folder: &Path) -> Option<u64> {
     Some(created.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64)
 }
 
+/// What would keep any etcd from running here, whatever its log. None may be running.
+pub(super) fn hindrance(address: &Address) -> Option<String> {
+    let ports = [address.catalog(), address.raft()].map(|port| port.socket());
+    let taken = ports.iter().find_map(|port| Some(format!("{port}: {}", std::net::TcpListener::bind(port).err()?)));
+    taken.or_else(|| match program().arg("--version").output() {
+        Ok(output) => (!output.status.success()).then(|| format!("{PROGRAM} ends with {}", output.status)),
+        Err(error) => Some(format!("{PROGRAM}: {error}")),
+    })
+}
+
 /// Whether a want of room may be why etcd has exited. The ballast may have been given up since.
 pub(super) fn is_short_of_room(folder: &Path) -> bool {
     Space::of(folder).is_ok_and(|space| space.usable_bytes() == 0)
@@ -214,9 +242,9 @@ pub(super) fn look(folder: &Path, born: Option<u64>) -> DiskReport {
     let files = ["member/wal", "member/snap"].map(|part| fs::read_dir(data_folder(folder).join(part)));
     let changed = files.into_iter().flatten().flatten().filter_map(|file| file.ok()?.metadata().ok()?.modified().ok());
     DiskReport {
-        lacks_room_to_resume: free_bytes + next_bytes < log::FILE_BYTES + SPARE_BYTES,
+        cannot_resume: free_bytes + next_bytes < log::FILE_BYTES + SPARE_BYTES,
         // A log that is set aside gives back only what it has not used.
-        lacks_room_to_join: free_bytes + next_bytes + log_bytes / 2 < 2 * log::FILE_BYTES + SPARE_BYTES,
+        cannot_join: free_bytes + next_bytes + log_bytes / 2 < 2 * log::FILE_BYTES + SPARE_BYTES,
         is_copy: born.zip(birth(folder)).is_some_and(|(born, birth)| born != birth),
         progress: changed.max().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map_or(0, |at| at.as_nanos() as u64),
     }

@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,12 +21,13 @@ use super::catalog::ROOT;
 use super::clients::Clients;
 use super::history::Mark;
 use super::log::{LogEnd, MemberId};
-use super::membership::{Membership, Report, VoterState};
+use super::membership::{Membership, VoterState};
 use super::process::Start;
-use super::voter::Voter;
+use super::voter::{REPORT_WITHIN, Voter};
 use super::witness::OwnLog;
 use super::{log, process, resume};
 use crate::catalog::embedded::{self, Embedded};
+use crate::catalog::ledger::with_checksum;
 use crate::catalog::{Catalog, FORGETS_AFTER, Read, Transaction, record};
 use crate::context::RETRY_AFTER;
 use crate::disk::blocking;
@@ -127,24 +129,24 @@ impl Voter {
     }
 
     async fn recover(&self) -> Result<Recovered> {
-        let (mut membership, mut reports) = self.survey().await;
-        if let Some((address, _)) = reports.iter().find(|(_, report)| report.has_leader()) {
-            return self.with_etcd_of(address, STEP_WITHIN, raise_epoch).await.map(|()| Recovered::Accepted);
-        }
-        let leaderless_since = self.known.lock().leaderless_since.unwrap_or_else(Instant::now);
-        let secured = loop {
+        let mut leaderless_since = self.known.lock().leaderless_since.unwrap_or_else(Instant::now);
+        let (membership, reports, secured) = loop {
+            let (membership, reports) = self.survey().await;
+            if let Some((address, _)) = reports.iter().find(|(_, report)| report.has_leader()) {
+                // A voter goes on believing in a lost leader for a moment.
+                if let Ok(recovered) = self.with_etcd_of(address, REPORT_WITHIN, accept_if_behind).await {
+                    return Ok(recovered);
+                }
+                leaderless_since = Instant::now();
+            }
             let secured = self.known.lock().latest_mark();
             // Nodes doubt what they know only after the catalog has been away for so long (`catalog::proposal`). Voters that
             // can resume by themselves get the time that they need.
             let resumes = resume::who_resumes(&membership, &reports, Duration::MAX, secured).is_ok();
             if leaderless_since.elapsed() > FORGETS_AFTER * if resumes { 3 } else { 1 } {
-                break secured;
+                break (membership, reports, secured);
             }
             sleep(SURVEY_EVERY).await;
-            (membership, reports) = self.survey().await;
-            if reports.values().any(Report::has_leader) {
-                return Ok(Recovered::ByItself);
-            }
         };
         let logs = reports.into_keys().map(async |address| {
             let log = timeout(STEP_WITHIN, self.connections.invoke(&address, LOG_METHOD, ())).await.ok()?.ok()?;
@@ -165,8 +167,7 @@ impl Voter {
         let folder = process::log_folder(&self.folder);
         let (id, end) = blocking(move || Ok(log::read_end(&folder))).await.ok()??;
         let known = self.known.lock();
-        let is_usable = !known.has_failed && !known.is_learning;
-        is_usable.then_some(Survivor { id, end, own: known.memory.log, is_copy: known.disk.is_copy })
+        (!known.has_failed).then_some(Survivor { id, end, own: known.memory.log, is_copy: known.disk.is_copy })
     }
 
     /// Returns once this node's voter leads a catalog of which it is the only member.
@@ -210,11 +211,23 @@ fn epoch_after(known: u64) -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs()).max(known + 1)
 }
 
+fn epoch_value(known: u64) -> Bytes {
+    with_checksum(record::EPOCH, &encode(&epoch_after(known)))
+}
+
+/// A node that finds the catalog behind what it has seen notes that in it (`catalog::trust`).
+async fn accept_if_behind(mut etcd: etcd_client::Client) -> Result<Recovered, etcd_client::Error> {
+    if etcd.get(format!("{ROOT}{}", record::SEEN), None).await?.kvs().is_empty() {
+        return Ok(Recovered::ByItself);
+    }
+    raise_epoch(etcd).await.map(|()| Recovered::Accepted)
+}
+
 async fn raise_epoch(mut etcd: etcd_client::Client) -> Result<(), etcd_client::Error> {
     let key = format!("{ROOT}{}", record::EPOCH);
     let stored = etcd.get(key.clone(), None).await?;
     let known = stored.kvs().first().and_then(|stored| decode(stored.value()).ok()).unwrap_or(0);
-    etcd.put(key, encode(&epoch_after(known)).to_vec(), None).await.map(drop)
+    etcd.put(key, epoch_value(known).to_vec(), None).await.map(drop)
 }
 
 /// Has the nodes accept an operator's own etcd as it is, though it was restored to before what they have seen.
@@ -235,8 +248,8 @@ pub async fn recover_lone_node(data: &Path) -> Result<()> {
     check_format(data)?;
     let catalog = Embedded::open(data)?;
     let stored = catalog.transact(&Transaction::default().read(Read::Key, record::EPOCH)).await?;
-    let epoch = epoch_after(stored.get(record::EPOCH)?.unwrap_or(0));
-    let raised = catalog.transact(&Transaction::default().put(record::EPOCH, &epoch)).await;
+    let epoch = epoch_value(stored.get(record::EPOCH)?.unwrap_or(0));
+    let raised = catalog.transact(&Transaction::default().set(record::EPOCH, Some(epoch))).await;
     catalog.close();
     raised.map(drop)
 }

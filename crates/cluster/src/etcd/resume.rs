@@ -32,7 +32,7 @@ const FAR_BEHIND_ENTRIES: u64 = 100;
 /// Why no voter resumes.
 #[derive(Debug, PartialEq)]
 pub(super) enum Obstacle {
-    NoQuorum { able: usize, short_of_room: usize, quorum: usize },
+    NoQuorum { able: usize, hindered: usize, quorum: usize },
     WaitingForSilent,
     BehindWitness,
     MayBeOld,
@@ -42,11 +42,14 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("the catalog does not start: ")?;
         match self {
-            Obstacle::NoQuorum { able, short_of_room: 0, quorum } => {
+            Obstacle::NoQuorum { able, hindered: 0, quorum } => {
                 write!(f, "it needs {quorum} voters with their logs, and has {able}")
             }
-            Obstacle::NoQuorum { short_of_room, .. } => {
-                return write!(f, "{short_of_room} of its voters have full disks. Free 128 MiB on each");
+            Obstacle::NoQuorum { hindered, .. } => {
+                return write!(
+                    f,
+                    "{hindered} of its voters have full disks, or cannot run etcd. Free 128 MiB on each, or see their logs"
+                );
             }
             Obstacle::WaitingForSilent => f.write_str("some voters are silent"),
             Obstacle::BehindWitness => f.write_str("a node has seen changes acknowledged that these voters' logs lack"),
@@ -64,13 +67,13 @@ pub(super) fn who_resumes(
     waited: Duration,
     secured: Option<Mark>,
 ) -> Result<Vec<String>, Obstacle> {
-    let (mut running, mut stopped, mut short_of_room) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut running, mut stopped, mut hindered) = (Vec::new(), Vec::new(), Vec::new());
     let (mut silent, mut wiped) = (0, 0);
     for member in membership.voters() {
         match reports.get(&member.address).map(|report| (report.state, report)) {
             Some((VoterState::Running { id, .. }, report)) if id == Some(member.id) => running.push(report.reach),
-            Some((VoterState::Stopped(id, end), report)) if id == member.id => match report.disk.lacks_room_to_resume {
-                true => short_of_room.push(end),
+            Some((VoterState::Stopped(id, end), report)) if id == member.id => match report.disk.cannot_resume {
+                true => hindered.push(end),
                 false => stopped.push((Reverse(end), &member.address, report.disk.is_copy)),
             },
             Some(_) => wiped += 1,
@@ -79,13 +82,13 @@ pub(super) fn who_resumes(
     }
     let (able, quorum) = (running.len() + stopped.len(), membership.quorum());
     if able < quorum {
-        return Err(Obstacle::NoQuorum { able, short_of_room: short_of_room.len(), quorum });
+        return Err(Obstacle::NoQuorum { able, hindered: hindered.len(), quorum });
     }
     stopped.sort_unstable();
     let best = stopped.first().map_or(LogEnd::default(), |(Reverse(end), ..)| *end);
     let is_reached = |end: LogEnd| end <= best || running.iter().any(|reach| reach.is_none_or(|it| end.index <= it));
     // A voter that cannot start is as good as silent, if it has what the others have not.
-    silent += short_of_room.into_iter().filter(|end| !is_reached(*end)).count();
+    silent += hindered.into_iter().filter(|end| !is_reached(*end)).count();
     if silent > 0 && waited < FORGETS_AFTER {
         return Err(Obstacle::WaitingForSilent);
     }
@@ -193,7 +196,7 @@ mod tests {
     fn a_voter_without_room_passes_its_place_on() {
         for (first_index, now) in [(9, Ok(vec![2, 3, 4])), (10, Err(Obstacle::WaitingForSilent))] {
             let mut reports = stopped(&[first_index, 9, 9, 9, 9]);
-            (0..2).for_each(|id| of(&mut reports, id).disk.lacks_room_to_resume = true);
+            (0..2).for_each(|id| of(&mut reports, id).disk.cannot_resume = true);
             assert_eq!(at_once(&reports), now);
             assert_eq!(at_last(&reports, 9), Ok(vec![2, 3, 4]));
         }

@@ -161,7 +161,11 @@ impl Voter {
         if is_outdated(&self.known.lock()) {
             return Ok(());
         }
-        let has_seat = |id| membership.seats(id, &self.peering.address);
+        // A vote is tied to the address that leads to its node, since a log may have been copied to another.
+        let own = &self.peering.address;
+        let leads_here =
+            |address: &String| address == own || reports.get(address).is_some_and(|it| it.node.as_ref() == Some(own));
+        let has_seat = |id| membership.members.iter().any(|member| member.id == id && leads_here(&member.address));
         // Until then, there may be voters that this node has never heard of.
         let has_listened = self.opened.elapsed() > CALLED_WITHIN;
         match state {
@@ -185,9 +189,7 @@ impl Voter {
                 known.state = state;
             }
             VoterState::Stopped(id, _) if is_led => self.return_beside_leader(&mut process, membership, id).await?,
-            VoterState::Stopped(id, _)
-                if has_listened && resuming.is_ok_and(|it| it.contains(&self.peering.address)) =>
-            {
+            VoterState::Stopped(id, _) if has_listened && resuming.is_ok_and(|it| it.iter().any(leads_here)) => {
                 tracing::info!("the catalog has no quorum, so this node's voter resumes from its disk");
                 self.start(&mut process, Start::Resume, Some(id))?;
             }
@@ -216,6 +218,10 @@ impl Voter {
         if process.as_ref().is_some_and(Process::has_exited) {
             self.note_exit(&mut process).await?;
         }
+        let is_due = |known: &Known| known.is_hindered.unwrap_or(known.state != VoterState::Idle);
+        if process.is_none() && is_due(&self.known.lock()) {
+            self.look_for_hindrance().await?;
+        }
         let mut is_behind = false;
         if process.is_some() && !self.known.lock().log_is_ruled_out() {
             is_behind = self.note_status().await?;
@@ -237,9 +243,9 @@ impl Voter {
             }
             self.unsaved.notify_one();
             self.halt(&mut process).await?;
-        } else if is_displaced == Some(true) && process.is_some() {
+        } else if is_displaced.is_some() && process.is_some() {
             // It was founded on an empty disk while the cluster that has its seeds was away.
-            self.complain("a larger cluster runs on this node's seeds, so its voter stops; use an empty folder");
+            self.complain("a larger cluster has this node's seeds, so its voter stops; use an empty folder");
             let state = self.halt(&mut process).await?;
             self.known.lock().state = state;
         }
@@ -248,17 +254,27 @@ impl Voter {
 
     async fn note_exit(&self, process: &mut Option<Process>) -> Result<()> {
         tracing::warn!(log = %process::log_file(&self.folder).display(), "this node's voter has exited");
-        let was_starting = process.as_ref().is_some_and(|process| process.started.elapsed() < STARTED_WITHIN);
+        let quit_after = process.as_ref().and_then(Process::quit_after);
         let state = self.halt(process).await?;
-        // A full disk stops etcd too, but says nothing against its log.
+        // A full disk or a port that is taken stops etcd too, but says nothing against its log.
         let folder = self.folder.clone();
-        let has_room = !blocking(move || Ok(process::is_short_of_room(&folder))).await?;
-        self.look_at_disk().await?;
+        let is_excused =
+            self.look_for_hindrance().await? || blocking(move || Ok(process::is_short_of_room(&folder))).await?;
+        let quit_after = quit_after.filter(|_| !is_excused);
         let mut known = self.known.lock();
-        known.has_failed = was_starting && has_room;
-        known.failed_starts = if has_room { known.failed_starts + 1 } else { 0 };
+        known.has_failed = quit_after.is_some_and(|ran_for| ran_for < STARTED_WITHIN);
+        known.failed_starts = if quit_after.is_some() { known.failed_starts + 1 } else { 0 };
         known.state = if known.failed_starts < FAILED_STARTS_MAX { state } else { VoterState::Idle };
         Ok(())
+    }
+
+    /// To be called while no etcd runs. Tells whether none could.
+    async fn look_for_hindrance(&self) -> Result<bool> {
+        let address = self.address.clone();
+        let hindrance = blocking(move || Ok(process::hindrance(&address))).await?;
+        self.known.lock().is_hindered = Some(hindrance.is_some());
+        hindrance.iter().for_each(|hindrance| self.complain(format!("this node's voter cannot start: {hindrance}")));
+        self.look_at_disk().await.map(|_| hindrance.is_some())
     }
 
     /// Tells whether the running etcd's history lacks a mark.
@@ -295,10 +311,10 @@ impl Voter {
     pub(super) async fn adopt_own_membership(&self) -> Result<Membership> {
         let membership = self.read_membership().await?;
         let adopt = |known: &mut Known| {
-            known.is_learning = false;
+            known.memory.log.is_learning = false;
             known.memory.log.epoch = membership.history.epoch;
             known.memory.log.followed = membership.history.latest().or(known.memory.log.followed);
-            let has_seat = matches!(known.state, VoterState::Running { id: Some(own), .. } if known.membership.seats(own, &self.peering.address));
+            let has_seat = matches!(known.state, VoterState::Running { id: Some(own), .. } if known.membership.members.iter().any(|member| member.id == own));
             if membership.recency() < known.membership.recency() && !has_seat {
                 // The others have gone on without it.
                 known.state = match known.state {
@@ -339,8 +355,8 @@ impl Voter {
         if !self.hear(&leader, membership.clone(), None, true).await {
             return Err(Error::Invalid("that catalog is of another cluster, or lacks what this node has seen".into()));
         }
-        if self.look_at_disk().await?.lacks_room_to_join {
-            return Err(Error::DiskFull("the disk is full".into()));
+        if self.look_at_disk().await?.cannot_join {
+            return Err(Error::Invalid("its disk is full, or it cannot run etcd".into()));
         }
         tracing::info!("this node joins the catalog as a learner");
         self.discard(&mut process).await?;

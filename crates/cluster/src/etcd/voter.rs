@@ -78,8 +78,8 @@ pub(super) struct Known {
     pub(super) leader: Option<MemberId>,
     /// Since when no voter that answers has had a leader.
     pub(super) leaderless_since: Option<Instant>,
-    /// Whether the log is a learner's, which has only what its leader has.
-    pub(super) is_learning: bool,
+    /// Whether something other than its folder keeps etcd from running. Unknown until it has been looked for.
+    pub(super) is_hindered: Option<bool>,
     /// Whether etcd has exited on this log as soon as it had started.
     pub(super) has_failed: bool,
     pub(super) failed_starts: u32,
@@ -99,7 +99,8 @@ impl Voter {
         let known = Known {
             state: stopped(&folder, memory.log),
             membership: Membership::read(&folder),
-            disk: process::look(&folder, memory.log.born),
+            // Nothing is promised before the first round has looked.
+            disk: DiskReport { cannot_join: true, ..process::look(&folder, memory.log.born) },
             memory,
             ..Known::default()
         };
@@ -125,7 +126,9 @@ impl Voter {
 
     pub fn catalog_urls(&self) -> Vec<String> {
         let known = self.known.lock();
-        let addresses = known.membership.voters().filter_map(|member| member.address.parse::<Address>().ok());
+        // A stranger's etcd may be listening where a voter's did.
+        let voters = known.membership.voters().filter(|member| !known.has_met_stranger_at(&member.address));
+        let addresses = voters.filter_map(|member| member.address.parse::<Address>().ok());
         addresses.map(|address| self.connections.url(address.catalog())).collect()
     }
 
@@ -137,7 +140,8 @@ impl Voter {
 
     /// Whether the catalog counts on a voter at this node's address, be it running or not.
     pub fn has_a_seat(&self) -> bool {
-        self.known.lock().membership.voters().any(|member| member.address == self.peering.address)
+        self.voting().votes_here
+            || self.known.lock().membership.voters().any(|member| member.address == self.peering.address)
     }
 
     pub fn follow(&self, map: &Arc<Map>) {
@@ -229,7 +233,8 @@ impl Voter {
         *process = Some(Process::start(&self.folder, &self.address, &self.connections, start)?);
         let mut known = self.known.lock();
         known.reach = if let VoterState::Stopped(_, end) = known.state { end.index } else { 0 };
-        known.is_learning = is_learning;
+        known.memory.log.is_learning |= is_learning;
+        self.unsaved.notify_one();
         known.state = VoterState::Running { id, has_leader: false };
         Ok(())
     }
@@ -251,7 +256,7 @@ impl Voter {
             let known = self.known.lock();
             match state {
                 _ if known.memory.log.is_refuted => Some("refuted"),
-                _ if known.is_learning => None,
+                _ if known.memory.log.is_learning => None,
                 VoterState::Stopped(_, end) if known.memory.log.is_within(end, &known.membership.history) => None,
                 _ => Some("unproven"),
             }
@@ -273,8 +278,12 @@ impl Voter {
 
     pub(super) async fn look_at_disk(&self) -> Result<DiskReport> {
         let (folder, born) = (self.folder.clone(), self.known.lock().memory.log.born);
-        let disk = blocking(move || Ok(process::look(&folder, born))).await?;
-        self.known.lock().disk = disk;
+        let mut disk = blocking(move || Ok(process::look(&folder, born))).await?;
+        let known = &mut *self.known.lock();
+        disk.cannot_resume |= known.is_hindered == Some(true);
+        // A log is not given up for a learner that might not start.
+        disk.cannot_join |= known.is_hindered.unwrap_or(known.state != VoterState::Idle);
+        known.disk = disk;
         Ok(disk)
     }
 

@@ -39,6 +39,9 @@ pub(super) struct OwnLog {
     pub followed: Option<Reign>,
     /// The `process::birth` of its folder then.
     pub born: Option<u64>,
+    /// It has never been seen to vote, and so has only what its leader has.
+    #[serde(default)]
+    pub is_learning: bool,
     /// It is of a history that has been given up, and never votes again.
     pub is_refuted: bool,
 }
@@ -82,8 +85,12 @@ impl Known {
 
     /// Whether this node's stopped voter could start again beside the leader of this history.
     pub(super) fn could_return(&self, history: &History) -> bool {
-        let is_sound = !self.has_failed && !self.disk.is_copy && !self.disk.lacks_room_to_resume;
+        let is_sound = !self.has_failed && !self.disk.is_copy && !self.disk.cannot_resume;
         is_sound && matches!(self.state, VoterState::Stopped(_, end) if self.memory.log.is_within(end, history))
+    }
+
+    pub(super) fn has_met_stranger_at(&self, address: &str) -> bool {
+        self.strangers.get(address).is_some_and(|stranger| stranger.met.elapsed() < CALLED_WITHIN)
     }
 
     /// Whether the nodes of other clusters at this one's addresses are more than so many, and whether their catalog runs.

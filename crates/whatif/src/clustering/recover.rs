@@ -55,20 +55,21 @@ async fn recover_voters(node: &Remote) -> Result<()> {
         return report_files(node).await;
     }
     match node.recover().await? {
-        Recovered::ByItself => println!("The catalog has started by itself, so nothing was changed."),
+        Recovered::ByItself => println!("The catalog's voters have a leader, so nothing was changed."),
         Recovered::Accepted => println!("{ACCEPTED}"),
         Recovered::Refounded { from, lost_voters, changes } => {
             println!("The catalog goes on from the log of {from}.");
             if !lost_voters.is_empty() {
                 println!(
-                    "These voters were given up: {}. Start their nodes again, or retire them.",
+                    "These voters were given up: {}. Start or retire those of their nodes that are down.",
                     lost_voters.join(", ")
                 );
             }
             println!(
                 "{}",
                 match changes {
-                    Changes::AllKept => "It has every change that was acknowledged.",
+                    Changes::AllKept =>
+                        "It has every change that was acknowledged, unless those voters are only cut off and have gone on.",
                     Changes::NoneKnownLost =>
                         "No node knows of a change that it lacks, but the lost voters may have had later ones.",
                     Changes::SomeLost =>

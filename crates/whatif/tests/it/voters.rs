@@ -1,12 +1,19 @@
 //! The catalog's voters, as nodes restart, retire and come back on the wrong disks.
 
 use std::fs;
+use std::net::{SocketAddr, TcpListener};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use crate::WHATIF;
 use crate::cluster::{await_health, capture, factors, start};
+
+fn await_some<T>(mut look: impl FnMut() -> Option<T>) -> Result<T> {
+    let looks = (0..3000).map(|_| look().ok_or_else(|| std::thread::sleep(Duration::from_millis(50))));
+    looks.flatten().next().context("it never happens")
+}
 
 #[test]
 fn a_voter_that_restarts_keeps_its_seat() -> Result<()> {
@@ -15,6 +22,29 @@ fn a_voter_that_restarts_keeps_its_seat() -> Result<()> {
     service.restart(4)?;
     await_health(&service, 4)?;
     assert!(service.log().contains("voter returns to the catalog"), "{}", service.log_tail());
+    Ok(())
+}
+
+#[test]
+fn a_voter_that_cannot_start_for_a_while_keeps_its_seat_and_its_log() -> Result<()> {
+    let mut service = start(WHATIF, 3)?;
+    let peer =
+        service.connect(0)?.execute("SELECT max(address) FROM whatif.nodes")?.scalar().context("no node")?.to_owned();
+    let mut raft: SocketAddr = peer.parse()?;
+    raft.set_port(raft.port() + 2);
+    await_health(&service, 0)?;
+    service.kill(2)?;
+    let taken = await_some(|| TcpListener::bind(raft).ok())?;
+    service.restart(2)?;
+    await_some(|| service.log().contains("voter cannot start").then_some(()))?;
+    service.connect(2)?;
+    drop(taken);
+    await_health(&service, 2)?;
+    assert!(
+        service.log().contains("voter returns") && !service.log().contains("as a learner"),
+        "{}",
+        service.log_tail()
+    );
     Ok(())
 }
 
