@@ -16,5 +16,9 @@ it, and once it has made as many changes as were lost, the others cannot tell.
 `a_node_that_saw_less_does_not_build_on_an_old_catalog_until_its_epoch_is_raised`, and
 `alone::a_catalog_that_is_damaged_old_or_gone_is_refused_and_no_file_is_deleted`.
 
-**Cost.** Each node syncs a small file after changes, in the background and before it collects. A restored catalog needs
+A second reader found two holes, now closed. A catalog that only 0.2 had changed stood at no changes, so the loss of its
+whole state passed; making the digest anew now counts as one. And a lone node that was killed just after an
+acknowledgement had not saved its count; the writer now does so first, unless the nodes run the voters.
+
+**Cost.** Alone or with `--etcd`, two more syncs for each commit. Each node syncs a small file after changes, in the background and before it collects. A restored catalog needs
 `whatif cluster recover`.

@@ -116,7 +116,8 @@ impl Audit {
             return None;
         }
         let (added, left) = self.entries.split_at(self.entries.len().min(ENTRIES_ADDED_MAX));
-        let changes = self.ledger.changes + added.len() as u64;
+        // What version 0.2 did counts as one change, so that a catalog from before it is behind.
+        let changes = self.ledger.changes + added.len() as u64 + u64::from(!self.is_current());
         let ledger = Ledger { changes, digest: self.digest ^ sum(left), unrecorded: self.unrecorded };
         let tidying = Transaction::default().expect(record::LEDGER, self.ledger_stamp).put(record::LEDGER, &ledger);
         Some(added.iter().fold(tidying, |tidying, (key, _)| tidying.set(key, None)))

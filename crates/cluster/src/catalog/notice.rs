@@ -15,9 +15,11 @@
 //! So a dead node delays the first write after its death, and no read.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,6 +33,8 @@ use crate::etcd::history::Mark;
 
 /// Keeps a transaction under etcd's limit of 128 operations.
 const HEARTBEATS_READ_MAX: usize = 100;
+/// A stalled disk must not hold up an acknowledgement.
+const SAVE_WITHIN: Duration = Duration::from_secs(1);
 
 /// Tells a node of a change before its next heartbeat would.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,7 +99,13 @@ impl CatalogClient {
             progress: self.highest_seen(),
             secured: self.backend.secured(),
         };
-        self.make_known(notice, outcome.stamp(record::MAP)).await;
+        // A catalog without voters of ours has no other witness, should all nodes stop now and an old one be put back.
+        let saved = async {
+            if self.backend.voting().is_none() {
+                let _ = timeout(SAVE_WITHIN, self.save_seen()).await;
+            }
+        };
+        join(self.make_known(notice, outcome.stamp(record::MAP)), saved).await;
     }
 
     /// `map_stamp` is that of the map at the notice's revision, or of a later one.

@@ -184,11 +184,35 @@ async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
     world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
     sleep(Duration::from_secs(10)).await;
     assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
-    assert_eq!(node.catalog.highest_seen().changes, 100);
+    assert_eq!(node.catalog.highest_seen().changes, 100 + 1);
     assert!(world.catalog.lock().starting_with(record::LEDGER_ENTRIES).unwrap().is_empty());
 
     world.catalog.lock().run(&Transaction::default().set(&key, None)).unwrap();
     assert!(node.catalog.fresh_binding(&key).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_only_version_0_2_has_changed_cannot_lose_its_state_unnoticed() {
+    let world = five_nodes(0).await;
+    let key = format!("{}key", record::VALUES);
+    let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
+    let change = Transaction { changes, ..Transaction::default() };
+    world.catalog.lock().run(&change).unwrap();
+    sleep(Duration::from_secs(10)).await;
+    world.catalog.lock().retain(|key, _| !key.starts_with(record::STATE));
+    world.catalog.lock().remove(record::STATE_STAMP);
+    assert!(world.serving(0).unwrap().catalog.fresh_binding(&key).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writers_folder_knows_of_a_change_before_it_is_acknowledged() {
+    let world = five_nodes(0).await;
+    let node = world.serving(0).unwrap();
+    for changes in 1..10 {
+        node.committer.update_value("key", &|_| Ok(Some(encode(&changes)))).await.unwrap();
+        let seen = node.context.settings.folder.recall::<record::Seen>("seen").await.unwrap().found();
+        assert_eq!(seen.unwrap().progress.changes, changes);
+    }
 }
 
 /// In a wild run transactions come twice and late.
