@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use session::{BlockStatus, Role};
 use tokio_util::sync::CancellationToken;
 
+use crate::server::Place;
 use crate::users::Identity;
 
 /// The session has been ended from outside.
@@ -38,6 +39,7 @@ pub struct Backend {
     /// As of its latest statement.
     pub identity: Mutex<Identity>,
     status: Mutex<Status>,
+    place: Mutex<Place>,
 }
 
 /// What `pg_stat_activity` shows of a session.
@@ -65,7 +67,7 @@ pub struct Query {
 
 impl Backends {
     /// Lists a session until it is [removed](Backends::remove).
-    pub fn register(&self, identity: Identity, client: SocketAddr, canceller: Canceller) -> Arc<Backend> {
+    pub fn register(&self, identity: Identity, client: SocketAddr, canceller: Canceller, place: Place) -> Arc<Backend> {
         let mut backends = self.0.lock();
         let mut pids = std::iter::repeat_with(|| rand::random_range(1..=i32::MAX));
         let pid = pids.find(|pid| !backends.contains_key(pid)).expect("the draws never end");
@@ -87,6 +89,7 @@ impl Backends {
             terminated: CancellationToken::new(),
             identity: Mutex::new(identity),
             status: Mutex::new(status),
+            place: Mutex::new(place),
         });
         backends.insert(pid, backend.clone());
         backend
@@ -160,6 +163,8 @@ impl Backend {
         let identity = self.identity.lock().clone();
         match (identity.renewed(cluster).await?, statement) {
             (None, _) => self.terminate(),
+            // A demoted user must not keep the places of administrators.
+            (Some(now), _) if !self.place.lock().fit(now.user.role) => self.terminate(),
             (Some(now), Some(statement)) if is_demotion(&identity, &now) => statement.stop(demoted()),
             _ => {}
         }

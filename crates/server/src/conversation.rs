@@ -18,7 +18,6 @@ use crate::backend::{self, Backend};
 use crate::limits::PARSED_BYTES_SMALL;
 use crate::pg_catalog::{self, Calls, Contents, Mention};
 use crate::quota::Reservation;
-use crate::server::Place;
 use crate::users::{self, Identity};
 use crate::{Log, Server, activity};
 
@@ -53,7 +52,6 @@ pub struct Conversation {
     client: SocketAddr,
     next_label: Option<Label>,
     has_changed_a_user: bool,
-    _place: Place,
 }
 
 /// Statements, and the room that their syntax trees take.
@@ -75,18 +73,9 @@ impl Conversation {
         let mut session = server.engine.session(identity.user.clone());
         session.set_rights(identity.user.role, identity.quotas.clone());
         session.set_authority(authority(server, identity.clone()));
-        let backend = server.backends.register(identity, client, session.canceller());
+        let backend = server.backends.register(identity, client, session.canceller(), place);
         let server = server.clone();
-        Ok(Conversation {
-            session,
-            backend,
-            hang_up_test,
-            server,
-            client,
-            next_label: None,
-            has_changed_a_user: false,
-            _place: place,
-        })
+        Ok(Conversation { session, backend, hang_up_test, server, client, next_label: None, has_changed_a_user: false })
     }
 
     /// Waits for room if the text is long.

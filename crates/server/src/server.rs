@@ -53,7 +53,19 @@ pub struct Server {
 /// One of the places for clients, which is given back when this is dropped.
 pub(crate) struct Place {
     _among_all: OwnedSemaphorePermit,
-    _among_analysts: Option<OwnedSemaphorePermit>,
+    among_analysts: Option<OwnedSemaphorePermit>,
+    analysts_places: Arc<Semaphore>,
+}
+
+impl Place {
+    /// Makes it a place for a client with this role. False if analysts have all that they may.
+    pub fn fit(&mut self, role: Role) -> bool {
+        let own = self.among_analysts.take();
+        if role == Role::Analyst {
+            self.among_analysts = own.or_else(|| self.analysts_places.clone().try_acquire_owned().ok());
+        }
+        role != Role::Analyst || self.among_analysts.is_some()
+    }
 }
 
 /// A socket that has just been accepted.
@@ -131,15 +143,14 @@ impl Server {
 
     /// Analysts cannot take all the places, so that an administrator can get in to end their sessions.
     pub(crate) fn admit_client(&self, role: Role) -> Result<Place> {
-        let take = |places: &Arc<Semaphore>, refusal: &str| {
-            places.clone().try_acquire_owned().map_err(|_| {
-                Error::new(Code::new(b"53300"), format!("this node {refusal} {} connections", self.connections_max))
-                    .with_hint("Any node takes any statement: connect to another, or raise --connections.")
-            })
+        let refusal = |reason: &str| {
+            Error::new(Code::new(b"53300"), format!("this node {reason} {} connections", self.connections_max))
+                .with_hint("Any node takes any statement: connect to another, or raise --connections.")
         };
-        let among_analysts = (role == Role::Analyst)
-            .then(|| take(&self.analysts_connections, "keeps for administrators the last of its"));
-        Ok(Place { _among_analysts: among_analysts.transpose()?, _among_all: take(&self.connections, "already has")? })
+        let among_all = self.connections.clone().try_acquire_owned().map_err(|_| refusal("already has"))?;
+        let mut place =
+            Place { _among_all: among_all, among_analysts: None, analysts_places: self.analysts_connections.clone() };
+        if place.fit(role) { Ok(place) } else { Err(refusal("keeps for administrators the last of its")) }
     }
 }
 

@@ -129,13 +129,14 @@ impl Shape<'_> {
         let old = &self.old.table;
         let position = self.table.position(column)?;
         let old_position = old.position(column)?;
-        if self.retyped.contains(&old_position) {
+        let before = &self.table.columns[position];
+        let original = &old.columns[old_position];
+        if (before.ty, before.max_chars) != (original.ty, original.max_chars) {
             return Err(Error::new(
                 Code::UNSUPPORTED,
                 format!("cannot alter type of column \"{}\" twice", column.text),
             ));
         }
-        let before = &self.table.columns[position];
         let mut new = TableColumn { not_null: before.not_null, ..to.clone() };
         new.inherit_default(before)?;
         self.values[position] = using.unwrap_or(&Written::column(column)).assigned_to(&new, old)?;

@@ -136,7 +136,9 @@ impl Session {
 
     /// What a query that is to run later must see: what it would see now. Absent for any other statement.
     pub async fn moment(&mut self, statement: &Statement) -> Result<Option<Moment>> {
-        self.admit(&statement.command)?;
+        if !matches!(statement.command, Command::Transaction(_)) {
+            self.check_not_failed()?;
+        }
         let wanted = statement.relations();
         if Writes::of(&statement.command) != Writes::Nothing || wanted.iter().all(|name| name.starts_with("whatif.")) {
             return Ok(None);

@@ -29,7 +29,7 @@ const COPIES_MAX: u64 = 500;
 /// Those of DataFusion's functions that compute what PostgreSQL's do, in memory that `bounds` can foresee.
 const FUNCTIONS: &str = "abs age array array_agg array_contains array_has array_length array_lower array_position \
     array_to_string array_upper ascii bool_and bool_or btrim cardinality ceil char_length character_length chr coalesce concat \
-    concat_ws count current_date current_timestamp date_part date_trunc dense_rank floor greatest least left length lower ltrim \
+    concat_ws count current_date current_timestamp date_part date_trunc dense_rank floor greatest initcap least left length lower ltrim \
     max md5 min now nullif octet_length parse_ident quote_ident rank regexp_like regexp_replace replace right round row_number \
     rtrim split_part starts_with string_agg string_to_array strpos substr substring sum translate upper";
 

@@ -35,6 +35,7 @@ const PARAMETER_BYTES: usize = 16;
 /// Kept as text, since a connection may have thousands and a syntax tree is large.
 pub struct Prepared {
     text: String,
+    is_empty: bool,
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
@@ -67,7 +68,10 @@ enum State {
     /// With what it must see, if that may not be what the session sees when it runs.
     Bound(Option<Moment>),
     Suspended(Box<(Suspended<Cursor>, Entry)>),
+    /// Its rows have all been sent.
     Done,
+    /// It had no rows to send, and is not run a second time.
+    Spent,
 }
 
 impl Prepared {
@@ -130,6 +134,7 @@ impl Connection {
             self.conversation.session.memory().keep(name.len() + parse.query.len() + count * PARAMETER_BYTES)?;
         let prepared = Arc::new(Prepared {
             text: parse.query,
+            is_empty: parsed.statements.is_empty(),
             oids: parse.type_oids,
             declared,
             description: OnceLock::new(),
@@ -279,12 +284,19 @@ impl Connection {
                 self.conversation.session.look_from(moment);
                 let opened = self.open(&mut portal).await;
                 self.conversation.session.look_from(None);
-                opened?
+                let running = opened?;
+                if running.is_none() && !portal.prepared.is_empty {
+                    portal.state = State::Spent;
+                }
+                running
             }
             State::Suspended(suspended) => {
                 self.conversation.session.check_not_failed()?;
                 let (cursor, mut entry) = *suspended;
                 Some(Running { cursor: cursor.resume().inspect_err(|error| entry.end(Err(error)))?, entry })
+            }
+            State::Spent => {
+                return Err(Error::new(Code::new(b"55000"), format!("portal \"{name}\" cannot be run")).into());
             }
             State::Done => {
                 self.socket.send(CommandComplete::new("SELECT 0".to_owned()));

@@ -153,6 +153,7 @@ async fn the_parts_of_one_alteration_go_in_postgresqls_order() {
         INSERT INTO t (id) VALUES (3)
         ALTER TABLE t ADD more int DEFAULT 7, ALTER id TYPE bigint USING more
         ALTER TABLE t ALTER id TYPE bigint, ALTER id TYPE text
+        ALTER TABLE t ALTER id TYPE int USING id + 1, ALTER id TYPE bigint USING id * 10
         ALTER TABLE t ADD IF NOT EXISTS note text PRIMARY KEY
         SELECT * FROM t ORDER BY 1
         ALTER TABLE t ADD price int DEFAULT 9, DROP price, ALTER note TYPE text USING price::text

@@ -195,6 +195,17 @@ fn analysts_cannot_take_all_connections() {
 }
 
 #[test]
+fn a_demoted_user_gives_the_administrators_places_back() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE USER eve PASSWORD 'x' ADMINISTRATOR").unwrap();
+    service.restart_with_flags(0, &["--connections", "8"]).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    let _held: Vec<_> = (0..8).filter_map(|_| sign_in(&service, "eve", Some("x")).ok()).collect();
+    administrator.execute("ALTER USER eve ANALYST").unwrap();
+    eventually("there is a place", || sign_in(&service, "whatif", None).is_ok());
+}
+
+#[test]
 fn the_audit_line_names_what_the_names_stood_for() {
     let service = prepared_service();
     let mut connection = service.connect(0).unwrap();
