@@ -8,7 +8,8 @@ Class: security
 **Cause.** The error's message was stored whole.
 
 **Fix.** A message about data is cut off before the first value that it could quote. The client still gets all of it.
-Reasons that version 0.2 stored stay until later failures push them out.
+`PURGE` cuts every stored reason likewise, for those of version 0.2; their old bytes leave the catalog's file only when
+its pages are used again.
 
 **Test.** `neither_a_bound_nor_a_failure_keeps_a_value_that_was_erased` in `session/tests/it/versions.rs`.
 

@@ -254,6 +254,11 @@ impl Cluster {
         self.timed(self.node.committer.write_statuses()).await
     }
 
+    /// Keeps only a part of the reason of each write that has failed.
+    pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<()> {
+        self.timed(self.node.committer.shorten_failures(shorten)).await
+    }
+
     /// A blocking `std::io::Write` for a segment to be staged.
     pub fn writer(&self) -> Result<SegmentWriter> {
         Ok(self.machine.store.writer()?)

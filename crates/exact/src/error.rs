@@ -80,8 +80,12 @@ impl Error {
     /// Its message, as it may be stored. One about data is cut off before any value that it quotes, which may be erased later.
     pub fn without_values(&self) -> &str {
         let may_quote = self.code.is_about_data() || [Code::UNSUPPORTED, Code::INTERNAL].contains(&self.code);
-        let end = self.message.find(|c: char| may_quote && (c.is_ascii_digit() || "\"':(".contains(c)));
-        self.message[..end.unwrap_or(self.message.len())].trim_end()
+        if may_quote { Error::before_any_value(&self.message) } else { &self.message }
+    }
+
+    /// The start of a message, up to where it may begin to quote a value.
+    pub fn before_any_value(message: &str) -> &str {
+        message.split(|c: char| c.is_ascii_digit() || "\"':(".contains(c)).next().unwrap_or_default().trim_end()
     }
 }
 

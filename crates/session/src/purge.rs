@@ -12,7 +12,7 @@ use exact::{Code, Error, Expr, Function, Result, Value};
 use language::Name;
 use load::Loader;
 use statement::{Call, Scope};
-use tables::{Entry, Kind, Transaction};
+use tables::{Entry, Kind, Transaction, from_cluster};
 
 use crate::outcome::Outcome;
 
@@ -28,6 +28,10 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
     load::commit(call, loader).await?;
     call.interrupt.reword_stops(|reason| not_refreshed("each capture", reason));
     call.interrupt.return_from_commit();
+
+    // Version 0.2 stored the whole message of a failure.
+    let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
+    shortened.map_err(|error| not_refreshed("each capture", from_cluster(error)))?;
 
     let now = || Transaction::new(call.dataflow.cluster.clone(), &call.user.name, Arc::default());
     let mut first_failure = None;

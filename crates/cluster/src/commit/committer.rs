@@ -114,6 +114,20 @@ impl Committer {
         Err(unknown(contended(key)))
     }
 
+    /// See [`crate::Cluster::shorten_failures`].
+    pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<()> {
+        let view = self.catalog.refresh().await?;
+        for (key, write) in &view.state.writes {
+            if let WriteState::Failed(reason) = &write.record.state
+                && shorten(reason) != reason
+            {
+                let record = WriteRecord { state: WriteState::Failed(shorten(reason).into()), ..write.record.clone() };
+                self.catalog.transact(&Transaction::default().expect(key, write.stamp).put(key, &record)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Oldest first. A write counts as running until every node knows its result.
     pub async fn write_statuses(&self) -> Result<Vec<WriteStatus>> {
         let view = self.catalog.refresh().await?;

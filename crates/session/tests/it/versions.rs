@@ -186,7 +186,10 @@ async fn neither_a_bound_nor_a_failure_keeps_a_value_that_was_erased() {
     client.run(&format!("INSERT INTO t VALUES (5, '1'), ({PHONE}, 'Jane Roe'), (6, '2')")).await;
     assert_eq!(client.code("CREATE CAPTURE c AS SELECT sum(name::bigint) FROM t").await, "22P02");
     assert_eq!(client.run("SELECT reason FROM whatif.captures").await, "invalid input syntax for type bigint");
+    // As version 0.2 would have stored it.
+    node.engine.cluster().begin("old", Default::default()).await.unwrap().fail("bad value: Jane Roe").await;
     client.run("UPDATE t SET phone = NULL WHERE name = 'Jane Roe'; PURGE TABLE t").await;
+    assert!(!format!("{:?}", node.engine.cluster().writes().await.unwrap()).contains("Jane"));
     let manifest = node.engine.cluster().lookup("t").await.unwrap().unwrap();
     assert!(!manifest.body().windows(8).any(|bytes| bytes == PHONE.to_be_bytes()));
     assert_eq!(client.run("SELECT count(*) FROM t WHERE phone = 6 OR phone IS NULL").await, "2");
