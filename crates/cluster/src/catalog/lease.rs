@@ -245,6 +245,11 @@ impl CatalogClient {
         }
     }
 
+    /// Has the next reader wait for a heartbeat.
+    pub(super) fn give_up_lease(&self) {
+        self.cache.lock().renewed = None;
+    }
+
     /// Whether this node has waived its lease, and been marked down.
     pub fn has_stepped_aside(&self) -> bool {
         let cache = self.cache.lock();

@@ -11,8 +11,8 @@
 //!   enactment, but then has its proposal again (`proposal`), so proposals count too. A node that finds it behind
 //!   writes that into it, so that those who saw less do not build on it either.
 //!
-//! After an answer that fails, the node asks another voter, and only reads until one passes. Meanwhile its lease runs
-//! out, it deletes nothing, and its statements get the [`Refusal`] as their error.
+//! After an answer that fails, the node asks another voter, and only reads until one passes. Meanwhile its lease is
+//! not renewed, it deletes nothing, and its statements get the [`Refusal`] as their error.
 
 use std::fmt;
 use std::sync::Arc;
@@ -183,6 +183,10 @@ impl CatalogClient {
 
     fn refuse(&self, refusal: Refusal) {
         self.backend.ask_another_voter();
+        // The lease may be from this very catalog, taken before a node that had seen more could mark it.
+        if !matches!(refusal, Refusal::Damaged(_)) {
+            self.give_up_lease();
+        }
         let mut verdict = self.trust.verdict.lock();
         let times = match &*verdict {
             Verdict::Refused { refusal: before, times } if *before == refusal => times.saturating_add(1),

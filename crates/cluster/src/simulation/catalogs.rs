@@ -173,6 +173,16 @@ async fn a_node_that_saw_less_does_not_build_on_an_old_catalog_until_its_epoch_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lease_ends_when_its_catalog_is_found_to_be_behind() {
+    let (world, _) = after_two_appends(0).await;
+    let node = world.serving(0).unwrap();
+    let seen = record::Progress { epoch: 0, changes: node.catalog.highest_seen().changes + 1 };
+    world.catalog.lock().run(&Transaction::default().put(record::SEEN, &seen)).unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert!(node.manifests.lookup(TABLE).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
     let world = five_nodes(0).await;
     let node = world.serving(0).unwrap();
