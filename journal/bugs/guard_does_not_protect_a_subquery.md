@@ -7,7 +7,7 @@ Class: wrong
 
 **Cause.** A join computes its keys for every row, and its right side whether or not a row needs it.
 
-**Fix.** What can fail on the outer row is put inside the guards, the left side of `IN` too. What can fail on the subquery's own rows stands behind a gate, which lets rows through only if some outer row passes the guards. Guards that can fail themselves, or that read parameters, now count.
+**Fix.** What can fail on the outer row is put inside the guards, the left side of `IN` too. What can fail on the subquery's own rows stands behind a gate, which lets rows through only if some outer row passes the guards. Guards that can fail themselves, or that read parameters, now count, and so do the plain conjuncts of an outer join's `ON`. A second reader found that a series' step, `ntile`, `nth_value` and a percentile can fail too, and random queries that a guard may read a query still further out.
 
 **Test.** `dialect/subqueries.sql`.
 

@@ -7,8 +7,8 @@ Class: lost
 
 **Cause.** A scope kept only bare names, and a column's schema was thrown away.
 
-**Fix.** A relation in scope keeps its whole name, and a schema before a column has to match it. Two tables of one name may now share a `FROM`, as in PostgreSQL. A view that is written out gets an alias that carries its whole name, where the statement needs that.
+**Fix.** A relation in scope keeps its whole name, and a schema before a column has to match it. Two tables of one name may now share a `FROM`, as in PostgreSQL. A view that is written out gets an alias that carries its whole name, where the statement needs that, and `relaxed_sql` calls it by that alias.
 
 **Test.** `golden/schema_before_a_column.slt`, and `dialect/relations.sql`.
 
-**Cost.** A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. A capture of 0.2 that writes `schema.view.column` needs a `REFRESH` before an `ALTER`.
+**Cost.** A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL, also in a view or a capture that 0.2 stored, which has to be made again. A capture of 0.2 that writes `schema.view.column` needs a `REFRESH` before an `ALTER`.

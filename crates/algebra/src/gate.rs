@@ -7,7 +7,7 @@
 //! A gate reads the outer rows a second time. So unless `CASE` or the like shows that a subquery is not always meant to
 //! run, a plan first runs without any, and only if it fails on its data is it run again [with gates](Plan::gated).
 
-use exact::{Aggregate, Expr, Function, Result, Type};
+use exact::{Aggregate, Expr, Function, OrderedSet, Result, Type, WindowFunction};
 
 use crate::{Fresh, JoinKind, Plan, prune};
 
@@ -48,8 +48,26 @@ impl Plan {
         let own = right.columns();
         let fails_on_own = |part: &Expr| part.call_can_fail() && part.columns().iter().all(|read| own.contains(read));
         let fails_in_join = on.iter().any(|condition| condition.contains(&fails_on_own));
-        let fails_within = right.contains(&|node| node.exprs().into_iter().any(Expr::can_fail));
+        let fails_within =
+            right.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(Expr::can_fail));
         (fails_in_join || fails_within).then_some(fails_in_join)
+    }
+
+    /// Whether the operator can fail though none of its expressions can: on a step, a count or a fraction from a row.
+    pub fn rejects_some_arguments(&self) -> bool {
+        use OrderedSet::{PercentileCont, PercentileDisc};
+        let is_open = |argument: &Expr| !argument.columns().is_empty();
+        match self {
+            Plan::Series { series, .. } => is_open(&series.step),
+            Plan::Window { window, .. } => window.calls.iter().any(|(_, call)| match call.function {
+                WindowFunction::Ntile => is_open(&call.arguments[0]),
+                WindowFunction::NthValue | WindowFunction::OrderedSet(PercentileCont | PercentileDisc) => {
+                    is_open(&call.arguments[1])
+                }
+                _ => false,
+            }),
+            _ => false,
+        }
     }
 
     /// Whether it is small enough to be copied into each gate.
@@ -67,7 +85,7 @@ impl Plan {
         fails: &dyn Fn(&Expr) -> bool,
         if_unasked: &mut dyn FnMut() -> Result<Plan>,
     ) -> Result<bool> {
-        let fails_here = self.exprs().into_iter().any(fails);
+        let fails_here = self.rejects_some_arguments() || self.exprs().into_iter().any(fails);
         let inputs = self.inputs_mut().into_iter().map(|input| input.put_gates(fails_here, fails, if_unasked));
         let inputs = inputs.collect::<Result<Vec<bool>>>()?;
         let is_gated = match self {

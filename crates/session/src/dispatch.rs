@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use algebra::{Plan, SortKey, Source};
 use capture::{ask, build, explore, scenarios, why_not};
 use dataflow::Input;
-use exact::{Code, Error, Result};
+use exact::{Code, Column, Error, Result, Type, Vector};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use language::{Binder, Command, CopyTo, Field, Statement, Table, WhatIf};
+use language::{Binder, Command, CopyTo, Field, Relations, Statement, Table, WhatIf};
 use load::{Copying, Loader};
-use statement::{Call, Rows, Scope};
+use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
 
 use crate::access::{self, Writes};
@@ -153,7 +154,7 @@ pub(crate) fn run<'a>(
         let (resolved, mut names) = resolver.resolve(statement, depth).await?;
         let repeated = repeated_questions(resolved.statement(), &names);
         describe_inner(resolver, &mut names.scope, repeated, depth).await?;
-        run_resolved(call, loader, &resolved, names, depth).await.map_err(|error| resolved.blame(error))
+        run_resolved(call, loader, resolver, &resolved, names, depth).await.map_err(|error| resolved.blame(error))
     };
     running.boxed()
 }
@@ -161,6 +162,7 @@ pub(crate) fn run<'a>(
 async fn run_resolved(
     call: &Call,
     loader: &Loader,
+    resolver: Resolver<'_>,
     resolved: &Resolved<'_>,
     names: Names,
     depth: usize,
@@ -176,6 +178,9 @@ async fn run_resolved(
     if !call.is_autocommit && scope.views.is_empty() {
         // A block's snapshot dates from its first query, even one that reads nothing.
         call.transaction.open(&BTreeSet::new()).await?;
+    }
+    for (name, question) in inner.iter().map(|(name, question)| (name, question)).chain(&repeated) {
+        scope.results.insert(name.clone(), shape_of(call, resolver, question, depth).boxed().await);
     }
     for (name, inner) in inner {
         let view = run_inner(call, loader, &name, &inner, depth).await?;
@@ -261,17 +266,47 @@ fn deeper(depth: usize) -> Result<usize> {
     Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {INNER_DEPTH_MAX} statements stand in each other's FROM")))
 }
 
-fn no_rows(fields: &[Field]) -> Input {
-    Input::of_values(&fields.iter().map(|field| field.ty).collect::<Vec<_>>(), &[])
+/// Follows the columns of an inner statement's rows, and keeps their order.
+const ROW_NUMBER: Column = Column { id: 0, ty: Type::Int8 };
+
+/// What a statement in `FROM` hands on beside its columns. Any but a `SELECT` without an order has one to keep.
+async fn shape_of(call: &Call, resolver: Resolver<'_>, inner: &Statement, depth: usize) -> ResultShape {
+    let order = vec![SortKey::ascending(ROW_NUMBER)];
+    let of_select = async {
+        let resolver = Resolver { scenario: None, ..resolver };
+        let (resolved, Names { mut scope, inner, .. }) = resolver.resolve(inner, depth + 1).await.ok()?;
+        let Command::Select { select, .. } = &resolved.statement().command else { return None };
+        for (name, inner) in &inner {
+            let shape = Box::pin(shape_of(call, resolver, inner, deeper(depth).ok()?)).await;
+            scope.results.insert(name.clone(), shape);
+        }
+        describe_inner(resolver, &mut scope, inner, depth + 1).await.ok()?;
+        let mut binder = call.binder(&scope);
+        let plan = binder.query(select).ok()?.plan;
+        let is_sorted = match &plan {
+            Plan::Scan { source: Source::Named(name), .. } => !scope.order(name).is_empty(),
+            _ => !plan.order().is_empty(),
+        };
+        let declared = plan.columns().into_iter().map(|column| binder.declared(column)).collect();
+        Some(ResultShape { order: if is_sorted { order.clone() } else { vec![] }, declared })
+    };
+    let shape = of_select.await;
+    shape.unwrap_or(ResultShape { order, declared: vec![] })
 }
 
-/// An inner statement's rows, in memory.
+fn no_rows(fields: &[Field]) -> Input {
+    Input::of_values(&fields.iter().map(|field| field.ty).chain([ROW_NUMBER.ty]).collect::<Vec<_>>(), &[])
+}
+
+/// An inner statement's rows, in memory, each with its [`ROW_NUMBER`].
 async fn hold(call: &Call, name: &str, outcome: Outcome) -> Result<(Table, Input)> {
     let Outcome::Rows(Rows { fields, mut batches, .. }) = outcome else {
         unreachable!("only a statement with rows can stand in FROM")
     };
     let mut held = call.dataflow.node.transit.hold();
-    while let Some(batch) = batches.try_next().await? {
+    while let Some(mut batch) = batches.try_next().await? {
+        let numbers = (held.rows() as i64..).take(batch.rows).collect();
+        batch.columns.push(Vector::narrow(numbers, ROW_NUMBER.ty, None));
         held.push(batch)?;
     }
     let rows = if held.rows() == 0 { no_rows(&fields) } else { Input::Rows(Arc::new(held)) };

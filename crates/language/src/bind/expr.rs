@@ -143,6 +143,7 @@ impl Binder<'_> {
 
     fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
         let value = self.scopes.column(path)?;
+        self.switches.note_relation(&path[..path.len() - 1], &self.scopes);
         self.switches.note_name(path, &value, &self.scopes);
         Ok(value)
     }

@@ -163,6 +163,15 @@ impl Switches {
         }
     }
 
+    /// Notes the alias that has to be written for the relation before a column or a `*`, if that is a view's stand-in.
+    pub(super) fn note_relation(&mut self, path: &[ast::Ident], scopes: &Scopes) {
+        if let (Some(Relaxing { wording, .. }), [first, ..]) = (&mut self.0, path)
+            && let Some(alias) = scopes.relation(path).ok().and_then(|relation| relation.stand_in.as_ref())
+        {
+            wording.notes.stand_ins.push((start(first.span), crate::quote(alias)));
+        }
+    }
+
     /// Notes what a column's name in an `ON` means, in case its conjunct moves to where more names are in sight.
     pub(super) fn note_name(&mut self, path: &[ast::Ident], value: &Expr, scopes: &Scopes) {
         let Some(Relaxing { wording, .. }) = &mut self.0 else { return };

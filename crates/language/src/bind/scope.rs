@@ -33,6 +33,8 @@ pub(super) struct Relation {
     pub name: Name,
     /// The whole name of the table or view, unless an alias hides it. Only then may a schema be written before `name`.
     whole_name: Option<String>,
+    /// The alias that carries a view's whole name. PostgreSQL, which runs relaxed SQL, knows it by no other.
+    pub stand_in: Option<String>,
     columns: Columns,
 }
 
@@ -81,16 +83,19 @@ impl Scope {
         if let Some(Name { text, position }) = &alias
             && let Some(whole_name) = name_behind_alias(text)
         {
-            return Scope::of_named(&Name { text: whole_name.to_owned(), position: *position }, columns);
+            let mut scope = Scope::of_named(&Name { text: whole_name.to_owned(), position: *position }, columns);
+            scope.relations[0].stand_in = Some(text.clone());
+            return scope;
         }
-        let relation = alias.map(|name| Relation { name, whole_name: None, columns: columns.clone() });
+        let relation = alias.map(|name| Relation { name, whole_name: None, stand_in: None, columns: columns.clone() });
         Scope { relations: relation.into_iter().collect(), columns }
     }
 
     /// The columns of a table or a view that goes by its own name.
     pub fn of_named(whole: &Name, columns: Columns) -> Scope {
         let name = Name { text: whole.text.rsplit('.').next().unwrap_or_default().to_owned(), ..*whole };
-        let relation = Relation { name, whole_name: Some(whole.text.clone()), columns: columns.clone() };
+        let relation =
+            Relation { name, whole_name: Some(whole.text.clone()), stand_in: None, columns: columns.clone() };
         Scope { relations: vec![relation], columns }
     }
 
@@ -128,7 +133,7 @@ impl Scope {
         for relation in &self.relations {
             let mut names = relation.columns.iter().filter(|(_, known)| known == value).map(|(name, _)| name);
             if let Some(name) = names.find(|name| find(&relation.columns, name).is_ok()) {
-                return in_sight(&relation.name).then(|| format!("{}.{}", quote(&relation.name.text), quote(name)));
+                return in_sight(&relation.name).then(|| format!("{}.{}", relation.qualifier(), quote(name)));
             }
         }
         // It is a column that `USING` has merged.
@@ -152,6 +157,11 @@ impl Scope {
 }
 
 impl Relation {
+    /// What relaxed SQL writes before its columns.
+    fn qualifier(&self) -> String {
+        quote(self.stand_in.as_ref().unwrap_or(&self.name.text))
+    }
+
     /// Two tables of one name may stand in one `FROM` if their schemas tell them apart.
     fn clashes_with(&self, other: &Relation) -> bool {
         let differ = matches!((&self.whole_name, &other.whole_name), (Some(one), Some(another)) if one != another);
@@ -213,16 +223,21 @@ impl Scopes {
 
     /// The columns of the nearest relation that `relation` or `schema.relation` names.
     pub(super) fn qualified(&self, path: &[ast::Ident]) -> Result<&Columns> {
+        self.relation(path).map(|relation| &relation.columns)
+    }
+
+    /// That relation itself.
+    pub(super) fn relation(&self, path: &[ast::Ident]) -> Result<&Relation> {
         let (written, last) = (Name::of_path(path), &path[path.len() - 1].value);
         let is_meant = |relation: &&Relation| match path {
-            [_] => relation.name.text == *last,
+            [_] => relation.name.text == *last || relation.stand_in.as_ref() == Some(last),
             _ => relation.whole_name.as_ref() == Some(&written.text),
         };
         let mut levels = self.levels.iter().rev().map(|level| &level.scope.relations);
         let nearest = levels.find(|relations| relations.iter().any(|relation| is_meant(&relation)));
         let mut meant = nearest.into_iter().flatten().filter(is_meant);
         let error = match (meant.next(), meant.next()) {
-            (Some(relation), None) => return Ok(&relation.columns),
+            (Some(relation), None) => return Ok(relation),
             (Some(_), Some(_)) => Error::new(Code::new(b"42P09"), format!("table reference \"{last}\" is ambiguous")),
             (None, _) => Error::new(Code::UNKNOWN_RELATION, format!("missing FROM-clause entry for table \"{last}\"")),
         };

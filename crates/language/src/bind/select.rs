@@ -226,6 +226,7 @@ impl Binder<'_> {
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
                 let path: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned().collect();
+                self.switches.note_relation(&path, &self.scopes);
                 (self.scopes.qualified(&path)?.clone(), options)
             }
             _ => return Err(Error::unsupported("this kind of select item")),

@@ -17,8 +17,8 @@ use algebra::Plan;
 use exact::{Column, Expr, Function, Result, Value};
 
 use super::PlanBuilder;
-use super::decorrelate::{Decorrelator, SubqueryKind, depends, find_guards};
-use super::expr::{fails_on_rows, size, substitute};
+use super::decorrelate::{Decorrelator, SubqueryKind, depends, find_guards, guard_from_further_out};
+use super::expr::{boolean_call, fails_on_rows, size, substitute};
 
 /// The most conditions of one subquery for which it is planned both ways. Each doubles it.
 const MAX_SPLITS: usize = 3;
@@ -162,9 +162,11 @@ impl Subqueries {
                         self.attach_one(builder, plan, inner, asked, &guards)?;
                     }
                 }
+                guard_from_further_out(&mut rows, plan, &guards);
                 let switches = self.correlation_switches(plan, &rows);
                 let can_fail = kind.expr_mut().is_some_and(|asked| fails_on_rows(asked))
-                    || rows.contains(&|node| node.exprs().into_iter().any(fails_on_rows));
+                    || rows
+                        .contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(fails_on_rows));
                 let is_traced = builder.is_for_tracing && matches!(kind, SubqueryKind::Scalar(_));
                 let mut decorrelator = match can_fail || is_traced {
                     true => Decorrelator::guarded_by(builder, plan, guards, self.first_switch),
@@ -187,13 +189,17 @@ impl Subqueries {
         padded: &mut Plan,
         on: &mut [Expr],
     ) -> Result<()> {
+        // PostgreSQL tests the conditions without a subquery first.
+        let is_true = |condition: &Expr| boolean_call(Function::Same, vec![condition.clone(), true.into()]);
+        let is_plain = |condition: &&Expr| !self.has_subquery(condition) && !condition.can_fail();
+        let guards: Vec<_> = on.iter().filter(is_plain).map(is_true).collect();
         for condition in on {
             for column in self.stand_ins(condition) {
                 let mut read = BTreeSet::new();
                 self.visit_subqueries(&column.into(), &mut |expr| read.extend(expr.columns()));
                 let reads = |side: &Plan| side.columns().iter().any(|column| read.contains(column));
                 let side = if reads(kept) && !reads(padded) { &mut *kept } else { &mut *padded };
-                self.attach_one(builder, side, column, condition, &[])?;
+                self.attach_one(builder, side, column, condition, &guards)?;
             }
         }
         Ok(())

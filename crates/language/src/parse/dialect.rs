@@ -89,7 +89,7 @@ impl Dialect for Ours {
             }
             [Token::Word(word), next] if word.keyword == Keyword::INTERVAL && !is_name(word, next) => interval(parser),
             [Token::Word(word), next] if is_name(word, next) => Some(parser.parse_identifier().map(Expr::Identifier)),
-            [Token::LParen, Token::LParen] if holds_a_query(parser) => Some(subquery(parser)),
+            [Token::LParen, Token::LParen] if holds_a_query(parser, 0) => Some(subquery(parser)),
             // A sign binds tighter than any operator but a cast.
             [Token::Minus, _] => Some(prefixed(parser, UnaryOperator::Minus, Precedence::AtTz)),
             [Token::Plus, _] => Some(prefixed(parser, UnaryOperator::Plus, Precedence::AtTz)),
@@ -111,7 +111,7 @@ impl Dialect for Ours {
         } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
             Expr::IsNotDistinctFrom
         } else {
-            return list_led_by_subquery(parser, left).transpose();
+            return quantified_over_set_operation(parser, left).or_else(|| list_led_by_subquery(parser, left).transpose());
         };
         // The left side has to be copied, which takes stack in proportion to its depth.
         if !super::is_shallow(left) {
@@ -127,10 +127,10 @@ fn prefixed(parser: &mut Parser, op: UnaryOperator, precedence: Precedence) -> R
     Ok(Expr::UnaryOp { op, expr: Box::new(parser.parse_subexpr(POSTGRES.prec_value(precedence))?) })
 }
 
-/// Whether the next parenthesis holds another and then what only a query goes on with, as in `((SELECT …) LIMIT 1)`.
-fn holds_a_query(parser: &Parser) -> bool {
+/// Whether the parenthesis so far `ahead` holds another and then what only a query goes on with, as in `((SELECT …) LIMIT 1)`.
+fn holds_a_query(parser: &Parser, ahead: usize) -> bool {
     use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, UNION};
-    let token = |place: usize| &parser.token_at(parser.index() + place).token;
+    let token = |place: usize| &parser.token_at(parser.index() + ahead + place).token;
     let mut depth = 0;
     let inner_end = (1..).find(|place| {
         depth += i32::from(*token(*place) == Token::LParen) - i32::from(*token(*place) == Token::RParen);
@@ -200,6 +200,26 @@ fn interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
 fn typed_string(parser: &mut Parser) -> Result<Expr, ParserError> {
     let data_type = parser.parse_data_type()?;
     Ok(Expr::TypedString(ast::TypedString { data_type, value: parser.parse_value()?, uses_odbc_syntax: false }))
+}
+
+/// `> ALL ((SELECT …) UNION …)` and its kin, where the general parser stops after the first query.
+fn quantified_over_set_operation(parser: &mut Parser, left: &Expr) -> Option<Result<Expr, ParserError>> {
+    use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let [sign, Token::Word(word), Token::LParen, Token::LParen] = parser.peek_tokens_ref().map(|next| &next.token) else {
+        return None;
+    };
+    let signs = [(Token::Eq, Eq), (Token::Neq, NotEq), (Token::Lt, Lt), (Token::LtEq, LtEq), (Token::Gt, Gt), (Token::GtEq, GtEq)];
+    let (_, compare_op) = signs.into_iter().find(|(known, _)| known == sign)?;
+    let quantifier = word.keyword;
+    if ![Keyword::ALL, Keyword::ANY, Keyword::SOME].contains(&quantifier) || !holds_a_query(parser, 2) || !super::is_shallow(left) {
+        return None;
+    }
+    (0..2).for_each(|_| parser.advance_token());
+    let left = Box::new(left.clone());
+    Some(subquery(parser).map(Box::new).map(|right| match quantifier {
+        Keyword::ALL => Expr::AllOp { left, compare_op, right },
+        _ => Expr::AnyOp { left, compare_op, right, is_some: quantifier == Keyword::SOME },
+    }))
 }
 
 /// `[NOT] IN ((SELECT …), …)`, which the general parser takes for a subquery and then stumbles over the comma.

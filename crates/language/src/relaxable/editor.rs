@@ -49,6 +49,11 @@ impl VisitorMut for Editor<'_> {
                 && self.replaces_part_of(expr)
             {
                 *item = ast::SelectItem::ExprWithAlias { expr: expr.clone(), alias: ast::Ident::new(quote(name)) };
+            } else if let ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _) =
+                item
+                && let Some(alias) = noted(&self.wording.notes.stand_ins, Some(Name::of_relation(name).position))
+            {
+                *name = vec![ast::Ident::new(alias)].into();
             }
         }
         ControlFlow::Continue(())
@@ -75,6 +80,11 @@ impl VisitorMut for Editor<'_> {
             && let Some(text) = parse::with_exclusion_written(spec)
         {
             *over = ast::WindowType::NamedWindow(text);
+        } else if let Expr::CompoundIdentifier(path) = expr
+            && let Some(alias) = noted(&self.wording.notes.stand_ins, Some(start(path[0].span)))
+        {
+            let alias = ast::Ident::with_span(path[0].span, alias);
+            path.splice(..path.len() - 1, [alias]);
         } else if let Expr::Function(call) = expr
             && let Some(literal) = self.present(call)
         {

@@ -64,6 +64,8 @@ pub struct Wording {
 pub(crate) struct Notes {
     /// What each bare name in an `ON` stands for, with the names of relations.
     pub whole_names: Vec<(u32, String)>,
+    /// The alias to write for each relation before a column, where that is a view which had to keep its schema.
+    pub stand_ins: Vec<(u32, String)>,
     /// The relations of outer queries that a name in an `ON` reads.
     pub outer_relations: Vec<(u32, Name)>,
     /// What each output column without an alias is called.

@@ -70,3 +70,10 @@ SELECT (SELECT sum(1 / z) FROM c), k IN (SELECT 1 / z FROM c) FROM nothing
 SELECT id, (SELECT 1 / z FROM c WHERE k = 2 AND ok IS NULL) FROM a WHERE id + k > 99 UNION ALL SELECT k, z FROM c
 SELECT id, (SELECT sum(1 / (z - 5)) FROM c) FROM b WHERE id = 7
 SELECT id FROM b WHERE id + k = 10 AND id > ALL (SELECT 1 / (z - 5) FROM c)
+SELECT k, CASE WHEN z <> 0 THEN (SELECT count(*) FROM generate_series(1, 4, z)) END, CASE WHEN z > 99 THEN (SELECT count(*) FROM c, generate_series(1, 4, z)) END FROM c
+SELECT k, CASE WHEN z <> 0 THEN (SELECT max(n) FROM (SELECT ntile(z) OVER () AS n FROM a) w) END FROM c
+SELECT k, CASE WHEN k < 2 THEN (SELECT percentile_disc(c.k) WITHIN GROUP (ORDER BY id) FROM a) END FROM c
+SELECT c.k, a.id FROM c LEFT JOIN a ON z <> 0 AND a.id > (SELECT min(id / z) FROM b)
+SELECT c.k, l.n FROM c, LATERAL (SELECT CASE WHEN z <> 0 THEN (SELECT max(30 / z + b.id) FROM b WHERE b.k = a.k) END AS n FROM a) l
+SELECT k, (SELECT count(*) FROM a WHERE z = 0 OR EXISTS (SELECT FROM b WHERE b.id = 30 / z)) FROM c
+SELECT id, id > ALL ((SELECT k FROM b WHERE b.id < 3) UNION (SELECT 2)) AS above, id = ANY ((SELECT k FROM c) ORDER BY 1 LIMIT 1) AS least FROM a

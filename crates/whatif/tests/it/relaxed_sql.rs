@@ -14,7 +14,8 @@ const TABLES: &str = "
     CREATE TABLE areas (region bigint); INSERT INTO areas VALUES (7);
     CREATE TABLE sales (sale integer, product integer, area integer); INSERT INTO sales VALUES (1, 5, 7);
     CREATE TABLE products (product integer);
-    CREATE TABLE depots (sale integer, region integer); INSERT INTO depots VALUES (1, 0)";
+    CREATE TABLE depots (sale integer, region integer); INSERT INTO depots VALUES (1, 0);
+    CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls";
 
 /// Captures each query, and reruns every explanation of the row that its condition asks for.
 fn assert_explanations_hold(questions: &[(&str, &str)]) {
@@ -51,6 +52,14 @@ fn the_present_and_quotes_are_written_out() {
             "id = 7",
         ),
         (r#"SELECT "c""""".id FROM calls "c""""" WHERE kind <> E'\'\'' AND paid"#, "id = 7"),
+    ]);
+}
+
+#[test]
+fn a_view_that_is_named_with_its_schema_is_written_out() {
+    assert_explanations_hold(&[
+        ("SELECT shown.calls.* FROM shown.calls WHERE calls.settled AND shown.calls.id > 0", "id = 7"),
+        ("SELECT shown.calls.id FROM shown.calls JOIN public.calls ON public.calls.id = shown.calls.id + 9", "id = 7"),
     ]);
 }
 

@@ -13,6 +13,8 @@
 //! | both sides | the domain has only rows that pass the guards, and a join tests the guards first |
 //! | only the subquery's rows | a *gate* lets those through only if some outer row passes the guards |
 
+use std::collections::BTreeSet;
+
 use algebra::Plan;
 use exact::{Column, Expr, Function, Result};
 
@@ -36,6 +38,30 @@ pub(super) fn usable(mut guards: Vec<Expr>, outer: &Plan, first_switch: Option<u
         is_kept
     });
     guards
+}
+
+/// Puts what can fail on the row of a query still further out inside the guards that read only that row. No join to
+/// `outer` could test those in time. The subquery must read their columns already, so that it depends on nothing new.
+pub fn guard_from_further_out(rows: &mut Plan, outer: &Plan, guards: &[Expr]) {
+    let mut further_out = BTreeSet::new();
+    rows.walk(&mut |node| further_out.extend(node.exprs().into_iter().flat_map(Expr::columns)));
+    rows.walk(&mut |node| node.defines().iter().for_each(|own| _ = further_out.remove(own)));
+    outer.columns().iter().for_each(|near| _ = further_out.remove(near));
+    for guard in guards.iter().filter(|guard| !guard.can_fail()) {
+        let read = guard.columns();
+        if read.is_empty() || !read.is_subset(&further_out) {
+            continue;
+        }
+        let mut guarded = |part: &Expr| {
+            (part.call_can_fail() && !part.columns().is_disjoint(&read)).then(|| only_if(guard, part.clone()))
+        };
+        rows.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut guarded)));
+    }
+}
+
+fn only_if(guard: &Expr, value: Expr) -> Expr {
+    let ty = value.ty();
+    Expr::Call { function: Function::Case, args: vec![guard.clone(), value, Expr::null(ty)], ty }
 }
 
 /// Finds conditions that are true wherever the expression reads the column, in the order in which it tests them.
@@ -62,12 +88,7 @@ pub fn find_guards(expr: &Expr, column: Column, guards: &mut Vec<Expr>) {
 impl Decorrelator<'_> {
     /// The value, but NULL and not computed for an outer row that fails a guard.
     pub(super) fn only_if_guarded(&self, value: Expr) -> Expr {
-        let ty = value.ty();
-        self.guards.iter().rfold(value, |value, guard| Expr::Call {
-            function: Function::Case,
-            args: vec![guard.clone(), value, Expr::null(ty)],
-            ty,
-        })
+        self.guards.iter().rfold(value, |value, guard| only_if(guard, value))
     }
 
     /// The conditions of a join to the rows with the columns `outer`, made so that they cannot fail on one that the
@@ -97,7 +118,9 @@ impl Decorrelator<'_> {
             expr.contains(&|part| part.call_can_fail() && !part.columns().is_empty() && !reads(part, &outer))
         };
         let is_needed_on_top = computed.iter().any(|expr| fails_alone(expr));
-        if !is_needed_on_top && !rows.contains(&|node| node.exprs().into_iter().any(fails_alone)) {
+        if !is_needed_on_top
+            && !rows.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(fails_alone))
+        {
             return Ok(rows);
         }
         let (summary, is_asked) = self.asked_for(left, Vec::new())?;

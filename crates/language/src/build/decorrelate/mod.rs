@@ -12,7 +12,7 @@ use algebra::{JoinKind, Plan, join_keys};
 use exact::{Aggregate, Column, Expr, Function, Result};
 
 pub use self::answer::SubqueryKind;
-pub use self::guard::find_guards;
+pub use self::guard::{find_guards, guard_from_further_out};
 use super::PlanBuilder;
 use super::expr::{boolean_call, fails_on_rows, split_conjuncts};
 
@@ -29,7 +29,8 @@ pub fn depends(plan: &Plan, outer: &[Column]) -> bool {
 /// that belong to no outer row, and raise errors that PostgreSQL does not.
 fn computes_fallibly(plan: &Plan) -> bool {
     plan.contains(&|node| {
-        matches!(node, Plan::Extend { .. } | Plan::Series { .. }) && node.exprs().into_iter().any(fails_on_rows)
+        let computes = matches!(node, Plan::Extend { .. } | Plan::Series { .. });
+        node.rejects_some_arguments() || (computes && node.exprs().into_iter().any(fails_on_rows))
     })
 }
 
