@@ -9,6 +9,6 @@ Class: wrong
 
 **Fix.** `parse/parenthesis.rs` merges them, before the binder or `WHY NOT` sees them.
 
-**Test.** `dialect/orders.sql`.
+**Test.** `dialect/orders.sql`. The random queries of `nested.rs` found that `WHY NOT` then missed the text of a conjunct with such a subquery, which is mended too.
 
 **Cost.** A clause that comes twice is now `42601`, as in PostgreSQL.

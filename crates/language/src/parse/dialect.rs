@@ -111,7 +111,8 @@ impl Dialect for Ours {
         } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
             Expr::IsNotDistinctFrom
         } else {
-            return quantified_over_set_operation(parser, left).or_else(|| list_led_by_subquery(parser, left).transpose());
+            return quantified_over_set_operation(parser, left)
+                .or_else(|| list_led_by_subquery(parser, left).transpose());
         };
         // The left side has to be copied, which takes stack in proportion to its depth.
         if !super::is_shallow(left) {
@@ -205,13 +206,24 @@ fn typed_string(parser: &mut Parser) -> Result<Expr, ParserError> {
 /// `> ALL ((SELECT …) UNION …)` and its kin, where the general parser stops after the first query.
 fn quantified_over_set_operation(parser: &mut Parser, left: &Expr) -> Option<Result<Expr, ParserError>> {
     use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    let [sign, Token::Word(word), Token::LParen, Token::LParen] = parser.peek_tokens_ref().map(|next| &next.token) else {
+    let [sign, Token::Word(word), Token::LParen, Token::LParen] = parser.peek_tokens_ref().map(|next| &next.token)
+    else {
         return None;
     };
-    let signs = [(Token::Eq, Eq), (Token::Neq, NotEq), (Token::Lt, Lt), (Token::LtEq, LtEq), (Token::Gt, Gt), (Token::GtEq, GtEq)];
+    let signs = [
+        (Token::Eq, Eq),
+        (Token::Neq, NotEq),
+        (Token::Lt, Lt),
+        (Token::LtEq, LtEq),
+        (Token::Gt, Gt),
+        (Token::GtEq, GtEq),
+    ];
     let (_, compare_op) = signs.into_iter().find(|(known, _)| known == sign)?;
     let quantifier = word.keyword;
-    if ![Keyword::ALL, Keyword::ANY, Keyword::SOME].contains(&quantifier) || !holds_a_query(parser, 2) || !super::is_shallow(left) {
+    if ![Keyword::ALL, Keyword::ANY, Keyword::SOME].contains(&quantifier)
+        || !holds_a_query(parser, 2)
+        || !super::is_shallow(left)
+    {
         return None;
     }
     (0..2).for_each(|_| parser.advance_token());

@@ -8,6 +8,7 @@ use sqlparser::ast;
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::tokenizer::Token;
 
+use super::parenthesis::merge_clauses;
 use super::{Reader, with_reader};
 use crate::bind::naming::position;
 use crate::syntax::start;
@@ -37,7 +38,10 @@ impl Reader<'_> {
         (0..latest).rev().find_map(|first| {
             self.seek(first);
             let from = self.position();
-            let same = self.parser.parse_subexpr(until).is_ok_and(|found| found == *conjunct);
+            let same = self
+                .parser
+                .parse_subexpr(until)
+                .is_ok_and(|mut found| merge_clauses(&mut found).is_ok() && found == *conjunct);
             (same && self.parser.index() >= latest).then(|| self.text_since(from).to_owned())
         })
     }

@@ -6,7 +6,7 @@ use oracle::Oracle;
 
 use crate::WHATIF;
 
-const TABLES: &str = "
+pub const TABLES: &str = "
 CREATE TABLE a (id integer, k integer, x numeric(6,2), s text, d date);
 CREATE TABLE b (id bigint, k integer, y numeric, t varchar(5));
 CREATE TABLE c (k smallint, z integer, ok boolean);
@@ -16,8 +16,8 @@ INSERT INTO a VALUES (1, 1, 1.50, 'one', '2024-01-31'), (2, 1, 2.25, 'two', '202
 INSERT INTO b VALUES (1, 1, 1.5, 'x'), (2, 1, 1.50, 'y'), (3, 2, 7, NULL), (7, 3, NULL, 'x'), (8, NULL, 0, 'z'),
   (2, 1, 3, 'y');
 INSERT INTO c VALUES (1, 10, true), (1, 10, false), (2, 0, NULL), (4, NULL, true), (NULL, 3, false)";
-const ALLOW: &str = "ALLOW (UPDATE a SET k, x; DELETE FROM b; INSERT INTO c; WHY NOT)";
-const SCENARIO: &str = "UPDATE a SET k = 2, x = x * 3 WHERE id IN (2, 4); DELETE FROM b WHERE id = 7; \
+pub const ALLOW: &str = "ALLOW (UPDATE a SET k, x; DELETE FROM b; INSERT INTO c; WHY NOT)";
+pub const SCENARIO: &str = "UPDATE a SET k = 2, x = x * 3 WHERE id IN (2, 4); DELETE FROM b WHERE id = 7; \
     INSERT INTO c VALUES (2, 5, true), (5, 10, NULL)";
 
 fn agree(ours: &Outcome, theirs: &Outcome, query: &str) -> bool {

@@ -18,6 +18,7 @@ mod hostile;
 mod http;
 mod load;
 mod load_files;
+mod nested;
 mod operations;
 mod panics;
 mod protocol;
