@@ -237,27 +237,39 @@ async fn many_nodes_are_struck_off_together() {
     await_copies(&world).await;
 }
 
+/// The machine goes, or only its files do, which the map does not show and repair will be slow to mend.
+const LOSSES: [fn(&World, usize); 2] = [World::wipe, |world, node| {
+    world.harm(node, |machine| (machine.disk, machine.writes_take) = (Default::default(), MINUTE));
+}];
+
 #[tokio::test(start_paused = true)]
 async fn what_a_commit_pins_has_its_copies() {
-    let world = loaded(7).await;
-    let (rack, other) = rack(&world);
-    world.wipe(rack[0]);
-    let pin = async |names: Names| Ok(Decision::of("pin", Change::Alias(names.get("table").await?.unwrap())));
-    other.committer.begin("pin", Bytes::new()).await.unwrap().commit(Vec::new(), pin).await.unwrap();
-    assert!(fewest_copies(&world).await >= Some(COPIES));
+    for lose in LOSSES {
+        let world = loaded(7).await;
+        let (rack, other) = rack(&world);
+        let table = other.manifests.lookup("table").await.unwrap().unwrap();
+        lose(&world, rack[0]);
+        let pin = async |_| Ok(Decision::of("pin", Change::Alias(table.clone())));
+        other.committer.begin("pin", Bytes::new()).await.unwrap().commit(Vec::new(), pin).await.unwrap();
+        assert!(table.segments().iter().all(|segment| world.copies_of(segment) >= COPIES));
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_is_lost_during_a_commit_is_made_again_before_it_is_acknowledged() {
-    let world = loaded(7).await;
-    let (rack, other) = rack(&world);
-    let (write, staged) = stage(&other, "table").await;
-    let decide = async |_| {
-        world.wipe(rack[0]);
-        Ok(Decision::of("table", listing(None, &staged)))
-    };
-    write.commit(staged.clone(), decide).await.unwrap();
-    assert!(fewest_copies(&world).await >= Some(COPIES));
+    for lose in LOSSES {
+        let world = loaded(7).await;
+        let (rack, _) = rack(&world);
+        // A writer that is no holder would have a copy to spare.
+        let writer = node(&world, rack[1]);
+        let (write, staged) = stage(&writer, "table").await;
+        let decide = async |_| {
+            lose(&world, rack[0]);
+            Ok(Decision::of("table", listing(None, &staged)))
+        };
+        write.commit(staged.clone(), decide).await.unwrap();
+        assert!(staged.iter().all(|staged| world.copies_of(&staged.segment) >= COPIES));
+    }
 }
 
 #[tokio::test(start_paused = true)]
