@@ -123,14 +123,13 @@ impl Node {
         };
         claim(self.catalog.view().map.cluster)?;
         self.context.spawn(self.catalog.clone().keep_saving_seen());
-        let Some(me) = me else {
+        if me.is_none() {
             tracing::warn!("this node was retired while it was away; it stops once others have all that it has");
             self.context.spawn(self.repair.clone().keep_copies());
             self.retired().await;
             return Err(retirement::retired());
-        };
-        let context = self.context.clone();
-        self.context.spawn(async move { retirement::remember_member(&context, me).await });
+        }
+        self.context.spawn(retirement::keep_remembering_member(self.context.clone()));
         self.context.spawn(self.watchdog.clone().keep_watching());
         self.context.spawn(self.catalog.clone().tend_proposals());
         self.context.spawn(self.peers.clone().keep_connections_warm());
@@ -144,9 +143,7 @@ impl Node {
     async fn await_place(&self) -> Option<NodeId> {
         loop {
             let view = self.catalog.view();
-            let member = view.me.or(self.context.standing.lock().member);
-            self.context.standing.lock().member = member;
-            if view.is_up() || member.is_some_and(|member| view.map.has_struck_off(member)) {
+            if view.is_up() || self.catalog.is_struck_off(&view) {
                 return view.me;
             }
             sleep(RETRY_AFTER / 10).await;

@@ -16,7 +16,7 @@ use cluster::{LatencyClass, Place, Shard, WriteId};
 use exact::{Code, Result, Type};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tables::{Format, Relation, from_cluster, shards_of};
+use tables::{Format, Relation, shards_of};
 use term_executor::{Batch, Encoder, Layout, Terms};
 
 use crate::exchange::{Attempt, Exchange, Outgoing};
@@ -55,7 +55,11 @@ impl Dataflow {
     /// Runs the step for every shard. Gives its rows sharded by the column at `key`, and how many nodes made them.
     pub(crate) async fn shuffle(&self, step: Step, key: usize) -> Result<(Input, usize)> {
         let _permit = self.node.shuffles.permit().await?;
-        let scratch = Arc::new(self.cluster.begin_scratch().map_err(from_cluster)?);
+        // Only a node that has been struck off cannot begin one, and that is about to stop.
+        let has_left = |error: cluster::Error| {
+            exact::Error::new(Code::new(b"57P01"), error.to_string()).with_hint("Connect to another node.")
+        };
+        let scratch = Arc::new(self.cluster.begin_scratch().map_err(has_left)?);
         let types = step.types();
 
         let mut roll = Roll::new(scratch.id());

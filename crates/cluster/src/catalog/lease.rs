@@ -75,7 +75,6 @@ struct Cache {
     /// Whether a notice has overtaken another, so that the catalog never had the names as `bindings` does.
     has_gap: bool,
     controller: Option<ControllerSeen>,
-    has_joined: bool,
     /// What the next heartbeat will say.
     fitness: Fitness,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
@@ -250,6 +249,11 @@ impl CatalogClient {
         self.cache.lock().renewed = None;
     }
 
+    /// Whether this node has been retired. One whose admission the catalog has forgotten is off the map too, but joins again.
+    pub fn is_struck_off(&self, view: &View) -> bool {
+        view.me.is_none() && self.context.standing.lock().member.is_some_and(|member| view.map.has_struck_off(member))
+    }
+
     /// Whether this node has waived its lease, and been marked down.
     pub fn has_stepped_aside(&self) -> bool {
         let cache = self.cache.lock();
@@ -403,7 +407,7 @@ impl CatalogClient {
         let fitness = self.cache.lock().fitness;
         let heartbeat = Heartbeat {
             label: self.context.settings.label.clone(),
-            joining: !self.cache.lock().has_joined,
+            joining: old.me.is_none() && !self.is_struck_off(&old),
             votes: self.votes_here(),
             fitness,
             busy_for: (self.context.settings.busy_for)(),
@@ -476,7 +480,9 @@ impl CatalogClient {
             cache.watched_from = view.revision;
         }
         cache.renewed = Some(began);
-        cache.has_joined |= view.me.is_some();
+        if view.me.is_some() {
+            self.context.standing.lock().member = view.me;
+        }
         cache.view = view;
         cache.apply_notices();
         Ok(())

@@ -107,7 +107,7 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub label: String,
-    /// Whether it asks to be let in, which a process that has been a member never does again.
+    /// Whether it asks to be let in, which a node that has been struck off never does again.
     pub joining: bool,
     pub votes: bool,
     pub fitness: Fitness,

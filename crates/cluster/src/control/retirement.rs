@@ -11,6 +11,7 @@
 //! again, so that it finds out at its next start and does not join as a new node.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
+use crate::disk::folder::Recalled;
 use crate::placement::{COPIES, polling_interval};
 use crate::{Error, NodeId, Result};
 
@@ -72,13 +74,18 @@ pub(crate) async fn recall_member(context: &Context) -> Result<()> {
     Ok(())
 }
 
-/// Tries until the folder has it. A node with a full disk must serve meanwhile, for a drop to make room.
-pub(crate) async fn remember_member(context: &Context, me: NodeId) {
+/// Keeps this node's number in its folder. A node with a full disk must serve without that, for a drop to make room.
+pub(crate) async fn keep_remembering_member(context: Arc<Context>) {
     let folder = &context.settings.folder;
-    while !folder.recall(MEMBER_FILE).await.is_ok_and(|member| member.found() == Some(me)) {
-        if folder.remember(MEMBER_FILE, &me).await.is_err() {
-            sleep(RETRY_AFTER * 10).await;
+    let mut remembered: Option<NodeId> = folder.recall(MEMBER_FILE).await.ok().and_then(Recalled::found);
+    loop {
+        let member = context.standing.lock().member;
+        if let Some(member) = member.filter(|member| remembered != Some(*member))
+            && folder.remember(MEMBER_FILE, &member).await.is_ok()
+        {
+            remembered = Some(member);
         }
+        sleep(RETRY_AFTER * 10).await;
     }
 }
 

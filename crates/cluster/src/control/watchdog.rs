@@ -92,8 +92,8 @@ impl Watchdog {
         let view = self.catalog.view();
         match view.me.map(|me| &view.map.members[&me]) {
             Some(me) if me.retiring && me.is_ailing => self.catalog.set_fitness(Fitness::Leaving),
-            Some(_) => {}
-            None => self.repair.drained.cancel(),
+            None if self.catalog.is_struck_off(&view) => self.repair.drained.cancel(),
+            _ => {}
         }
     }
 }

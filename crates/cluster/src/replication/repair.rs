@@ -181,7 +181,7 @@ impl Repair {
         };
         let surplus: Vec<_> = here.iter().copied().filter(is_surplus).collect();
         let is_shed = view.me.is_none() || self.surplus.shed(&view, &surplus).await?;
-        let is_leaving = view.me.is_none_or(|me| view.map.members[&me].retiring);
+        let is_leaving = view.me.is_some_and(|me| view.map.members[&me].retiring) || self.catalog.is_struck_off(&view);
         if is_leaving && self.hand_over(&view, &live).await? {
             self.drained.cancel();
         }
@@ -195,15 +195,11 @@ impl Repair {
             return Ok(false);
         }
         let by_map = view.me.map(|_| view.map_stamp);
-        let mut short = Vec::new();
-        for segment in self.replicator.find_short(view, &self.disk.list().await?, by_map).await.into_keys() {
-            // What is named, its holders fetch at their own pace, as long as this node is on the map for them to find.
-            let will_be_fetched = view.me.is_some() && live.contains(&segment);
-            if self.disk.holds(segment).await? {
-                short.push((segment, will_be_fetched));
-            }
-        }
-        let unwanted = short.iter().filter(|(_, will_be_fetched)| !will_be_fetched).map(|(segment, _)| *segment);
+        // Also what does not read well just now, since it may be the last copy and read well later.
+        let here = [self.disk.list().await?, self.disk.list_quarantined().await?].concat();
+        let short = self.replicator.find_short(view, &here, by_map).await;
+        // What is named, its holders fetch at their own pace, as long as this node is on the map for them to find.
+        let unwanted = short.keys().copied().filter(|segment| view.me.is_none() || !live.contains(segment));
         self.secure(view, &Vec::from_iter(unwanted)).await;
         Ok(short.is_empty() && (view.me.is_none() || !self.catalog.votes_here()))
     }

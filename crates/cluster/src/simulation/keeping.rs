@@ -14,11 +14,12 @@ use super::{
     CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
 };
 use super::{healthy, paused_runtime};
+use crate::catalog::{Transaction, record};
 use crate::control::retirement::retire;
 use crate::node::Node;
 use crate::placement::COPIES;
 use crate::transport::message::Reply;
-use crate::{Change, Decision, Names, Place, Segment, Staged, Write};
+use crate::{Change, Decision, Place, Segment, Staged, Write};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -173,6 +174,34 @@ async fn a_node_that_was_retired_while_it_was_away_hands_over_and_does_not_join_
     sleep(MINUTE).await;
     assert!(!world.nodes().contains(&rack[0]));
     await_members(&other, 7).await;
+    await_copies(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retiring_nodes_stay_while_they_cannot_read_what_only_they_have() {
+    let world = loaded(8).await;
+    let (rack, other) = rack(&world);
+    for &index in &rack {
+        world.harm(index, |machine| machine.is_unreadable = true);
+        retire(&other.catalog, &address(index)).await.unwrap();
+    }
+    sleep(MINUTE).await;
+    world.mend();
+    await_members(&other, 5).await;
+    await_copies(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_admission_is_forgotten_joins_again() {
+    let world = loaded(5).await;
+    let first = node(&world, 0);
+    let before = first.catalog.view().map;
+    world.add_node();
+    await_members(&first, 6).await;
+    sleep(MINUTE).await;
+    first.catalog.transact(&Transaction::default().put(record::MAP, &*before)).await.unwrap();
+    sleep(MINUTE).await;
+    assert!(world.serving(5).is_some_and(|node| node.catalog.view().is_up()));
     await_copies(&world).await;
 }
 

@@ -139,7 +139,7 @@ impl Keys for BTreeMap<String, Stored> {
 #[async_trait]
 impl Disk for Port {
     async fn holds(&self, segment: Segment) -> Result<bool> {
-        self.on_disk(|machine| machine.disk.contains_key(&segment)).await
+        self.on_disk(|machine| !machine.is_unreadable && machine.disk.contains_key(&segment)).await
     }
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
@@ -147,7 +147,7 @@ impl Disk for Port {
     }
 
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
-        self.on_disk(|machine| machine.disk.get(&segment).cloned()).await
+        self.on_disk(|machine| machine.disk.get(&segment).filter(|_| !machine.is_unreadable).cloned()).await
     }
 
     async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>> {

@@ -47,6 +47,8 @@ pub struct Machine {
     pub is_full: bool,
     pub is_stalled: bool,
     pub has_failed_disk: bool,
+    /// Whether its segments are listed, but give errors when they are read.
+    pub is_unreadable: bool,
     /// How long its disk takes for each segment, beyond the usual.
     pub writes_take: Duration,
     /// Whether its process dies a moment after each start, and is started again.
@@ -328,6 +330,7 @@ impl World {
                 let machine = &mut self.machines.lock()[node];
                 (machine.is_paused, machine.is_full, machine.is_cut_from_catalog) = (false, false, false);
                 (machine.is_stalled, machine.has_failed_disk, machine.is_crashing) = (false, false, false);
+                machine.is_unreadable = false;
                 machine.writes_take = Duration::ZERO;
                 machine.old_disk = machine.disk.clone();
                 machine.old_folder = machine.folder.clone();
