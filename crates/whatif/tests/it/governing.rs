@@ -281,3 +281,15 @@ fn stored_definitions_are_bounded_together() {
     client.execute("REFRESH CAPTURE c0; CREATE TABLE t (a text); DROP CAPTURE c1").unwrap();
     client.execute(&capture(1)).unwrap();
 }
+
+#[test]
+fn shrunk_thresholds_do_not_have_a_large_join_refused() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", "768"]).unwrap();
+    let mut client = connect(&service, 0);
+    client
+        .execute("CREATE TABLE t AS SELECT id::bigint, md5(id::text) AS note FROM generate_series(1, 100000) id")
+        .unwrap();
+    client.execute("SET shrink_thresholds = 1000").unwrap();
+    assert_eq!(scalar(&mut client, "SELECT count(b.note || a.id) FROM t a JOIN t b ON b.id = 100001 - a.id"), "100000");
+}
