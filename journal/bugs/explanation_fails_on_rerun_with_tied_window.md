@@ -10,8 +10,8 @@ ON` without `ORDER BY`.
 
 **Fix.** The binder notes how those columns are written (`language/src/bind/peers.rs`), and they are added to the call's
 `ORDER BY`. Where that would change a frame's peers, a second window with the longer order does the sorting, which
-PostgreSQL shares with the first. The list ends at a key that has no name in the `SELECT`, such as the hidden sort key
-of a subquery, whose order PostgreSQL inherits as we do.
+PostgreSQL shares with the first. The list ends at a key that has no name in the `SELECT`; for a
+subquery's hidden sort key, see `explanation_fails_where_a_window_inherits_a_hidden_order`.
 
 **Test.** `no_tie_is_left_open` in `crates/whatif/tests/it/relaxed_sql.rs`.
 

@@ -94,6 +94,16 @@ pub(crate) fn tail_position(query: &ast::Query) -> Option<u32> {
     }
 }
 
+/// The position of an item of a select list, if it is `*` or `relation.*`.
+pub(crate) fn star_position(item: &ast::SelectItem) -> Option<u32> {
+    match item {
+        ast::SelectItem::Wildcard(options) | ast::SelectItem::QualifiedWildcard(_, options) => {
+            Some(start(options.wildcard_token.0.span))
+        }
+        _ => None,
+    }
+}
+
 /// The leftmost `SELECT` or `VALUES`.
 fn first_body(query: &ast::Query) -> &SetExpr {
     let mut body = &*query.body;

@@ -6,10 +6,11 @@
 
 use algebra::{Plan, Window};
 use exact::{Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, WindowCall, WindowFunction};
+use itertools::Itertools;
 use sqlparser::ast::{self, helpers::attached_token::AttachedToken};
 
 use super::scope::Scope;
-use crate::relaxable::TieBreakers;
+use crate::relaxable::{ROW_NUMBER, TieBreakers};
 use crate::{Name, parse};
 
 /// What has been noted of one `SELECT`.
@@ -19,6 +20,8 @@ pub(super) struct Peers {
     /// The column that each group key has above the groups.
     keys: Vec<(Column, Expr)>,
     calls: Vec<SortedCall>,
+    /// The sort keys of the first item of `FROM`, if that item can be given a column that numbers its rows.
+    pub inherited: Vec<Column>,
 }
 
 /// A call that is computed over sorted rows: one with `OVER`, or an aggregate of ordered values.
@@ -111,14 +114,25 @@ impl Peers {
             self.written.extend(order.chain(arguments));
         }
         let spelled = |(call, (window, _)): (&SortedCall, (&Window, _))| {
+            // PostgreSQL keeps an inherited order only as long as it does not sort by a partition.
+            let has_no_name = |key: &Column| self.spelled(&(*key).into(), scope).is_none();
+            let is_numbered = |key: Column| {
+                !window.partition.is_empty() && self.inherited.contains(&key) && self.inherited.iter().any(has_no_name)
+            };
+            let numbers_rows = window.tie_breakers.iter().any(|key| is_numbered(key.column));
             let keys = window.tie_breakers.iter().map_while(|key| {
+                if is_numbered(key.column) {
+                    let expr = ast::Expr::Identifier(ast::Ident::new(ROW_NUMBER));
+                    return Some(ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None });
+                }
                 let nulls_first = (key.nulls_first != key.descending).then_some(key.nulls_first);
                 let options = ast::OrderByOptions { asc: key.descending.then_some(false), nulls_first };
                 Some(ast::OrderByExpr { expr: self.spelled(&key.column.into(), scope)?, options, with_fill: None })
             });
             TieBreakers {
                 position: call.position,
-                keys: keys.collect(),
+                keys: keys.dedup().collect(),
+                numbers_rows,
                 over: call.over.clone(),
                 needs_peers: call.needs_peers,
             }

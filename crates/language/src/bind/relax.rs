@@ -156,10 +156,12 @@ impl Switches {
     }
 
     /// The plan has the `SELECT`'s windows by now.
-    pub(super) fn leave_select(&mut self, plan: &Plan, scope: &Scope) {
+    pub(super) fn leave_select(&mut self, at: u32, plan: &Plan, scope: &Scope) {
         if let Some(relaxing) = &mut self.0 {
             let peers = relaxing.peers.pop().expect("the SELECT was entered");
-            relaxing.wording.notes.tie_breakers.extend(peers.tie_breakers(plan, scope));
+            let (notes, tie_breakers) = (&mut relaxing.wording.notes, peers.tie_breakers(plan, scope));
+            notes.numbered.extend(tie_breakers.iter().any(|call| call.numbers_rows).then_some(at));
+            notes.tie_breakers.extend(tie_breakers);
         }
     }
 

@@ -9,13 +9,14 @@ use super::Binder;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
 use super::group::AboveGroups;
-use super::naming::{cast_name, column_name, position, unparenthesized};
+use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::OrderAndLimit;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
 use super::series::series_outside_from;
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
+use crate::build::inherit::{inherited_order, is_sorted};
 use crate::build::window::Windows;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
@@ -84,6 +85,7 @@ impl Binder<'_> {
         let mut targets = self.targets(&select.projection).map_err(here)?;
         let width = targets.len();
         let mut plan = self.filtered_sources(select, items, moved)?;
+        self.note_inherited_keys(select, &plan);
         let mut having = self.having(select.having.as_ref())?;
         let places = self.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)?;
         let distinct_on = match &select.distinct {
@@ -112,8 +114,8 @@ impl Binder<'_> {
             return Err(here(series_outside_from("the select list of DISTINCT ON")));
         }
         let mut columns = self.project(&mut plan, windows, series, values)?;
-        self.switches.leave_select(&plan, &scope);
         let at = start(select.select_token.0.span);
+        self.switches.leave_select(at, &plan, &scope);
         if let Some(notes) = self.switches.notes() {
             notes
                 .literals
@@ -138,6 +140,27 @@ impl Binder<'_> {
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
         Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
+    }
+
+    /// Notes the order that the rows of `FROM` inherit, if relaxed SQL could number them: if they have it from the first
+    /// item, and every `*` can be written out so as to leave the number out.
+    fn note_inherited_keys(&mut self, select: &ast::Select, rows: &Plan) {
+        use ast::JoinOperator::{Right, RightOuter};
+        let Some((notes, first)) = self.switches.notes().zip(select.from.first()).filter(|_| is_sorted(rows)) else {
+            return;
+        };
+        let is_named = |at: u32| notes.stars.iter().any(|(star, _)| *star == at);
+        if select.projection.iter().filter_map(star_position).all(is_named)
+            && matches!(
+                first.relation,
+                ast::TableFactor::Table { .. } | ast::TableFactor::Derived { alias: Some(_), .. }
+            )
+            && !first.joins.iter().any(|join| matches!(join.join_operator, Right(_) | RightOuter(_)))
+            && let Some(peers) = self.switches.peers()
+        {
+            peers.inherited =
+                inherited_order(&mut rows.clone(), &mut self.builder).iter().map(|key| key.column).collect();
+        }
     }
 
     fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
@@ -231,6 +254,14 @@ impl Binder<'_> {
             }
             _ => return Err(Error::unsupported("this kind of select item")),
         };
+        if let Some(notes) = self.switches.notes() {
+            let scope = &self.scopes.current().scope;
+            let named = |(name, value): &(String, Expr)| {
+                Some(format!("{} AS {}", scope.spelled(value, &mut |_| true)?, crate::quote(name)))
+            };
+            let list = columns.iter().map(named).collect::<Option<Vec<_>>>().filter(|list| !list.is_empty());
+            notes.stars.extend(star_position(star).zip(list.map(|list| list.join(", "))));
+        }
         columns.iter().for_each(|(_, value)| self.scopes.mention(value, start(options.wildcard_token.0.span)));
         let declared = if matches!(star, SelectItem::Wildcard(_)) { Declarations::of_bare } else { Declarations::of };
         let target =

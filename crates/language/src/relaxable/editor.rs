@@ -60,6 +60,7 @@ impl VisitorMut for Editor<'_> {
     }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        self.number_first_item(select);
         self.edit_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 

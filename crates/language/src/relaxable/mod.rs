@@ -75,6 +75,10 @@ pub(crate) struct Notes {
     /// Each `SELECT` whose `DISTINCT ON` has keys that its `ORDER BY` lacks, with its number of columns.
     pub unordered_picks: Vec<(u32, usize)>,
     pub tie_breakers: Vec<TieBreakers>,
+    /// Each `SELECT` whose first item is to have the column [`ROW_NUMBER`].
+    pub numbered: Vec<u32>,
+    /// The columns that each `*` stands for, where all can be named.
+    pub stars: Vec<(u32, String)>,
 }
 
 /// The order in which a call takes the rows that its own `ORDER BY` leaves tied.
@@ -87,7 +91,12 @@ pub(crate) struct TieBreakers {
     pub over: Option<ast::WindowSpec>,
     /// Whether its frame goes by which rows are peers, so that its own `ORDER BY` cannot take the keys.
     pub needs_peers: bool,
+    /// Whether [`ROW_NUMBER`] is among the keys.
+    pub numbers_rows: bool,
 }
+
+/// The column that stands for a sorted subquery's order, where its sort keys have no names outside it.
+pub(crate) const ROW_NUMBER: &str = "\"place in its order\"";
 
 impl Operator {
     /// Whether it is this query's limit. Version 0.2 knew a `FETCH` without a count by the query's first `SELECT`.

@@ -1,10 +1,10 @@
 //! Spelling out the order in which we take tied rows, so that PostgreSQL takes the same ones.
 
-use sqlparser::ast::{self, Expr, SetExpr};
+use sqlparser::ast::{self, Expr, SetExpr, TableFactor};
 
-use super::TieBreakers;
 use super::editor::{Editor, noted};
-use crate::bind::naming::tail_position;
+use super::{ROW_NUMBER, TieBreakers};
+use crate::bind::naming::{star_position, tail_position};
 use crate::bind::peers::case_when;
 use crate::syntax::start;
 use crate::{Name, parse};
@@ -60,6 +60,39 @@ impl<'a> Editor<'a> {
             (!keys.is_empty()).then_some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None });
     }
 
+    /// Puts the first item of `FROM` into a subquery that numbers its rows, if some tie breaker reads that number.
+    pub(super) fn number_first_item(&self, select: &mut ast::Select) {
+        if !self.wording.notes.numbered.contains(&start(select.select_token.0.span)) {
+            return;
+        }
+        let first = &mut select.from[0].relation;
+        let name = match &*first {
+            TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+                &alias.name
+            }
+            TableFactor::Table { name, .. }
+                if let Some(name) = name.0.last().and_then(ast::ObjectNamePart::as_ident) =>
+            {
+                name
+            }
+            _ => return,
+        };
+        let numbered = format!("(SELECT *, row_number() OVER () AS {ROW_NUMBER} FROM {first}) AS {name}");
+        let name = vec![ast::Ident::new(numbered)].into();
+        let SetExpr::Select(mut template) = *parse::query("SELECT * FROM t").expect("it is a query").body else {
+            unreachable!("it is a SELECT")
+        };
+        *first = template.from.remove(0).relation;
+        if let TableFactor::Table { name: verbatim, .. } = first {
+            *verbatim = name;
+        }
+        for item in &mut select.projection {
+            if let Some(columns) = noted(&self.wording.notes.stars, star_position(item)) {
+                *item = ast::SelectItem::UnnamedExpr(Expr::Identifier(ast::Ident::new(columns)));
+            }
+        }
+    }
+
     pub(super) fn tie_breakers(&self, call: &ast::Function) -> Option<&'a TieBreakers> {
         let position = Name::of_relation(&call.name).position;
         self.wording.notes.tie_breakers.iter().find(|noted| noted.position == position)
@@ -68,7 +101,7 @@ impl<'a> Editor<'a> {
     /// Gives a window function or a `string_agg` its tie breakers.
     pub(super) fn order_call(&mut self, expr: &mut Expr) {
         let Expr::Function(call) = expr else { return };
-        let Some(TieBreakers { position, keys, over, needs_peers }) = self.tie_breakers(call) else { return };
+        let Some(TieBreakers { position, keys, over, needs_peers, .. }) = self.tie_breakers(call) else { return };
         if self.ordered.contains(position) {
             return;
         }

@@ -116,6 +116,17 @@ fn no_tie_is_left_open() {
             "SELECT string_agg(id::text, ',') FILTER (WHERE id <> 8) AS ids, string_agg(kind, ',') FROM calls WHERE paid",
             "ids = '1,7,9'",
         ),
+        (
+            "SELECT *, row_number() OVER (PARTITION BY customer) AS n FROM (SELECT id * 100 + i AS id, i % 3 AS customer
+             FROM calls, generate_series(1, 20) i WHERE paid ORDER BY (id + i) * 37 % 101) sorted",
+            "id = 701",
+        ),
+        (
+            "WITH sorted AS (SELECT id * 100 + i AS id, i % 3 AS customer FROM calls, generate_series(1, 20) i WHERE paid
+             ORDER BY (id + i) * 37 % 101) SELECT sorted.customer, string_agg(sorted.id::text, ',') AS ids
+             FROM sorted JOIN shops ON shops.id = 1 GROUP BY 1",
+            "ids LIKE '%701%'",
+        ),
         ("SELECT DISTINCT ON (customer) id, customer FROM calls WHERE paid", "customer = 3"),
         ("SELECT DISTINCT ON (customer, day) id FROM calls WHERE paid ORDER BY customer", "id > 1"),
         ("SELECT DISTINCT ON (customer) id FROM calls WHERE paid UNION ALL SELECT 0", "id > 1"),
