@@ -248,6 +248,8 @@ A review of version 0.2 found tests that had given way. A second reader, who wro
 | 2c564c3, the fuzzer's errors | Stricter: the same code where the same class had sufficed, and only of the first statement that fails. |
 | 2c564c3, the fuzzer's trailing zeros | Stricter: any difference had passed. Now PostgreSQL's own digits must change in that column. |
 | 2c564c3, other rows are also excused by another order of the tables' rows | Wider, and right. The whole answer must be one that PostgreSQL gives for the same bags of rows, and no order is promised of a table. Without it, `min` of 1.0 and 1.00 cast to text would be a difference. It is counted apart. Kept. |
+| `GRACE_S`, by which a write in doubt could vanish for 30 s after it was seen | No document allowed it. Gone. |
+| `worker_panic` arms `gather::task` with `return`, no longer with `panic` | As strict: a panic there now ends only its statement, and `return` aborts the process as the panic did. |
 | The judge takes `58030` from a node whose disk has failed | It came with that fault, and holds only on that node and in that phase. No record of an older episode is judged otherwise. Only its author has read it. |
 
 ## Mistakes of the check

@@ -2,6 +2,61 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs of the round for correctness
+
+A second reader, who wrote none of the mended code, made these. Each node was its own process. Up to seven runs shared 32 cores with several builds
+(load average 100 to 400), which loosens the bound on waits. On the mended code the judge had no grace for a write that was seen.
+
+### Whether the new episodes catch version 0.2
+
+Each was played once (`--seconds 1`) on seven nodes, with seed 10001. Those marked * had passed, were made longer or aimed better, and were played with 10002.
+
+| Episode | What the judge found |
+|---|---|
+| `wiped_seeds` | A second cluster: 3,129 answers lacked what was acknowledged. |
+| `retiring_nodes_paused` | A shard was gone for good. |
+| `retired_node_boots_again` | It was a member again. |
+| `voters_destroyed_as_one_retires`, `foreign_folder` | The catalog never answered again. |
+| `crash_loop`, `failed_disk`, `full_disk_beside_a_loss` | 133, 180 and 30 files stayed short of copies. |
+| `stalled_disk` | 15 statements on healthy nodes had no reply. |
+| `two_short_disks_through_a_restart` | No catalog for 120 s. |
+| `frozen_machine_is_power_cycled` | Never whole again. |
+| `frozen_node_whose_voter_leads` | No load was acknowledged for 120 s. |
+| `two_down_under_shuffles` | A scenario waited too long. |
+| `cut_link_under_shuffles`*, `two_ailing_under_shuffles`* | A read was refused. |
+| `damaged_catalog`* | A table was unknown. |
+| `old_catalog_on_three_voters` | 174 answers lacked acknowledged writes. |
+| `cloned_disk`, `nodes_under_other_names` | **Nothing,** with seeds 10001 to 10005. Their bugs rest on races, so their passes prove little. |
+
+The count of copies after an episode found nothing in 0.2 that another check had not. It caught both of two falsified counts in a real record.
+
+### On the mended code
+
+"Once" is one episode to a run. `make promises` is seed 1 on seven nodes.
+
+| Commit | Nodes | Seed | Episodes | Failed |
+|---|---|---|---|---|
+| 551dbae | 7 | 1 | `make promises` | |
+| | 5 | 951 | The deck, 300 s | |
+| | 7 | 801 | `every_disk_filled_once`, 200 s | |
+| | 7 | 10011 | The seven new ones that aim at voters, once | |
+| b43facf | 7 | 1, 952 | `make promises`; the deck, 240 s | |
+| | 12 | 508 | The deck, 240 s | |
+| | 7 | 10012 | Nine new ones, of disks and retirements, once | |
+| | 5 | 10013 | `every_disk_full` and five new ones, once | **`retiring_nodes_paused`:** a node that had been struck off gave `WI002` at once. |
+| | 5 | 7001 | `bugs/history.py`, 200 s | **`53200` under `shrink_thresholds`,** twice. Once a user's change under way was seen, and then not. |
+| d38b553 | 7 | 10002 | The three with shuffles and `every_disk_filled_once`, once | |
+| cffb35e | 7 | 1 | `make promises`, four times | |
+| | 7 | 801 | The deck, 600 s, and ruin. It did not get to `every_disk_filled_once`. | |
+| | 7 | 902 | The deck, 300 s | |
+| | 12 | 508 | The deck, 300 s | **[One transaction read a table without an acknowledged write](bugs/former_quorum_answers_the_old_way.md).** |
+| | 5 | 10021 | Ten old ones, of commits and old disks, 480 s | |
+| | 7 | 10022, 10023 | Eight new ones each, 420 s and 330 s | |
+| | 26 | 10026 | `two_faults`, a cut link and two ailing nodes under shuffles | |
+| | 7 | 7002 | `bugs/history.py`, 150 s | **`53200` under `shrink_thresholds`,** three times. |
+
+Not run: more than 26 nodes, `bugs/history.py` on 12, and the planted bugs, whose build failed for a full disk. Their patches apply.
+
 ## The runs of version 0.2
 
 Nine runs at d818ea3 met 315 faults. **Eight passed and one failed, for a defect that is still open.** No answer was wrong and nothing was lost.
