@@ -12,7 +12,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from contextlib import closing, contextmanager, suppress
-from http.client import HTTPSConnection
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 from ..session import ask
@@ -128,7 +128,7 @@ class Node:
             with closing(etcd):
                 etcd.request("GET", "/metrics")
                 return etcd.getresponse().read().decode()
-        except OSError:
+        except (OSError, HTTPException):
             return ""
 
 

@@ -173,6 +173,12 @@ impl Voter {
                 tracing::info!("this node's voter has been replaced");
                 self.discard(&mut process).await?;
             }
+            // Voters that resume from logs of before its removal would count its vote, and elect without the best log.
+            VoterState::Running { id: Some(id), .. } if self.known.lock().has_removed(id) => {
+                tracing::info!("this node's voter has been replaced, and stops");
+                let state = self.halt(&mut process).await?;
+                self.known.lock().state = state;
+            }
             VoterState::Idle | VoterState::Stopped(..)
                 if self.may_found() && (has_listened || self.peering.is_fresh) =>
             {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::discovery::CALLED_WITHIN;
 use super::history::{History, Mark, Reign};
-use super::log::LogEnd;
+use super::log::{LogEnd, MemberId};
 use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
 use super::voter::{Known, Voter};
 use crate::Result;
@@ -87,6 +87,13 @@ impl Known {
     pub(super) fn could_return(&self, history: &History) -> bool {
         let is_sound = !self.has_failed && !self.disk.is_copy && !self.disk.cannot_resume;
         is_sound && matches!(self.state, VoterState::Stopped(_, end) if self.memory.log.is_within(end, history))
+    }
+
+    /// Whether the membership is known to have gone on without this node's voter. One that founds a catalog, or recovers it,
+    /// is ahead of any membership.
+    pub(super) fn has_removed(&self, own: MemberId) -> bool {
+        let is_current = self.membership.as_of > 0 && self.memory.log.epoch <= self.membership.history.epoch;
+        is_current && self.membership.members.iter().all(|member| member.id != own)
     }
 
     pub(super) fn has_met_stranger_at(&self, address: &str) -> bool {
