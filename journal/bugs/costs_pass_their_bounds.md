@@ -1,0 +1,15 @@
+# Some captures cost over ten times their query, and some scenarios are slower than their rerun
+
+State: open
+Class: slow
+
+**How it showed.** Of 1,000 random reports, 49 captures and 39 of 3,531 scenarios did. On 200 machines forty full scans
+at once took 2.4 s, and no run on 1,000 has been made.
+
+**Cause.** See [docs/speed.md](../../docs/speed.md).
+
+**Fix.** None has been tried in this version, which changes nothing for speed.
+
+**Test.** `bugs/open/slow/costs_pass_their_bounds.py`. What needs 200 machines has no test.
+
+**Cost.** None.
