@@ -1,0 +1,251 @@
+# Every known bug
+
+Each has a page: how it showed, its cause, its fix and its test. 204 are mended, and 9 are open. Most were found by reading version 0.2.
+
+## Open
+
+| Bug | Class |
+|---|---|
+| [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | wrong |
+| [CASE does not keep a row from a subquery that a subquery in FROM computes](guard_does_not_reach_into_from.md) | wrong |
+| [A parameter without a type gets it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | wrong |
+| [A scenario that is too large to be gathered can wait more than 2 s longer when nodes fall silent or a link is cut](large_scenario_waits_for_two_paused_nodes.md) | faults |
+| [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) | faults |
+| [A retired node that wakes to find itself off the map gives `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) | faults |
+| [On small nodes under far too many scenarios, a few are refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | refused |
+| [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
+
+## Mended: lost data
+
+| Bug | What the fix costs |
+|---|---|
+| [An UPDATE stored wrong values if only a subquery's aggregate read one of its columns](aggregate_in_a_change_hides_columns.md) |  |
+| [One `ALTER TABLE` that changes two types stores wrong values](alter_using_reads_altered_columns.md) | As in PostgreSQL, a statement cannot retype or drop a column that it adds. |
+| [A capture was committed though the table files that it needs had only two copies](capture_committed_on_two_copies.md) | Every commit asks twice for all the files that its new manifests list. After the loss of a node, a write to a table waits until that table has its three copies again, and one to a table with a file that is lost for good is refused. |
+| [`COPY` of a folder left out data files without a word](copy_skips_files_in_silence.md) | A folder with such files gets a notice. |
+| [A node that failed at every start kept its shards, on two copies](crash_loop_keeps_its_shards.md) | After the controller is killed and restarted, the role is vacant for about 4 s. |
+| [The `COMMIT` of a user who was demoted gives no error and saves nothing](demotion_rolls_back_in_silence.md) |  |
+| [A load was acknowledged with all its copies on nodes that were exiting](drained_nodes_still_take_copies.md) |  |
+| [A transaction that rebuilds a table throws away writes that were acknowledged meanwhile](drop_table_loses_concurrent_writes.md) | A block that drops or renames a table cannot commit while others keep writing to it. |
+| [Nodes that found their keys missing from etcd deleted every file](etcd_without_our_keys_deletes_every_file.md) | A new key, `clusters/<id>`. One more condition and read in each transaction, and two more transactions at a node's start. |
+| [The copies on a failed or full disk were never made again while its node ran](failed_disk_is_never_repaired.md) | One small synced write every 2 s on each node of a cluster. The map and heartbeats have new optional fields. |
+| [A node on a disk from the cluster's early days brings back the old catalog beside the living one](first_node_resumes_alone_from_an_old_disk.md) | After all nodes have stopped, the cluster serves about 5 s later. |
+| [One flipped bit in a lone node's catalog made it forget a table and delete its files](flipped_bit_in_lone_catalog_deletes_table.md) | A start reads the whole file. |
+| [One node on another cluster's folder keeps the others from ever starting their catalog](foreign_folder_stops_the_catalog_for_good.md) | Memberships have new fields, which 0.2 ignores. |
+| [An analyst could fill etcd's quota, and the cluster never answered again](full_etcd_quota_kills_cluster.md) | One more entry a second in the voters' log. |
+| [Two losses while a voter retires or restarts destroy the catalog](healthy_voter_removed_before_its_successor_votes.md) | For a moment there are six voters. We now write three records of etcd's log format, which we only read before. A restart no longer gives a voter a fresh database. |
+| [Files that were lost for good stopped the repair of every later file in their shard](lost_files_stop_their_shards_repair.md) |  |
+| [A catalog that was founded again in an empty etcd got the old cluster's id, and the nodes deleted their files](new_catalog_takes_the_old_clusters_id.md) |  |
+| [Nodes restarted under another spelling of their addresses deleted the last copies of files](node_takes_itself_for_another_holder.md) | A header of some 60 bytes on each request. Nodes of 0.2 neither send nor check it. |
+| [Voters on old disks erase an acknowledged load, though running nodes know of it](old_disks_erase_writes_that_running_nodes_know.md) | Each look for the margin asks a voter twice, not once. Every node syncs a small file after a commit, in the background and at most ten times a second. |
+| [An etcd or a `catalog.redb` that was restored from an old backup took the nodes back with it, and they deleted later files](old_etcd_snapshot_takes_nodes_back.md) | Alone or with `--etcd`, two more syncs for each commit. Each node syncs a small file after changes, in the background and before it collects. A restored catalog needs `whatif cluster recover`. |
+| [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
+| [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
+| [A retired node joined again when its machine next booted, and took data with it](retired_node_rejoins_at_its_next_boot.md) | Two small files in the folder. A folder that was retired under 0.2 has neither. |
+| [Retirements that were sent together left fewer than three nodes, and shards without holders](retiring_at_once_wrecks_the_map.md) | One more key in the catalog. |
+| [A retiring node whose reads failed for a time left with the only copies](retiring_node_leaves_with_files_that_it_could_not_read.md) | A node cannot retire while it has an unreadable or damaged file that no other node has, until that table is dropped. |
+| [Retiring nodes that paused were struck off, and exited with the only copies](retiring_nodes_struck_off_before_handing_over.md) | A dead node stays listed until repair is done, and so for as long as any file is lost for good, or any holder runs 0.2. Heartbeats have a new optional field. |
+| [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL, also in a view or a capture that 0.2 stored, which has to be made again. A capture of 0.2 that writes `schema.view.column` needs a `REFRESH` before an `ALTER`. |
+| [A wiped seed that founds a cluster during a blackout keeps the true one from starting](seed_founds_while_its_cluster_is_off.md) |  |
+| [A start deleted whatever was in `DATA/scratch`](start_empties_the_scratch_folder.md) |  |
+| [After a pause of its node, a session's temporary tables lose their rows, and so do later ones](temporary_tables_lost_after_pause.md) | Such a session must connect again. |
+| [Three lost voters lose the whole cluster, with every file intact](three_lost_voters_lose_the_cluster.md) | A new command, and new messages that a node of 0.2 refuses. Every node must have been upgraded before a recovery. |
+| [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters beside two silent ones wait for a fourth, or for the operator, if two of them stopped long before the third or were moved to other disks. |
+| [A statement on users does not commit what came before it in its message](user_statement_loses_earlier_writes_of_its_message.md) |  |
+| [One flipped bit in one voter's database made a table vanish, and its files were deleted](voter_bit_flip_reaches_answers.md) | New keys, and 16 bytes after each record, which 0.2 ignores. A commit reads the whole state where it read the names, and each such read hashes all names. |
+| [A voter whose disk is full is struck from the catalog with no successor](voter_dropped_for_a_full_disk.md) | Reports have new fields, which 0.2 ignores. |
+| [A voter whose etcd cannot start for a while is removed with no successor](voter_that_cannot_start_loses_its_seat.md) | A voter's node runs `etcd --version` once at its start. |
+| [A seed that comes back with an empty disk founds a second cluster beside the living one](wiped_seed_founds_a_second_cluster.md) | A new cluster starts 6 s later, unless `whatif cluster up` has just made it. |
+| [A write was acknowledged with the copy of a node that had died during its commit](write_acknowledged_after_its_holder_died.md) | See `capture_committed_on_two_copies`. |
+
+## Mended: wrong answers
+
+| Bug | What the fix costs |
+|---|---|
+| [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
+| [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
+| [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
+| [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
+| [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
+| [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
+| [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
+| [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
+| [COMPARE took a float column for part of the key](compare_takes_floats_for_keys.md) |  |
+| [Deleted rows left a remainder in a corrected sum over two windows](correction_over_two_windows_leaves_a_remainder.md) | Further sort keys for each window after the first. |
+| [count_changes gave a notice twice, once for two statements, or not at all](count_changes_repeats_or_omits_notices.md) | With `count_changes` on, a sweep is never in one plan. |
+| [CREATE TABLE AS lost a column's declared scale, so later writes were not rounded](create_table_as_guesses_the_scale.md) | A capture has a new field, `declared`, which is safe to lose. Columns of a capture of 0.2 count as plain numerics until it is refreshed. |
+| [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
+| [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
+| [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
+| [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
+| [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
+| [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. A capture that 0.2 made in this way keeps its wrong terms until it is refreshed. |
+| [Some floats were printed with other digits than PostgreSQL's](floats_are_printed_with_other_digits.md) | A float is formatted twice and read back once. |
+| [`COPY` of `s3://bucket/calls/` loaded the object `calls` in the folder's place](folder_is_taken_for_an_object.md) |  |
+| [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
+| [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
+| [Some texts were read otherwise than in PostgreSQL, without an error](grammar_is_not_postgresqls.md) | A view that 0.2 stored with a text such as `10k`, which PostgreSQL refuses, now gets `42601` and has to be made again. Such a capture still answers, but cannot be refreshed or traced. |
+| [A row of totals kept a key's value where it should have had NULL](grouping_sets_keep_a_key_that_is_rolled_up.md) |  |
+| [CASE and OR did not keep a row from a subquery, which then failed on it](guard_does_not_protect_a_subquery.md) | A gate reads the outer rows a second time. Only a guarded subquery that can fail has one, and it is left out if it would have over 400 operators. |
+| [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
+| [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
+| [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
+| [A partition of a lake table was loaded with its deleted rows](lake_partition_is_not_refused.md) | Every load of a folder under a narrow grant gets that notice. |
+| [A join inside a LATERAL subquery could not see the tables to the left](lateral_loses_its_left_side.md) |  |
+| [A node went on answering from a catalog that it had found to be old](lease_outlives_a_refused_catalog.md) |  |
+| [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. A capture that 0.2 made in this way keeps its wrong terms until it is refreshed. |
+| [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
+| [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
+| [A condition failed on rows that a MATERIALIZED query had left out](materialized_is_no_fence.md) | No condition is pushed through a fence, and a capture folds no terms through one. |
+| [Nodes loaded their own, different files of one name, size and time](nodes_load_their_own_files_of_one_name.md) | Where every machine has its own equal copy of the files, one node now reads them all. Use a shared volume or S3 for a large load. |
+| [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
+| [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
+| [A batch that fails halfway leaves its first half committed](pipeline_half_commits.md) | A batch can get `40001` where its statements were tried again one by one. So can one statement whose `Sync` comes late. |
+| [SHOW POLYNOMIAL failed on a guarded division, and printed baseline numbers for variables](polynomial_is_not_the_captures.md) | A cell with an inner aggregate has a line for each of the inner terms. |
+| [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
+| [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
+| [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
+| [WHY NOT named a condition on now() or current_date, but left it in relaxed_sql](relaxed_sql_keeps_a_condition_on_now.md) | Each `WHY NOT` binds the capture's query again, which also mends captures of 0.2, and binds each relaxed query. |
+| [relaxed_sql dropped a quote from some names and typed strings](relaxed_sql_loses_quotes.md) |  |
+| [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
+| [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
+| [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
+| [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
+| [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
+| [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
+| [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
+| [After columns were renamed and another dropped, a scenario changed the wrong column](scenario_changes_the_wrong_column_after_renames.md) | `Version` has a new field, `renames`, which 0.2 ignores and loses. Renames that 0.2 made cannot be followed past a dropped or retyped column. |
+| [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
+| [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
+| [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
+| [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
+| [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
+| [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
+| [Several rare spellings were misread or wrongly refused](small_misreadings_of_sql.md) |  |
+| [A LIMIT in a subquery took the wrong rows of a sorted capture](sorted_capture_loses_its_order_in_a_subquery.md) | A `SELECT` that filters or joins a sorted capture now sorts its result, as one over a view does. |
+| [sources() gave both of two identical rows under LIMIT 1](sources_gives_both_twins_under_a_limit.md) |  |
+| [With a correlated subquery, sources() returned other rows of the outer table](sources_gives_rows_that_fed_nothing.md) |  |
+| [Under OR, sources() returned every row of an IN's subquery, and rows for a NOT EXISTS](sources_of_a_membership_test.md) |  |
+| [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
+| [A subquery that no row asked for raised an error](subquery_that_no_row_asks_for_fails.md) | Such a statement holds back its first 100,000 rows, and one that truly fails runs twice: under a scenario, the second time as a rerun, whatever `undeclared` says. If the capture's tables are gone, or the error comes after those rows, it stands. |
+| [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
+| [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
+| [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
+| [After `40003` the system views said that a load had not happened, and it took effect later](system_views_do_not_tell_after_40003.md) | A new column. The view takes a heartbeat. |
+| [`20260301-10:30:00` was loaded as midnight](time_after_a_hyphen_is_dropped.md) |  |
+| [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
+| [A scenario that changed nothing changed the answer of a query with two windows](two_windows_break_ties_apart.md) | Further sort keys for each window after the first. |
+| [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
+| [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
+| [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
+| [One node showed a write, and after that another answered without it](write_vanishes_after_it_was_seen.md) | One more round of messages for each write. A read of a name in the milliseconds of its commit takes a heartbeat, and so waits out an election if the catalog loses its leader just then. A write that meets a dead node takes up to a second longer. |
+
+## Mended: crashes and hangs
+
+| Bug | What the fix costs |
+|---|---|
+| [A bug in one statement ended its node, or every node](a_panic_in_one_statement_ends_the_node.md) | None. The check under faults now kills a worker in mid-task with `gather::task=return`, since a panic there no longer does. |
+| [While others insert single rows, a transaction that updates the table cannot commit](appends_starve_a_commit.md) | Other writers of those tables wait meanwhile, and for up to 10 s if the reserving node dies. There is a new broadcast, which a node of 0.2 ignores. |
+| [A join's small side was copied for every node, and other statements failed for that memory](broadcast_join_fails_others_for_memory.md) |  |
+| [A statement that was stopped during a shuffle ran on, unseen, on every node](cancelled_shuffle_runs_on.md) | An exchange's request has one more field, which 0.2 ignores. |
+| [A capture that followed a write in its message could not be stopped](capture_after_a_write_cannot_be_stopped.md) |  |
+| [A capture over two left joins aborted the node](capture_with_two_left_joins_kills_the_node.md) | The query is planned once for each such question. |
+| [On a lone node, one damaged manifest stops every `DROP` and every listing](damaged_manifest_blocks_every_drop.md) |  |
+| [One wrong count in a tiny Parquet file took the node past its memory](damaged_parquet_passes_memory_limit.md) |  |
+| [Two idle connections kept every statement over 8 KiB off their node](idle_clients_stop_long_statements.md) | A long statement is parsed again if its `Bind` or `Execute` has not arrived with its `Parse`. |
+| [Eight silent `COPY FROM STDIN` stopped every write on their node](idle_copies_block_all_writes.md) | More than eight loads from slow clients can run at once. They share the same buffers. |
+| [One analyst's half-read results made other users' smaller statements fail for memory](idle_cursors_fail_others_for_memory.md) | A query that is crowded out does its work again, and may repeat its notices. One that can never fit hears so up to a minute later on a busy node. |
+| [A window that gave one very long number to every row took the node to many times its memory](large_numeric_in_window_passes_memory_limit.md) |  |
+| [`GROUP BY` on a long text took nodes to many times their memory](long_group_key_passes_memory_limit.md) |  |
+| [Merging small files of text that compresses well took a node far past its memory](merging_small_files_passes_memory_limit.md) | An optional field for each file in a manifest, about 20 bytes. Files that version 0.2 wrote have no size, and are not merged. |
+| [An aggregate or a window function in the wrong place before IN killed the node](misplaced_call_before_in_kills_the_node.md) |  |
+| [A node whose log is not read stops answering](node_hangs_when_its_log_is_not_read.md) | `kill -9` loses the lines that are queued. |
+| [Many analysts' declared scenarios took nodes past their memory, where the kernel killed them](nodes_die_of_memory_in_a_day_of_scenarios.md) | A node under 1 GiB, or past half of its limit, takes no huge pages. Past three quarters it faults freed pages in again. Processor time against 0.2, as medians of three alternating rounds on one core of a busy machine, with 2 million calls. Other fixes lie between the two programs, and runs of one program differ by up to a half. \| `--memory-mib` \| The plain query \| A large `GROUP BY` \| A capture \| A scenario that scans \| An everyday scenario \| \|---\|---\|---\|---\|---\|---\| \| 768 \| 73 → 85 ms \| 345 → 393 ms \| 378 → 486 ms \| 10.2 → 8.9 ms \| 0.39 → 0.64 ms \| \| 3,072 \| 64 → 83 ms \| 336 → 286 ms \| 301 → 310 ms \| 7.7 → 8.2 ms \| 0.47 → 0.53 ms \| No node dies in that day any more, but 12 scenarios of 711 were still refused with `53200`. Nine of them had a window of 400,000 rows that hardly fits such a node alone. |
+| [Twenty half-read results stopped every query on their node](open_cursors_stop_every_query.md) | The number of open streams is no longer bounded by itself, only their memory. |
+| [A long statement kept a core busy for minutes, and could not be stopped](parsing_cannot_be_stopped.md) |  |
+| [A short query on `pg_catalog` is planned for ever, and keeps all others out](pg_catalog_planning_cannot_be_stopped.md) | Such a query gets `53200`. |
+| [A query on `pg_catalog` with a large `LIMIT` ends the node](pg_catalog_query_ends_node.md) | Other functions, `unnest` and grouping sets get `0A000` on `pg_catalog`. |
+| [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
+| [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
+| [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
+| [An analyst's tiny captures filled every node's memory for good](stored_captures_pass_memory_limit.md) | A new capture or scenario adds up the sizes of all names. Those that commit at the same moment do not see each other, and a folder that is over the bound already is still read whole. |
+| [A few sweeps at once waited a minute for each other, and some failed](sweeps_deadlock_each_other.md) |  |
+| [A small table that was written under `shrink_thresholds` took a node's memory when it was read](test_setting_lets_an_analyst_exhaust_a_node.md) |  |
+| [Very many answers that nobody read took a node far past its memory](unread_answers_pass_memory_limit.md) | Such a client's connection ends without an error message. |
+| [Two rows for a table of 1,500 columns took 1.7 GiB](wide_insert_passes_memory_limit.md) |  |
+| [A window keyed by a column of the outer query aborted every node](window_keyed_by_outer_column_kills_every_node.md) | Two more walks over each plan. |
+| [`string_agg` as a window function over NULLs could not be stopped](window_string_agg_cannot_be_stopped.md) |  |
+
+## Mended: access, audit and erasure
+
+| Bug | What the fix costs |
+|---|---|
+| [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
+| [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
+| [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
+| [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
+| [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
+| [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
+| [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
+| [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
+| [The peer port had no bound on sockets that had not shaken hands](peer_port_takes_any_number_of_sockets.md) |  |
+| [In a query on `pg_catalog`, a bound parameter can break out of its string](pg_catalog_parameter_is_injected.md) |  |
+| [A number that was set to NULL survives `PURGE` as a bound in the manifest](purge_keeps_nulled_number_as_bound.md) | `PURGE` reads those columns once. |
+| [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
+| [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
+| [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
+| [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
+| [With `--etcd`, the nodes of a second cluster, with other credentials, joined the first](second_cluster_on_one_etcd_joins_the_first.md) |  |
+| [A stranger takes 500 MiB of a node with HTTP headers that never end](strangers_http_headers_take_memory.md) | Longer headers get 431. |
+| [An analyst's temporary table fills the disks, whatever their quotas](temporary_table_fills_the_disk.md) | Past 16 MiB, each file of an analyst's asks the nodes for their room. |
+
+## Mended: refusals and waits under faults
+
+| Bug | What the fix costs |
+|---|---|
+| [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
+| [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
+| [A node that nobody had retired exited with success, as if it had been](forgotten_node_exits_as_retired.md) |  |
+| [While the node whose voter leads is frozen, no voter is replaced](frozen_leader_node_stops_writes.md) |  |
+| [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
+| [A scenario that shuffles was refused while one node's disk was full](large_scenario_refused_for_one_node.md) | A new request between nodes, which a node of 0.2 refuses without harm. Each statement finds the fault out for itself, at the price of one attempt. |
+| [A retirement that reached the catalog late retired the next node at that address](late_retirement_retires_the_replacement.md) |  |
+| [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
+| [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
+| [A machine that had frozen and been power-cycled was never reached again](power_cycled_node_is_never_reached_again.md) |  |
+| [A query that shuffles was refused because two other nodes could not reach each other](query_refused_for_one_cut_link.md) | The answer comes only after the first attempt has timed out, in about 12 s. |
+| [Just after an outage of the catalog, a transaction that only read could get `40001`](read_only_transaction_gets_40001.md) |  |
+| [A relay that could not reach its own placement group had reads refused](read_refused_for_one_cut_off_relay.md) | While a relay is cut off, the coordinator combines that group's outputs itself. Where a task's own input is unreachable, the refusal can take twice the timeout. |
+| [After all nodes' addresses are spelt anew, the catalog never starts](respelt_voters_never_resume.md) |  |
+| [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
+| [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
+| [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
+| [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
+| [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
+| [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
+| [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
+| [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |
+| [Voters exit when every disk fills at once, though each node holds a ballast for that](voters_exit_when_every_disk_fills.md) | 8 MiB on each voter's disk. |
+| [Two seeds that were lost never get back into the cluster on empty disks](wiped_seeds_never_rejoin.md) |  |
+
+## Mended: refused wrongly
+
+| Bug | What the fix costs |
+|---|---|
+| [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
+| [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
+| [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
+| [One long text in a table kept its captures from being made](long_text_in_table_refuses_capture.md) | Conditions on such a column are not decided by its range. |
+| [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
+| [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
+| [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
+| [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
+| [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
+| [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
+| [With `--etcd`, a table with about forty captures could be neither purged nor dropped](table_with_forty_captures_cannot_be_purged.md) | Such a commit is tried again whenever any other change comes between its two steps. |
+| [Three windows over a small table with text were refused for memory](three_windows_over_text_run_out_of_memory.md) | Text that is a small part of its buffers is copied once more before a sort. |
+| [Dropping or retyping a column that a view has never seen breaks the view for good](view_dies_when_later_column_changes.md) |  |
+| [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
+| [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
+| [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
