@@ -341,3 +341,6 @@ A test failed because `whatif cluster up` printed its success and then died. The
 `pthread_detach`: shutting Tokio down in the background detaches its threads just as they exit and free their stacks. Running
 `whatif cluster down` 4,000 times crashed twice. Nothing waited for that shutdown, so the runtime is now left to end with the process,
 and 12,000 runs did not crash.
+
+The judge takes `58030` from the victim of `failed_disk`, and only while that episode's phase lasts. A second reader has read that, and the other
+lines that 0.2.1 removes from the judge and the lab, and found nothing looser for any episode that was there before.

@@ -78,7 +78,7 @@ impl Temporary {
         self.write.0.lock().await.as_ref().is_some_and(Write::is_lost)
     }
 
-    /// Makes a transaction's changes. Space is given back only when nothing is left.
+    /// Makes a transaction's changes. Space is given back only when no table has a file left.
     pub(crate) async fn apply(&self, changes: BTreeMap<String, Option<Arc<Entry>>>) {
         let is_empty = {
             let mut entries = self.entries.lock();
@@ -88,7 +88,7 @@ impl Temporary {
                     None => entries.remove(&name),
                 };
             }
-            entries.is_empty()
+            entries.values().flat_map(|entry| &entry.relations).all(|relation| relation.files().is_empty())
         };
         if is_empty && let Some(write) = self.write.take().await {
             self.refund();

@@ -62,6 +62,7 @@ fn cost(expr: &Expr) -> usize {
         }
         // PostgreSQL has operators for mixed widths of integer, and one type for all numerics.
         Function::Cast if is_widening(args[0].ty(), *ty) => 0,
+        Function::Cast => 2 * calls_in_cast(args[0].ty(), *ty),
         _ => 2,
     };
     // Our kernels take an integer beside a numeric as it is, where PostgreSQL calls a cast.
@@ -76,6 +77,13 @@ fn cost(expr: &Expr) -> usize {
     };
     let spared = if function.operator().is_some() { args.iter().filter(is_widened).count() } else { 0 };
     own + 2 * casts + args.iter().map(cost).sum::<usize>() - 2 * spared
+}
+
+/// PostgreSQL casts from and to text by an output and an input function, and limits a numeric once it has made it.
+fn calls_in_cast(from: Type, to: Type) -> usize {
+    let is_through_text = (from == Type::Text) != (to == Type::Text) && from != Type::Bool;
+    let is_limited = !from.is_numeric() && matches!(to, Type::Decimal { precision: Some(_), .. });
+    1 + usize::from(is_through_text) + usize::from(is_limited)
 }
 
 fn is_widening(from: Type, to: Type) -> bool {

@@ -170,6 +170,10 @@ fn the_temporary_tables_of_all_of_a_users_sessions_count_against_her_quota() {
     assert_eq!(refusal(&mut second, fill), "53400");
     first.execute("DISCARD TEMP").unwrap();
     second.execute(fill).unwrap();
+    for _ in 0..10 {
+        second.execute("TRUNCATE t").unwrap();
+        second.execute(&fill.replace("CREATE TEMP TABLE t AS", "INSERT INTO t")).unwrap();
+    }
 }
 
 #[test]
